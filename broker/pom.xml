@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.rangelog</groupId>
+    <artifactId>rangelog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>rangelog-broker</artifactId>
+  <description>Replication, producer state, delivery, metadata and coordinator.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <ignoreProjectDependencies>true</ignoreProjectDependencies>
+          <importPaths>
+            <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,16 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.protocol.proto.BrokerEndpoint;
+
+/**
+ * What this broker currently believes about a registered broker. All of it is a hint.
+ *
+ * @param incarnation of the latest known process, or 0 if none is known
+ * @param alive whether it is believed to run, with a confirmed disk
+ */
+public record BrokerInfo(
+    BrokerEndpoint endpoint, long diskId, long incarnation, boolean alive, BrokerLoad load) {
+  public int getBrokerId() {
+    return endpoint.getBrokerId();
+  }
+}

@@ -1,0 +1,18 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.protocol.proto.BrokerIdentity;
+
+/** The broker's data plane as the control plane sees it. Called on the control loop. */
+public interface DataPlane {
+  /**
+   * Called once, when the broker has joined the cluster and its disk is confirmed (I8). Until then
+   * the data plane writes nothing and refuses connections.
+   */
+  void start(long clusterId, BrokerIdentity identity, ControlPlane controlPlane);
+
+  /** Called only after {@link #start}. */
+  void onCommands(StreamCommands commands);
+
+  BrokerLoad getLoad();
+}

@@ -1,0 +1,29 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What the coordinator of one shard may do, during one term of Raft leadership. Used on the control
+ * loop. No callback runs inline, or after {@link ShardCoordinator#stop}.
+ */
+public interface ShardContext<R> {
+  EventLoop getLoop();
+
+  /** Returns all registered brokers in ID order. A formed cluster includes all its founders. */
+  List<BrokerInfo> getBrokers();
+
+  /**
+   * Replicates {@code command}. Commands apply in call order, and {@code onApplied} receives the
+   * state machine's result. If leadership ends first, the command may or may not apply.
+   */
+  void propose(byte[] command, Consumer<R> onApplied);
+
+  /** Runs {@code callback} once the state includes every command committed before this call. */
+  void confirmLeadership(Runnable callback);
+
+  /** Sends to a broker's data plane, this broker's included. Delivery is best effort. */
+  void sendCommands(int brokerId, StreamCommands commands);
+}

@@ -1,0 +1,178 @@
+package io.rangelog.protocol;
+
+import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.proto.Markers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable unit of replication: records sorted by key hash, or markers.
+ *
+ * <pre>
+ *  0 int32 size in bytes            25 int64 last position
+ *  4 int32 CRC32C of bytes 8..size  33 int64 last record position of the stream so far
+ *  8 int8  format version           41 int32 record count, 0 for markers
+ *  9 int64 stream ID                45 index: (int64 key hash, int32 end offset) per record
+ * 17 int64 previous last position      records, then producer summaries or markers
+ * </pre>
+ *
+ * <p>The records have consecutive positions that end at the last position. A marker block has one
+ * position. The first block of a stream has previous position 0.
+ */
+public final class Block {
+  public static final int HEADER_BYTES = 45;
+  public static final int MAX_BYTES = 8 << 20;
+  static final int VERSION = 1;
+  static final int CHECKSUM_OFFSET = 4;
+  static final int CONTENT_OFFSET = 8;
+  static final int INDEX_ENTRY_BYTES = 12;
+
+  private final byte[] array;
+  private final int offset;
+
+  private Block(byte[] array, int offset) {
+    this.array = array;
+    this.offset = offset;
+  }
+
+  /** Views bytes that are known to be a valid block, without copying or checking them. */
+  public static Block wrap(byte[] array, int offset) {
+    return new Block(array, offset);
+  }
+
+  /** Views the next block of {@code reader} after checking its checksum and structure. */
+  public static Block read(WireReader reader) {
+    int offset = reader.getOffset();
+    int size = reader.readInt();
+    if (size < HEADER_BYTES || size > MAX_BYTES) {
+      throw new MalformedDataException("invalid block size " + size);
+    }
+    reader.skip(size - Integer.BYTES);
+    Block block = new Block(reader.getArray(), offset);
+    if (block.getInt(CHECKSUM_OFFSET) != computeChecksum(block.array, offset, size)) {
+      throw new MalformedDataException("block checksum mismatch at offset " + offset);
+    }
+    block.checkStructure();
+    return block;
+  }
+
+  static int computeChecksum(byte[] array, int offset, int size) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, offset + CONTENT_OFFSET, size - CONTENT_OFFSET);
+    return (int) checksum.getValue();
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getSizeBytes() {
+    return getInt(0);
+  }
+
+  public long getStreamId() {
+    return getLong(9);
+  }
+
+  public long getPreviousPosition() {
+    return getLong(17);
+  }
+
+  public long getLastPosition() {
+    return getLong(25);
+  }
+
+  /** Returns the position of the stream's last record up to and including this block, or 0. */
+  public long getLastRecordPosition() {
+    return getLong(33);
+  }
+
+  public int getRecordCount() {
+    return getInt(41);
+  }
+
+  public long getRecordPosition(int recordIndex) {
+    return getLastPosition() - (getRecordCount() - 1 - recordIndex);
+  }
+
+  public long getKeyHash(int recordIndex) {
+    return getLong(HEADER_BYTES + recordIndex * INDEX_ENTRY_BYTES);
+  }
+
+  /** Returns the array offset of a record; for the record count, the end of the last record. */
+  public int getRecordOffset(int recordIndex) {
+    return offset
+        + (recordIndex == 0
+            ? HEADER_BYTES + getRecordCount() * INDEX_ENTRY_BYTES
+            : getInt(HEADER_BYTES + recordIndex * INDEX_ENTRY_BYTES - Integer.BYTES));
+  }
+
+  /** Returns the count of records whose key hash is below {@code hash}. */
+  public int countRecordsBelow(long hash) {
+    int low = 0;
+    int high = getRecordCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(getKeyHash(middle), hash) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public List<ProducerSummary> readProducerSummaries() {
+    List<ProducerSummary> summaries = new ArrayList<>();
+    if (getRecordCount() > 0) {
+      int start = getRecordOffset(getRecordCount());
+      WireReader reader = new WireReader(array, start, offset + getSizeBytes() - start);
+      while (reader.hasRemaining()) {
+        summaries.add(ProducerSummary.read(reader));
+      }
+    }
+    return summaries;
+  }
+
+  public List<Marker> readMarkers() {
+    if (getRecordCount() > 0) {
+      return List.of();
+    }
+    int length = getSizeBytes() - HEADER_BYTES;
+    return Messages.parse(Markers.parser(), array, offset + HEADER_BYTES, length).getMarkersList();
+  }
+
+  private void checkStructure() {
+    if (array[offset + CONTENT_OFFSET] != VERSION) {
+      throw new MalformedDataException(
+          "unsupported block version " + array[offset + CONTENT_OFFSET]);
+    }
+    int recordCount = getRecordCount();
+    if (recordCount < 0
+        || recordCount > (getSizeBytes() - HEADER_BYTES) / INDEX_ENTRY_BYTES
+        || getPreviousPosition() < 0
+        || getLastPosition() < 0
+        || getLastPosition() - getPreviousPosition() < Math.max(1, recordCount)) {
+      throw new MalformedDataException("block header has invalid positions or record count");
+    }
+    for (int i = 0; i < recordCount; i++) {
+      int end = getRecordOffset(i + 1);
+      if (end <= getRecordOffset(i) || end > offset + getSizeBytes()) {
+        throw new MalformedDataException("block index entry " + i + " is out of bounds");
+      }
+    }
+  }
+
+  private int getInt(int fieldOffset) {
+    return (int) WireWriter.INT.get(array, offset + fieldOffset);
+  }
+
+  private long getLong(int fieldOffset) {
+    return (long) WireWriter.LONG.get(array, offset + fieldOffset);
+  }
+}

@@ -1,0 +1,115 @@
+package io.rangelog.protocol;
+
+import java.util.List;
+
+/**
+ * The DELIVERY payload: every record of some intervals, from the subscriber's position through a
+ * new position, in position order.
+ *
+ * <p>Layout: {@link IntervalSet}, int64 through position, int32 record count, then slices. A slice
+ * is a byte range of one block: the varint distance from its first position to the through
+ * position, a varint record count, and the encoded records.
+ *
+ * <p>An instance iterates over the records of a received payload.
+ */
+public final class Delivery {
+  private final WireReader reader;
+  private final IntervalSet intervals;
+  private final long throughPosition;
+  private final int recordCount;
+  private final RecordView record = new RecordView();
+  private int remainingInSlice;
+  private long position;
+
+  public Delivery(byte[] payload) {
+    reader = new WireReader(payload);
+    intervals = IntervalSet.read(reader);
+    throughPosition = reader.readLong();
+    recordCount = reader.readInt();
+    if (throughPosition < 0 || recordCount < 0 || recordCount > reader.getRemaining()) {
+      throw new MalformedDataException(
+          "invalid delivery of " + recordCount + " records through position " + throughPosition);
+    }
+  }
+
+  /**
+   * Encodes the records of {@code blocks} that lie in {@code intervals} and in (afterPosition,
+   * throughPosition], and returns their count.
+   */
+  public static int write(
+      WireWriter writer,
+      IntervalSet intervals,
+      long afterPosition,
+      long throughPosition,
+      List<Block> blocks) {
+    intervals.write(writer);
+    writer.writeLong(throughPosition);
+    int countOffset = writer.getSize();
+    writer.writeInt(0);
+    int recordCount = 0;
+    for (Block block : blocks) {
+      int minIndex = countRecordsThrough(block, afterPosition);
+      int maxIndex = countRecordsThrough(block, throughPosition);
+      for (HashInterval interval : intervals) {
+        int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
+        int to =
+            interval.last() == -1
+                ? maxIndex
+                : Math.min(maxIndex, block.countRecordsBelow(interval.last() + 1));
+        if (from < to) {
+          int offset = block.getRecordOffset(from);
+          writer.writeVarint(throughPosition - block.getRecordPosition(from));
+          writer.writeVarint(to - from);
+          writer.writeBytes(block.getArray(), offset, block.getRecordOffset(to) - offset);
+          recordCount += to - from;
+        }
+      }
+    }
+    writer.setInt(countOffset, recordCount);
+    return recordCount;
+  }
+
+  public IntervalSet getIntervals() {
+    return intervals;
+  }
+
+  public long getThroughPosition() {
+    return throughPosition;
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  /** Advances to the next record, or returns false at the end of the payload. */
+  public boolean readRecord() {
+    if (remainingInSlice > 0) {
+      position++;
+    } else if (reader.hasRemaining()) {
+      position = throughPosition - reader.readVarint();
+      remainingInSlice = reader.readCount();
+      if (remainingInSlice == 0) {
+        throw new MalformedDataException("delivery slice at position " + position + " is empty");
+      }
+    } else {
+      return false;
+    }
+    remainingInSlice--;
+    record.read(reader);
+    return true;
+  }
+
+  /** Returns the current record's position, which is its append time in Unix nanoseconds. */
+  public long getPosition() {
+    return position;
+  }
+
+  public RecordView getRecord() {
+    return record;
+  }
+
+  private static int countRecordsThrough(Block block, long position) {
+    long countAbove = Math.max(0, block.getLastPosition() - position);
+    return (int) Math.max(0, block.getRecordCount() - countAbove);
+  }
+}

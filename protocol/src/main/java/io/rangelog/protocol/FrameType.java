@@ -1,0 +1,58 @@
+package io.rangelog.protocol;
+
+/** The type byte of a frame. The codes are part of the wire format. */
+public enum FrameType {
+  HELLO(1),
+  HELLO_RESPONSE(2),
+  /** Empty payload. */
+  HEARTBEAT(3),
+  CONTROL_REQUEST(10),
+  CONTROL_RESPONSE(11),
+  /** See {@link ProduceRequest}. */
+  PRODUCE(20),
+  /** See {@link ProduceOutcome}. */
+  PRODUCE_ACKNOWLEDGEMENT(21),
+  PRODUCE_REJECTION(22),
+  BARRIER_REQUEST(23),
+  BARRIER_RESPONSE(24),
+  SUBSCRIBE(30),
+  CREDIT(31),
+  /** See {@link Delivery}. */
+  DELIVERY(32),
+  REDIRECT(33),
+  PEER_CONTROL(40),
+  STREAM_START(50),
+  /** One {@link Block}. */
+  STREAM_APPEND(51),
+  STREAM_COMMIT(52),
+  STREAM_ACKNOWLEDGEMENT(53),
+  STREAM_NOTICE(54),
+  TRANSFER_REQUEST(60),
+  TRANSFER_RESPONSE(61);
+
+  private static final FrameType[] BY_CODE = new FrameType[256];
+
+  static {
+    for (FrameType type : values()) {
+      BY_CODE[type.code] = type;
+    }
+  }
+
+  private final int code;
+
+  FrameType(int code) {
+    this.code = code;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public static FrameType fromCode(byte code) {
+    FrameType type = BY_CODE[code & 0xff];
+    if (type == null) {
+      throw new MalformedDataException("unknown frame type " + (code & 0xff));
+    }
+    return type;
+  }
+}

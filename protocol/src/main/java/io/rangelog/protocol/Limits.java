@@ -1,0 +1,20 @@
+package io.rangelog.protocol;
+
+/** Size limits of the protocol, which clients and brokers both enforce. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1 << 10;
+
+  /** Bounds the sum of a record's key, value and encoded headers. */
+  public static final int MAX_RECORD_BYTES = 1 << 20;
+
+  /** Bounds the payload of any frame after the handshake. */
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** Bounds the payload of a PRODUCE frame. */
+  public static final int MAX_PRODUCE_REQUEST_BYTES = 2 << 20;
+
+  /** A broker sends HEARTBEAT on a produce or consume connection that was idle for this long. */
+  public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = 250_000_000;
+
+  private Limits() {}
+}

@@ -1,0 +1,36 @@
+package io.rangelog.protocol;
+
+/**
+ * The broker's final answer for a record. A PRODUCE_ACKNOWLEDGEMENT payload is an outcome code and
+ * a {@link SpanSet} of record serial numbers. Acknowledgements arrive in any order, and may name
+ * records that the client has already taken back after a rejection.
+ */
+public enum ProduceOutcome {
+  APPENDED(1),
+  /** Known to be stored. */
+  DUPLICATE(2),
+  /** Not appended now, and too old to tell whether it was appended before. */
+  STALE_SEQUENCE(3),
+  /** Not appended now: the producer ID is new, and the broker holds its limit of IDs. */
+  TOO_MANY_PRODUCERS(4);
+
+  private final int code;
+
+  ProduceOutcome(int code) {
+    this.code = code;
+  }
+
+  public void write(WireWriter writer) {
+    writer.writeByte(code);
+  }
+
+  public static ProduceOutcome read(WireReader reader) {
+    byte code = reader.readByte();
+    for (ProduceOutcome outcome : values()) {
+      if (outcome.code == code) {
+        return outcome;
+      }
+    }
+    throw new MalformedDataException("unknown produce outcome " + code);
+  }
+}

@@ -1,0 +1,90 @@
+package io.rangelog.protocol;
+
+/**
+ * The PRODUCE payload: topic ID, attempt number, then sections. A section is a {@link
+ * ProducerSummary}, a record count, and that many pairs of sequence and encoded record. A producer
+ * may have several sections.
+ *
+ * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
+ * the connection. Each record has an implicit serial number, the count of records sent before it on
+ * the connection, by which acknowledgements name it.
+ *
+ * <p>An instance iterates over the records of a received payload.
+ */
+public final class ProduceRequest {
+  private final WireReader reader;
+  private final long topicId;
+  private final long attempt;
+  private final RecordView record = new RecordView();
+  private int remainingInSection;
+  private long sequence;
+
+  public ProduceRequest(byte[] payload) {
+    if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
+      throw new MalformedDataException(
+          "produce request of "
+              + payload.length
+              + " bytes exceeds the limit of "
+              + Limits.MAX_PRODUCE_REQUEST_BYTES);
+    }
+    reader = new WireReader(payload);
+    topicId = reader.readLong();
+    attempt = reader.readVarint();
+  }
+
+  public static void writeHeader(WireWriter writer, long topicId, long attempt) {
+    writer.writeLong(topicId).writeVarint(attempt);
+  }
+
+  public static void writeSection(WireWriter writer, ProducerSummary summary, int recordCount) {
+    summary.write(writer);
+    writer.writeVarint(recordCount);
+  }
+
+  /** Writes a record that {@link RecordView#write} encoded. */
+  public static void writeRecord(
+      WireWriter writer, long sequence, byte[] encodedRecord, int offset, int length) {
+    writer.writeVarint(sequence).writeBytes(encodedRecord, offset, length);
+  }
+
+  public long getTopicId() {
+    return topicId;
+  }
+
+  public long getAttempt() {
+    return attempt;
+  }
+
+  /** Returns whether a section follows. All records of the current one must have been read. */
+  public boolean hasNextSection() {
+    return reader.hasRemaining();
+  }
+
+  public ProducerSummary readSection() {
+    ProducerSummary summary = ProducerSummary.read(reader);
+    remainingInSection = reader.readCount();
+    return summary;
+  }
+
+  /** Advances to the section's next record, or returns false at the section's end. */
+  public boolean readRecord() {
+    if (remainingInSection == 0) {
+      return false;
+    }
+    remainingInSection--;
+    sequence = reader.readVarint();
+    if (sequence > SpanSet.MAX_VALUE) {
+      throw new MalformedDataException("sequence " + sequence + " exceeds " + SpanSet.MAX_VALUE);
+    }
+    record.read(reader);
+    return true;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  public RecordView getRecord() {
+    return record;
+  }
+}

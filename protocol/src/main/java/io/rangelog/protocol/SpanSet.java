@@ -1,0 +1,173 @@
+package io.rangelog.protocol;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mutable run-length encoded set of integers from 0 to {@link #MAX_VALUE}: sequences, positions
+ * or record serial numbers. Spans are inclusive. Adding at the upper end takes constant time.
+ */
+public final class SpanSet {
+  public static final long MAX_VALUE = Long.MAX_VALUE - 1;
+  private static final long[] NO_BOUNDS = {};
+
+  // Span i is bounds[2i] through bounds[2i + 1]. Spans are sorted and never adjacent.
+  private long[] bounds = NO_BOUNDS;
+  private int spanCount;
+
+  public SpanSet() {}
+
+  public SpanSet(SpanSet source) {
+    bounds = Arrays.copyOf(source.bounds, source.spanCount * 2);
+    spanCount = source.spanCount;
+  }
+
+  public int getSpanCount() {
+    return spanCount;
+  }
+
+  public boolean isEmpty() {
+    return spanCount == 0;
+  }
+
+  public long getFirst(int spanIndex) {
+    return bounds[2 * spanIndex];
+  }
+
+  public long getLast(int spanIndex) {
+    return bounds[2 * spanIndex + 1];
+  }
+
+  public boolean contains(long value) {
+    int index = findSpan(value);
+    return index < spanCount && getFirst(index) <= value;
+  }
+
+  /** Returns the lowest integer at or above {@code value} that is not in the set. */
+  public long findNextAbsent(long value) {
+    int index = findSpan(value);
+    return index < spanCount && getFirst(index) <= value ? getLast(index) + 1 : value;
+  }
+
+  /** Returns the index of the first span that ends at or above {@code value}, or the span count. */
+  public int findSpan(long value) {
+    if (spanCount == 0 || getLast(spanCount - 1) < value) {
+      return spanCount;
+    }
+    int low = 0;
+    int high = spanCount - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getLast(middle) < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Adds {@code value} and returns whether the set changed. */
+  public boolean add(long value) {
+    return add(value, value);
+  }
+
+  /** Adds {@code first} through {@code last} and returns whether the set changed. */
+  public boolean add(long first, long last) {
+    if (first < 0 || first > last || last > MAX_VALUE) {
+      throw new MalformedDataException("invalid span from " + first + " through " + last);
+    }
+    boolean touchesLastSpan =
+        spanCount > 0 && first >= getFirst(spanCount - 1) && first <= getLast(spanCount - 1) + 1;
+    int fromIndex = touchesLastSpan ? spanCount - 1 : findSpan(first - 1);
+    int toIndex = fromIndex;
+    while (toIndex < spanCount && getFirst(toIndex) <= last + 1) {
+      toIndex++;
+    }
+    if (toIndex > fromIndex) {
+      if (getFirst(fromIndex) <= first && getLast(fromIndex) >= last) {
+        return false;
+      }
+      first = Math.min(first, getFirst(fromIndex));
+      last = Math.max(last, getLast(toIndex - 1));
+    }
+    moveSpans(toIndex, fromIndex + 1);
+    bounds[2 * fromIndex] = first;
+    bounds[2 * fromIndex + 1] = last;
+    return true;
+  }
+
+  /** Adds all of {@code other} and returns whether the set changed. */
+  public boolean addAll(SpanSet other) {
+    boolean changed = false;
+    for (int i = 0; i < other.spanCount; i++) {
+      changed |= add(other.getFirst(i), other.getLast(i));
+    }
+    return changed;
+  }
+
+  /** Removes the spans that end below {@code value}. A span that contains it stays whole. */
+  public void removeSpansBelow(long value) {
+    moveSpans(findSpan(value), 0);
+    if (bounds.length > 64 && bounds.length > 8 * spanCount) {
+      bounds = Arrays.copyOf(bounds, 4 * spanCount);
+    }
+  }
+
+  public void clear() {
+    spanCount = 0;
+  }
+
+  /** Writes the span count, then each span's distance from the previous one and its length. */
+  public void write(WireWriter writer) {
+    writer.writeVarint(spanCount);
+    long previous = 0;
+    for (int i = 0; i < 2 * spanCount; i++) {
+      writer.writeVarint(bounds[i] - previous);
+      previous = bounds[i];
+    }
+  }
+
+  public static SpanSet read(WireReader reader) {
+    SpanSet set = new SpanSet();
+    int count = reader.readCount();
+    long last = 0;
+    for (int i = 0; i < count; i++) {
+      long first = last + reader.readVarint();
+      last = first + reader.readVarint();
+      set.add(first, last);
+    }
+    return set;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SpanSet set
+        && Arrays.equals(bounds, 0, 2 * spanCount, set.bounds, 0, 2 * set.spanCount);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(Arrays.copyOf(bounds, 2 * spanCount));
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder("[");
+    for (int i = 0; i < spanCount; i++) {
+      text.append(i == 0 ? "" : ", ").append(getFirst(i)).append("..").append(getLast(i));
+    }
+    return text.append(']').toString();
+  }
+
+  private void moveSpans(int fromIndex, int toIndex) {
+    int newCount = spanCount + toIndex - fromIndex;
+    if (2 * newCount > bounds.length) {
+      bounds = Arrays.copyOf(bounds, Math.max(2 * newCount, 2 * bounds.length));
+    }
+    if (fromIndex != toIndex && fromIndex < spanCount) {
+      System.arraycopy(bounds, 2 * fromIndex, bounds, 2 * toIndex, 2 * (spanCount - fromIndex));
+    }
+    spanCount = newCount;
+  }
+}

@@ -1,0 +1,38 @@
+package io.rangelog.runtime;
+
+import com.google.protobuf.MessageLite;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireWriter;
+
+/**
+ * An ordered, framed, two-way channel, used only on its own event loop. The peer receives a prefix
+ * of the frames sent. No method calls the {@link ConnectionHandler} inline.
+ */
+public interface Connection {
+  /**
+   * Copies a frame into the send queue. The frames of one loop pass leave in one write. Frames wait
+   * for the handshake, and are dropped once the connection is closed.
+   */
+  void send(FrameType type, byte[] array, int offset, int length);
+
+  default void send(FrameType type, byte[] payload) {
+    send(type, payload, 0, payload.length);
+  }
+
+  default void send(FrameType type, WireWriter payload) {
+    send(type, payload.getArray(), 0, payload.getSize());
+  }
+
+  default void send(FrameType type, MessageLite payload) {
+    send(type, payload.toByteArray());
+  }
+
+  /** Returns the bytes that were sent but that the operating system has not accepted yet. */
+  long getQueuedBytes();
+
+  /** Stops or resumes reading. Frames that were already read may still arrive after a stop. */
+  void setReadEnabled(boolean enabled);
+
+  /** Closes the connection and may drop queued frames. The handler gets no further call. */
+  void close();
+}

@@ -1,0 +1,23 @@
+package io.rangelog.runtime;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Failure;
+
+/** Receives the events of one connection on its event loop. */
+public interface ConnectionHandler {
+  /** The handshake has succeeded. */
+  default void onOpen() {}
+
+  /**
+   * Handles a frame and takes ownership of {@code payload}. A {@link
+   * io.rangelog.protocol.MalformedDataException} closes only this connection, with a call to {@link
+   * #onClose}; any other exception is fatal.
+   */
+  void onFrame(FrameType type, byte[] payload);
+
+  /**
+   * The connection failed, was refused, or was closed by the peer. Called at most once, and never
+   * after {@link Connection#close}. Network errors have the code UNAVAILABLE.
+   */
+  void onClose(Failure failure);
+}

@@ -1,0 +1,42 @@
+package io.rangelog.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread that owns some state. Only {@link #execute} may be called from another thread. An
+ * exception that escapes a task is an invariant violation, and goes to the runtime's fatal error
+ * handler.
+ */
+public interface EventLoop {
+  /** Returns a time that never decreases. It keeps advancing while the process is paused. */
+  long getMonotonicNanos();
+
+  /** Returns Unix time. It may step in either direction. */
+  long getWallClockNanos();
+
+  RandomGenerator getRandom();
+
+  /**
+   * Queues {@code task}, in call order. It never runs inline. Called on the loop itself, it runs
+   * after the input that is already being processed, which makes it the way to batch per pass.
+   */
+  void execute(Runnable task);
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Runs {@code task} forever, with {@code intervalNanos} before each run. */
+  default void scheduleRepeating(long intervalNanos, Runnable task) {
+    schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          scheduleRepeating(intervalNanos, task);
+        });
+  }
+
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running, unless it already has. */
+    void cancel();
+  }
+}

@@ -1,0 +1,31 @@
+package io.rangelog.runtime;
+
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import java.util.function.Function;
+
+/** Opens framed connections between addresses of the form {@code HOST:PORT}. */
+public interface Network {
+  /**
+   * Starts to connect, and must be called on {@code loop}. A silent peer causes no event for a long
+   * time, so callers keep their own timeouts.
+   */
+  Connection connect(EventLoop loop, String address, Hello hello, ConnectionHandler handler);
+
+  /**
+   * Accepts connections on {@code address}. {@code acceptor} may run on any thread.
+   *
+   * @throws java.io.UncheckedIOException if the address cannot be bound
+   */
+  void listen(String address, Function<Hello, Admission> acceptor);
+
+  /** The listener's answer to a handshake. */
+  sealed interface Admission {}
+
+  /** Serves the connection on {@code loop}, where {@code handlerFactory} is called. */
+  record Accept(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory)
+      implements Admission {}
+
+  /** Closes the connection, and passes {@code failure} to the peer's handler. */
+  record Refuse(Failure failure) implements Admission {}
+}

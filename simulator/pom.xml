@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.rangelog</groupId>
+    <artifactId>rangelog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>rangelog-simulator</artifactId>
+  <description>Seeded cluster simulation with promise and invariant checkers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-simulated-runtime</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,17 @@
+package io.rangelog.storage;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * A stream found on disk at start-up.
+ *
+ * @param lastPosition of the last intact block, or 0
+ * @param lastRecordPosition as in the header of that block, or 0
+ * @param damaged whether blocks that were once durable may be missing
+ */
+public record RecoveredStream(
+    long streamId,
+    ByteString metadata,
+    long lastPosition,
+    long lastRecordPosition,
+    boolean damaged) {}

@@ -1,0 +1,25 @@
+package io.rangelog.storage;
+
+import java.util.List;
+
+/**
+ * A named durable list of opaque entries of any size, for Raft state and producer state. Writes
+ * become durable in call order, and callbacks run in call order on the log's event loop. The log
+ * takes ownership of the arrays passed to it.
+ */
+public interface StateLog {
+  /** Returns the entries that were on disk at start-up. Later calls return an empty list. */
+  List<byte[]> takeRecoveredEntries();
+
+  /** Appends one entry, which after a crash is present whole or not at all. */
+  void append(byte[] entry, Runnable onDurable);
+
+  /** Atomically replaces all earlier entries. It does not delay the writes of other logs. */
+  void replace(List<byte[]> entries, Runnable onDurable);
+
+  /** Returns the total size of the current entries, for deciding when to call replace. */
+  long getSizeBytes();
+
+  /** Deletes the log. Its name may be opened again afterwards. */
+  void delete();
+}

@@ -1,0 +1,87 @@
+package io.rangelog.storage;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one broker. All writes become durable in call order, through one write-ahead
+ * log with group commit. No method blocks on the disk, and no callback runs inline. After a failed
+ * write or fsync no further write is reported durable.
+ *
+ * <p>Stream writes are called on the data loop, where their callbacks run in call order. Reads may
+ * be called on any loop.
+ */
+public interface Storage {
+  /** Returns the random ID that the data directory received when it was initialized. */
+  long getDiskId();
+
+  /** Returns whether this process initialized the data directory. */
+  boolean isNewDisk();
+
+  /**
+   * Returns a durable counter that increases with each group commit, before its callbacks run, and
+   * is unchanged by a restart until the first write. Any thread may call this.
+   */
+  long getSyncCounter();
+
+  /** Returns how long the oldest unfinished write has waited, or 0. Any thread may call this. */
+  long getWriteDelayNanos();
+
+  /** Returns the bytes that were accepted and are not yet durable. Any thread may call this. */
+  long getUnsyncedBytes();
+
+  /** Returns the streams that were on disk at start-up, all durable, in stream ID order. */
+  List<RecoveredStream> getRecoveredStreams();
+
+  /** Creates the stream if needed, and replaces its metadata, which is opaque to the storage. */
+  void putStreamMetadata(long streamId, byte[] metadata);
+
+  /** Appends to the block's stream, which must exist and end at the block's previous position. */
+  void append(Block block);
+
+  /** Runs {@code callback} once all earlier writes, state logs included, are durable. */
+  void sync(Runnable callback);
+
+  /** Tells that no append is expected soon, so that the stream's buffers can be released. */
+  void releaseStream(long streamId);
+
+  /** Deletes the stream and frees its disk space. The stream may be created again afterwards. */
+  void deleteStream(long streamId);
+
+  /**
+   * Reads consecutive appended blocks, durable or not, starting with the first one whose last
+   * position is above {@code afterPosition}. Stops after the block that reaches {@code
+   * throughPosition} or {@code maxBytes}.
+   *
+   * @return at least one block, or null if the first one is not in the tail cache
+   */
+  @Nullable List<Block> readCached(
+      long streamId, long afterPosition, long throughPosition, int maxBytes);
+
+  /**
+   * Reads like {@link #readCached}, from the cache or from disk, and passes the blocks to {@code
+   * callback} on {@code loop}. It may stop early. The list is empty if the first block does not
+   * exist, was deleted or fails its checksum.
+   */
+  void read(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      EventLoop loop,
+      Consumer<List<Block>> callback);
+
+  /** Returns the names of the state logs that were on disk at start-up, sorted. */
+  List<String> getRecoveredStateLogNames();
+
+  /**
+   * Opens or creates a state log, which is then used only on {@code loop}. Any thread may call
+   * this. Opening writes nothing.
+   *
+   * @param name lower-case letters, digits and hyphens
+   */
+  StateLog openStateLog(String name, EventLoop loop);
+}
