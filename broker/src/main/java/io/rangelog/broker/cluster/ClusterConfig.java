@@ -1,0 +1,70 @@
+package io.rangelog.broker.cluster;
+
+import java.util.List;
+
+/**
+ * The identity of a broker and the settings of its control plane.
+ *
+ * @param advertisedAddress the {@code HOST:PORT} that peers and clients connect to
+ * @param seeds the addresses of the founders, equal on all founders; a broker that joins a running
+ *     cluster needs only one of them
+ * @param shardCount the number of topic shards; read only when the cluster is formed
+ */
+public record ClusterConfig(
+    int brokerId,
+    String rack,
+    String listenAddress,
+    String advertisedAddress,
+    List<String> seeds,
+    int shardCount,
+    ClusterTimeouts timeouts) {
+  public static final int DEFAULT_SHARD_COUNT = 16;
+
+  /** Topic IDs carry their shard in one byte. */
+  public static final int MAX_SHARD_COUNT = 256;
+
+  public ClusterConfig {
+    if (brokerId < 0) {
+      throw new IllegalArgumentException("brokerId must be at least 0, but is " + brokerId);
+    }
+    if (rack.isBlank()) {
+      throw new IllegalArgumentException("rack must not be blank");
+    }
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds must contain at least one address");
+    }
+    if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "shardCount must be from 1 to " + MAX_SHARD_COUNT + ", but is " + shardCount);
+    }
+    seeds = seeds.stream().distinct().sorted().toList();
+  }
+
+  /** Returns the defaults for a broker that listens on, and advertises, {@code address}. */
+  public static ClusterConfig createDefault(
+      int brokerId, String rack, String address, List<String> seeds) {
+    return new ClusterConfig(
+        brokerId,
+        rack,
+        address,
+        address,
+        seeds,
+        DEFAULT_SHARD_COUNT,
+        ClusterTimeouts.createDefault());
+  }
+
+  public ClusterConfig withListenAddress(String address) {
+    return new ClusterConfig(
+        brokerId, rack, address, advertisedAddress, seeds, shardCount, timeouts);
+  }
+
+  public ClusterConfig withShardCount(int count) {
+    return new ClusterConfig(
+        brokerId, rack, listenAddress, advertisedAddress, seeds, count, timeouts);
+  }
+
+  public ClusterConfig withTimeouts(ClusterTimeouts newTimeouts) {
+    return new ClusterConfig(
+        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, newTimeouts);
+  }
+}
