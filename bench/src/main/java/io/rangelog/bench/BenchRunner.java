@@ -24,6 +24,7 @@ public final class BenchRunner {
       PrintStream out,
       PrintStream progress)
       throws IOException, InterruptedException {
-    throw new UnsupportedOperationException("the load generator is not implemented yet");
+    progress.println("The load generator is not implemented yet.");
+    return false;
   }
 }

@@ -10,6 +10,7 @@ public final class Demo {
   /** Runs the bundled demo scenario and returns true if no promise was broken. */
   public static boolean runDemo(PrintStream out, PrintStream progress)
       throws IOException, InterruptedException {
-    throw new UnsupportedOperationException("the load generator is not implemented yet");
+    progress.println("The load generator is not implemented yet.");
+    return false;
   }
 }
