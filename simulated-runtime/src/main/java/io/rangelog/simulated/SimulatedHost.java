@@ -1,0 +1,28 @@
+package io.rangelog.simulated;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/** The network state of a machine, which outlives its processes. */
+final class SimulatedHost {
+  private final String name;
+  private final Set<String> blockedDestinations = new HashSet<>();
+  private boolean powered = true;
+
+  SimulatedHost(String name) {
+    this.name = name;
+  }
+
+  void setPowered(boolean powered) {
+    this.powered = powered;
+  }
+
+  Set<String> getBlockedDestinations() {
+    return blockedDestinations;
+  }
+
+  boolean canReach(SimulatedHost destination) {
+    return destination.powered
+        && (blockedDestinations.isEmpty() || !blockedDestinations.contains(destination.name));
+  }
+}

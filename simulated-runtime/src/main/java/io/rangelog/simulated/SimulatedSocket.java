@@ -1,0 +1,289 @@
+package io.rangelog.simulated;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated connection. */
+final class SimulatedSocket implements Connection {
+  /** Frames within one read still arrive after the handler disables reading. */
+  private static final long READ_CHUNK_BYTES = 16 << 10;
+
+  private final SimulatedNetwork network;
+  private final ConnectionInfo info;
+  private final boolean client;
+  private final SimulatedSocket peer;
+  private final Pipe output;
+  private final ArrayDeque<Packet> received = new ArrayDeque<>();
+  private final List<Packet> awaitingHandshake = new ArrayList<>();
+  private final Runnable readTask = this::readPackets;
+  private @Nullable SimulatedProcess process;
+  private @Nullable SimulatedLoop loop;
+  private @Nullable ConnectionHandler handler;
+  private long unreadOutputBytes;
+  private boolean established;
+  private boolean readEnabled = true;
+  private boolean readRequested;
+  private boolean closeSent;
+  private boolean closed;
+
+  /** Creates both ends, and starts the handshake from the returned client end. */
+  static SimulatedSocket connect(
+      SimulatedNetwork network,
+      ConnectionInfo info,
+      String address,
+      SimulatedLoop loop,
+      ConnectionHandler handler) {
+    SimulatedSocket socket = new SimulatedSocket(network, info, null);
+    socket.loop = loop;
+    socket.handler = handler;
+    socket.bindProcess(loop.getProcess());
+    if (loop.getProcess().isAlive()) {
+      socket.output.write(new Packet.Connect(address));
+    } else {
+      socket.markClosed();
+    }
+    return socket;
+  }
+
+  private SimulatedSocket(
+      SimulatedNetwork network, ConnectionInfo info, @Nullable SimulatedSocket clientEnd) {
+    this.network = network;
+    this.info = info;
+    this.client = clientEnd == null;
+    this.peer = clientEnd == null ? new SimulatedSocket(network, info, this) : clientEnd;
+    SimulatedHost clientHost = network.getHost(info.clientHost());
+    SimulatedHost serverHost = network.getHost(info.serverHost());
+    this.output =
+        new Pipe(
+            network,
+            client ? clientHost : serverHost,
+            client ? serverHost : clientHost,
+            peer::receivePacket,
+            this::reset);
+  }
+
+  ConnectionInfo getInfo() {
+    return info;
+  }
+
+  boolean belongsTo(SimulatedProcess owner) {
+    return owner.equals(process);
+  }
+
+  @Override
+  public void send(FrameType type, byte[] array, int offset, int length) {
+    checkAccess();
+    Objects.checkFromIndexSize(offset, length, array.length);
+    if (length > Limits.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          type + " frame length " + length + " exceeds " + Limits.MAX_FRAME_BYTES);
+    }
+    if (closed) {
+      return;
+    }
+    Frame frame = new Frame(info, client, type, Arrays.copyOfRange(array, offset, offset + length));
+    Packet packet = new Packet.Data(frame);
+    unreadOutputBytes += packet.getSizeBytes();
+    if (!established) {
+      awaitingHandshake.add(packet);
+    } else if (!closeSent) {
+      output.write(packet);
+    }
+    network.notifyObservers(observer -> observer.onSend(frame));
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    long acceptedBytes = established ? network.getConfig().socketBufferBytes() : 0;
+    return closed ? 0 : Math.max(0, unreadOutputBytes - acceptedBytes);
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    checkAccess();
+    readEnabled = enabled;
+    requestRead();
+  }
+
+  @Override
+  public void close() {
+    checkAccess();
+    if (!closed) {
+      if (getQueuedBytes() > 0) {
+        output.dropRandomSuffix();
+      }
+      markClosed();
+      sendClose(createNetworkFailure("connection closed by peer"));
+    }
+  }
+
+  /** Handles the end of the owning process. After a power loss the peer is not notified. */
+  void abandon(boolean powerLost) {
+    markClosed();
+    output.dropRandomSuffix();
+    closeSent = false;
+    if (!powerLost) {
+      sendClose(createNetworkFailure("connection reset by peer"));
+    }
+  }
+
+  /** Drops the packets in transit. This end sees the reset at once, the peer when reachable. */
+  void reset() {
+    Failure failure = createNetworkFailure("connection reset");
+    output.dropAll();
+    peer.output.dropAll();
+    peer.closeSent = true;
+    closeSent = false;
+    sendClose(failure);
+    receivePacket(new Packet.Close(failure));
+  }
+
+  private void sendClose(Failure failure) {
+    if (!closeSent) {
+      closeSent = true;
+      output.write(new Packet.Close(failure));
+    }
+  }
+
+  private void markClosed() {
+    closed = true;
+    received.clear();
+    awaitingHandshake.clear();
+    network.removeSocket(this);
+  }
+
+  private void bindProcess(SimulatedProcess owner) {
+    process = owner;
+    network.addSocket(this);
+  }
+
+  private void checkAccess() {
+    Objects.requireNonNull(loop).checkAccess();
+  }
+
+  private void receivePacket(Packet packet) {
+    if (closed) {
+      // A host that was restarted after a power loss answers old connections with a reset.
+      if (!(packet instanceof Packet.Close)) {
+        sendClose(createNetworkFailure("connection reset by peer"));
+      }
+    } else if (packet instanceof Packet.Connect connect) {
+      startAdmission(connect.address());
+    } else {
+      received.add(packet);
+      requestRead();
+    }
+  }
+
+  private void startAdmission(String address) {
+    SimulatedNetwork.Listener listener = network.findListener(address);
+    if (listener == null) {
+      refuse(createNetworkFailure("connection refused by " + address));
+      return;
+    }
+    bindProcess(listener.loop().getProcess());
+    listener.loop().execute(() -> applyAdmission(listener.acceptor().apply(info.hello())));
+  }
+
+  private void applyAdmission(Network.Admission admission) {
+    if (admission instanceof Network.Accept accept) {
+      loop = (SimulatedLoop) accept.loop();
+      loop.execute(() -> openServerEnd(accept));
+    } else {
+      refuse(((Network.Refuse) admission).failure());
+    }
+  }
+
+  private void refuse(Failure failure) {
+    markClosed();
+    sendClose(failure);
+  }
+
+  private void openServerEnd(Network.Accept accept) {
+    established = true;
+    if (!closeSent) {
+      output.write(new Packet.Accepted());
+    }
+    handler = accept.handlerFactory().apply(this);
+    if (!closed) {
+      handler.onOpen();
+      requestRead();
+    }
+  }
+
+  private boolean canRead() {
+    return !received.isEmpty() && (readEnabled || !(received.peek() instanceof Packet.Data));
+  }
+
+  private void requestRead() {
+    if (!readRequested && handler != null && canRead()) {
+      readRequested = true;
+      Objects.requireNonNull(loop).execute(readTask);
+    }
+  }
+
+  private void readPackets() {
+    readRequested = false;
+    ConnectionHandler target = Objects.requireNonNull(handler);
+    while (canRead()) {
+      for (long chunkBytes = 0; chunkBytes < READ_CHUNK_BYTES && !received.isEmpty(); ) {
+        Packet packet = received.remove();
+        chunkBytes += packet.getSizeBytes();
+        dispatchPacket(target, packet);
+      }
+    }
+  }
+
+  private void dispatchPacket(ConnectionHandler target, Packet packet) {
+    if (packet instanceof Packet.Data data) {
+      peer.unreadOutputBytes -= packet.getSizeBytes();
+      dispatchFrame(target, data.frame());
+    } else if (packet instanceof Packet.Close close) {
+      markClosed();
+      target.onClose(close.failure());
+    } else {
+      established = true;
+      if (!closeSent) {
+        awaitingHandshake.forEach(output::write);
+      }
+      awaitingHandshake.clear();
+      target.onOpen();
+    }
+  }
+
+  private void dispatchFrame(ConnectionHandler target, Frame frame) {
+    network.notifyObservers(observer -> observer.onDeliver(frame));
+    if (closed) {
+      return;
+    }
+    try {
+      target.onFrame(frame.type(), frame.payload());
+    } catch (MalformedDataException e) {
+      network.notifyObservers(observer -> observer.onMalformedFrame(frame, e));
+      if (!closed) {
+        close();
+        target.onClose(createFailure(StatusCode.INVALID_ARGUMENT, "malformed frame: " + e));
+      }
+    }
+  }
+
+  private static Failure createNetworkFailure(String message) {
+    return createFailure(StatusCode.UNAVAILABLE, message);
+  }
+
+  private static Failure createFailure(StatusCode code, String message) {
+    return Failure.newBuilder().setCode(code).setMessage(message).build();
+  }
+}
