@@ -1,0 +1,17 @@
+package io.rangelog.consensus.raft;
+
+/**
+ * The replicated state of a group. It is empty when it is passed to a {@link RaftNode}.
+ *
+ * @param <R> the result of applying a command
+ */
+public interface RaftStateMachine<R> {
+  /** Applies a committed command. The outcome depends only on the state and the command. */
+  R apply(byte[] command);
+
+  /** Serializes the whole state into a new array. */
+  byte[] createSnapshot();
+
+  /** Replaces the whole state. Never called between the start and the end of leadership. */
+  void restoreSnapshot(byte[] snapshot);
+}

@@ -1,0 +1,22 @@
+package io.rangelog.consensus.raft;
+
+import java.util.List;
+
+/**
+ * A durable list of opaque entries, which takes ownership of the arrays passed to it. Raft has one
+ * write in flight at a time. Callbacks run on the member's thread, never inline.
+ *
+ * <p>The store of a member must never be deleted or reset, even after its removal from the group: a
+ * member that has forgotten its log could help a candidate with an old membership win an election.
+ * If the store is lost or damaged, the broker must take a new disk ID.
+ */
+public interface RaftStore {
+  /** Returns the entries that were durable at start-up. Called once. */
+  List<byte[]> takeRecoveredEntries();
+
+  /** Appends one entry, which after a crash is present whole or not at all. */
+  void append(byte[] entry, Runnable onDurable);
+
+  /** Atomically replaces all earlier entries. */
+  void replace(List<byte[]> entries, Runnable onDurable);
+}

@@ -1,0 +1,16 @@
+package io.rangelog.consensus.swim;
+
+import io.rangelog.consensus.proto.SwimMessage;
+
+/** The environment of one {@link SwimNode}. Its methods may call only the node's getters. */
+public interface SwimHost {
+  /** Sends to another broker. The message may be lost, duplicated or reordered. */
+  void send(int brokerId, SwimMessage message);
+
+  /**
+   * The state or the payload of another member has changed.
+   *
+   * @param urgent false if only the payload changed, and only by routine updates
+   */
+  void onMemberChanged(SwimMember member, boolean urgent);
+}
