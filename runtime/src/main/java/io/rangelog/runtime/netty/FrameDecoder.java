@@ -1,0 +1,95 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Incrementally decodes one direction of a connection. Payload bytes go from the socket buffer
+ * directly into the array that the handler receives.
+ */
+final class FrameDecoder {
+  static final int HEADER_BYTES = Integer.BYTES + 1;
+
+  /** An incomplete payload occupies at most this multiple of its received bytes. */
+  private static final int MAX_ALLOCATION_FACTOR = 16;
+
+  private static final byte[] EMPTY = new byte[0];
+
+  private int magicByteCount;
+  private int maxPayloadBytes = Handshake.MAX_PAYLOAD_BYTES;
+  private long header;
+  private int headerByteCount;
+  private @Nullable FrameType type;
+  private int payloadLength;
+  private byte[] payload = EMPTY;
+  private int payloadByteCount;
+
+  static ByteBuf writeHeader(ByteBuf output, FrameType type, int payloadLength) {
+    return output.writeInt(payloadLength).writeByte(type.getCode());
+  }
+
+  /**
+   * Consumes {@code input} up to the end of the next frame.
+   *
+   * @return the type of the completed frame, after which the caller calls {@link #takePayload}; or
+   *     null if {@code input} is exhausted
+   */
+  @Nullable FrameType readFrame(ByteBuf input) {
+    if (type == null && !(readMagic(input) && readHeader(input))) {
+      return null;
+    }
+    int copiedBytes = Math.min(input.readableBytes(), payloadLength - payloadByteCount);
+    int receivedBytes = payloadByteCount + copiedBytes;
+    if (receivedBytes > payload.length) {
+      payload =
+          Arrays.copyOf(payload, Math.min(payloadLength, receivedBytes * MAX_ALLOCATION_FACTOR));
+    }
+    input.readBytes(payload, payloadByteCount, copiedBytes);
+    payloadByteCount = receivedBytes;
+    return receivedBytes == payloadLength ? type : null;
+  }
+
+  byte[] takePayload() {
+    byte[] completedPayload = payload;
+    payload = EMPTY;
+    payloadByteCount = 0;
+    type = null;
+    // The first frame is the handshake.
+    maxPayloadBytes = Limits.MAX_FRAME_BYTES;
+    return completedPayload;
+  }
+
+  private boolean readMagic(ByteBuf input) {
+    while (magicByteCount < Integer.BYTES && input.isReadable()) {
+      magicByteCount++;
+      if (input.readByte() != (byte) (Handshake.MAGIC >>> (Integer.SIZE - 8 * magicByteCount))) {
+        throw new MalformedDataException("the peer does not use the Rangelog protocol");
+      }
+    }
+    return magicByteCount == Integer.BYTES;
+  }
+
+  private boolean readHeader(ByteBuf input) {
+    while (headerByteCount < HEADER_BYTES) {
+      if (!input.isReadable()) {
+        return false;
+      }
+      header = header << 8 | input.readUnsignedByte();
+      headerByteCount++;
+    }
+    long declaredLength = header >>> 8;
+    if (declaredLength > maxPayloadBytes) {
+      throw new MalformedDataException(
+          "frame length " + declaredLength + " exceeds the limit of " + maxPayloadBytes + " bytes");
+    }
+    type = FrameType.fromCode((byte) header);
+    payloadLength = (int) declaredLength;
+    header = 0;
+    headerByteCount = 0;
+    return true;
+  }
+}

@@ -1,0 +1,257 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.HelloResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One side of a TCP connection. The connecting side also runs its half of the handshake here. */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int MIN_BUFFER_BYTES = 1 << 10;
+  private static final int MAX_SPARE_BUFFER_BYTES = 256 << 10;
+
+  private final NettyLoop loop;
+  private final String peerAddress;
+  private final FrameDecoder decoder;
+  private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>(2);
+
+  /** Null until the host name is resolved. */
+  private @Nullable Channel channel;
+
+  /** Null once the connection is closed. */
+  private @Nullable ConnectionHandler handler;
+
+  private EventLoop.@Nullable Timer handshakeTimer;
+  private boolean handshakeComplete;
+  private boolean closed;
+  private boolean readEnabled = true;
+  private boolean flushRequested;
+  private long unflushedBytes;
+  private long previousFlushBytes;
+  private long queuedBytes;
+
+  NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder) {
+    this.loop = loop;
+    this.peerAddress = peerAddress;
+    this.decoder = decoder;
+  }
+
+  /** Starts the connecting side, which {@link #attachChannel} and {@link #sendHello} continue. */
+  void startConnecting(ConnectionHandler connectionHandler, long timeoutNanos) {
+    handler = connectionHandler;
+    handshakeTimer =
+        loop.schedule(
+            timeoutNanos, () -> fail("no handshake within " + timeoutNanos / 1_000_000 + " ms"));
+  }
+
+  void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(this);
+  }
+
+  void sendHello(Hello hello) {
+    var unused = Objects.requireNonNull(channel).writeAndFlush(Handshake.encodeHello(hello));
+  }
+
+  /** Starts the listening side, on a channel whose HELLO frame was accepted. */
+  void startAccepted(
+      Channel acceptedChannel,
+      HelloResponse response,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    attachChannel(acceptedChannel);
+    var unused = acceptedChannel.write(Handshake.encodeResponse(response));
+    handshakeComplete = true;
+    ConnectionHandler createdHandler = handlerFactory.apply(this);
+    if (!closed) {
+      handler = createdHandler;
+      completeHandshake(createdHandler);
+    }
+  }
+
+  @Override
+  public void send(FrameType type, byte[] array, int offset, int length) {
+    if (length > Limits.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          type + " frame length " + length + " exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
+    }
+    if (closed) {
+      return;
+    }
+    int frameBytes = FrameDecoder.HEADER_BYTES + length;
+    ByteBuf buffer = unflushedBuffers.peekLast();
+    if (buffer == null || buffer.writableBytes() < frameBytes) {
+      // A further buffer in the same gathering write is cheaper than copying to grow this one.
+      long expectedBytes = Math.max(MIN_BUFFER_BYTES, Math.max(previousFlushBytes, unflushedBytes));
+      int capacity = Math.max(frameBytes, (int) Math.min(expectedBytes, MAX_SPARE_BUFFER_BYTES));
+      buffer = PooledByteBufAllocator.DEFAULT.directBuffer(capacity);
+      unflushedBuffers.add(buffer);
+    }
+    FrameDecoder.writeHeader(buffer, type, length).writeBytes(array, offset, length);
+    unflushedBytes += frameBytes;
+    queuedBytes += frameBytes;
+    requestFlush();
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    readEnabled = enabled;
+    if (handshakeComplete && !closed) {
+      Objects.requireNonNull(channel).config().setAutoRead(enabled);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    handler = null;
+    flush();
+    closed = true;
+    unflushedBuffers.forEach(ByteBuf::release);
+    unflushedBuffers.clear();
+    cancelHandshakeTimer();
+    if (channel != null) {
+      var unused = channel.close();
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void flush() {
+    flushRequested = false;
+    if (closed || !handshakeComplete) {
+      return;
+    }
+    Channel openChannel = Objects.requireNonNull(channel);
+    previousFlushBytes = unflushedBytes;
+    unflushedBytes = 0;
+    ByteBuf buffer;
+    while ((buffer = unflushedBuffers.poll()) != null) {
+      int sizeBytes = buffer.readableBytes();
+      openChannel
+          .write(buffer)
+          .addListener(
+              write -> {
+                queuedBytes -= sizeBytes;
+                if (!write.isSuccess()) {
+                  // The peer must receive a prefix, so no later buffer may follow a failed one.
+                  var unused = openChannel.close();
+                }
+              });
+    }
+    openChannel.flush();
+  }
+
+  void fail(String reason) {
+    fail(StatusCode.UNAVAILABLE, reason);
+  }
+
+  void fail(StatusCode code, String reason) {
+    String message = "connection to " + peerAddress + " failed: " + reason;
+    fail(Failure.newBuilder().setCode(code).setMessage(message).build());
+  }
+
+  private void fail(Failure failure) {
+    ConnectionHandler failedHandler = handler;
+    close();
+    if (failedHandler != null && !loop.isStopping()) {
+      loop.runGuarded(() -> failedHandler.onClose(failure));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      FrameType type;
+      while (handler != null && (type = decoder.readFrame(input)) != null) {
+        dispatchFrame(handler, type, decoder.takePayload());
+      }
+    } catch (MalformedDataException e) {
+      LOGGER.warn("Closing the connection to {}: {}", peerAddress, e.getMessage());
+      fail("malformed frame: " + e.getMessage());
+    } catch (Throwable error) {
+      close();
+      loop.reportFatalError(error);
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (!(error instanceof IOException)) {
+      loop.reportFatalError(error);
+    }
+    fail(String.valueOf(error.getMessage()));
+  }
+
+  private void dispatchFrame(ConnectionHandler receiver, FrameType type, byte[] payload) {
+    if (!handshakeComplete) {
+      HelloResponse response = Handshake.parseResponse(type, payload);
+      if (response.hasFailure()) {
+        fail(response.getFailure());
+      } else {
+        completeHandshake(receiver);
+      }
+    } else if (type == FrameType.HELLO || type == FrameType.HELLO_RESPONSE) {
+      throw new MalformedDataException("frame type " + type + " after the handshake");
+    } else {
+      receiver.onFrame(type, payload);
+    }
+  }
+
+  private void completeHandshake(ConnectionHandler receiver) {
+    handshakeComplete = true;
+    cancelHandshakeTimer();
+    setReadEnabled(readEnabled);
+    requestFlush();
+    receiver.onOpen();
+  }
+
+  private void cancelHandshakeTimer() {
+    if (handshakeTimer != null) {
+      handshakeTimer.cancel();
+      handshakeTimer = null;
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.requestFlush(this);
+    }
+  }
+}

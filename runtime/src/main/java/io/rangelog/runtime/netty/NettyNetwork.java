@@ -1,0 +1,183 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.util.NetUtil;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Creates TCP channels. Host names are resolved on separate threads, because that may block. */
+final class NettyNetwork implements Network {
+  private static final int MAX_CONCURRENT_RESOLUTIONS = 256;
+  private static final int MIN_READ_BYTES = 1 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** With {@link #MAX_READ_BYTES}, bounds the share of a loop pass that one connection takes. */
+  private static final int MAX_READS_PER_PASS = 8;
+
+  private final Transport transport;
+  private final long handshakeTimeoutNanos;
+  private final Supplier<NettyLoop> acceptorLoopFactory;
+  private final ExecutorService resolver;
+
+  NettyNetwork(
+      Transport transport,
+      long handshakeTimeoutNanos,
+      Supplier<NettyLoop> acceptorLoopFactory,
+      ThreadFactory resolverThreadFactory) {
+    this.transport = transport;
+    this.handshakeTimeoutNanos = handshakeTimeoutNanos;
+    this.acceptorLoopFactory = acceptorLoopFactory;
+    this.resolver =
+        new ThreadPoolExecutor(
+            0,
+            MAX_CONCURRENT_RESOLUTIONS,
+            10,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            resolverThreadFactory);
+  }
+
+  @Override
+  public Connection connect(
+      EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
+    NettyLoop nettyLoop = (NettyLoop) loop;
+    NettyConnection connection = new NettyConnection(nettyLoop, address, new FrameDecoder());
+    connection.startConnecting(handler, handshakeTimeoutNanos);
+    // Deferred, because an immediate failure must not call the handler inline.
+    loop.execute(() -> resolveAndConnect(nettyLoop, connection, address, hello));
+    return connection;
+  }
+
+  @Override
+  public void listen(String address, Function<Hello, Admission> acceptor) {
+    InetSocketAddress socketAddress = resolveAddress(HostAndPort.parse(address));
+    NettyLoop acceptorLoop = acceptorLoopFactory.get();
+    ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(acceptorLoop.getExecutor())
+            .channelFactory(channelFactory)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    configureChannel(channel);
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new AcceptedChannelHandler(
+                                acceptorLoop, channel, acceptor, handshakeTimeoutNanos));
+                  }
+                })
+            .bind(socketAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      Throwable cause = binding.cause();
+      String reason = socketAddress.isUnresolved() ? "unknown host" : cause.getMessage();
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": " + reason, new IOException(cause));
+    }
+  }
+
+  void stopResolver() {
+    resolver.shutdownNow();
+  }
+
+  private void resolveAndConnect(
+      NettyLoop loop, NettyConnection connection, String address, Hello hello) {
+    HostAndPort target;
+    try {
+      target = HostAndPort.parse(address);
+    } catch (IllegalArgumentException e) {
+      connection.fail(StatusCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
+      openChannel(loop, connection, resolveAddress(target), hello);
+      return;
+    }
+    try {
+      resolver.execute(
+          () -> {
+            InetSocketAddress socketAddress = resolveAddress(target);
+            loop.execute(() -> openChannel(loop, connection, socketAddress, hello));
+          });
+    } catch (RejectedExecutionException e) {
+      connection.fail(MAX_CONCURRENT_RESOLUTIONS + " name resolutions are already in progress");
+    }
+  }
+
+  private void openChannel(
+      NettyLoop loop, NettyConnection connection, InetSocketAddress target, Hello hello) {
+    if (connection.isClosed()) {
+      return;
+    }
+    if (target.isUnresolved()) {
+      connection.fail("unknown host");
+      return;
+    }
+    Channel channel;
+    try {
+      channel = transport.createChannel();
+    } catch (ChannelException e) {
+      // For example, the process has no free file descriptor.
+      connection.fail(String.valueOf(e.getMessage()));
+      return;
+    }
+    configureChannel(channel);
+    // Registration completes inline on the channel's own loop; if it fails, so does the connect.
+    var unused = loop.getExecutor().register(channel);
+    connection.attachChannel(channel);
+    channel
+        .connect(target)
+        .addListener(
+            attempt -> {
+              if (attempt.isSuccess()) {
+                connection.sendHello(hello);
+              } else {
+                connection.fail(String.valueOf(attempt.cause().getMessage()));
+              }
+            });
+  }
+
+  private static void configureChannel(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setAllocator(PooledByteBufAllocator.DEFAULT)
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, 16 * MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_PASS));
+  }
+
+  private static InetSocketAddress resolveAddress(HostAndPort address) {
+    return new InetSocketAddress(address.host(), address.port());
+  }
+}

@@ -1,0 +1,89 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Owns the threads and sockets of one broker or client. All of its threads are daemon threads. */
+public final class NettyRuntime implements AutoCloseable {
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  static {
+    if (System.getProperty("io.netty.leakDetection.level") == null) {
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+  }
+
+  private final String threadNamePrefix;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Transport transport;
+  private final NettyNetwork network;
+  private final List<NettyLoop> loops = new ArrayList<>();
+  private boolean closed;
+
+  /**
+   * Creates a runtime without threads.
+   *
+   * @param fatalErrorHandler receives, on the failing loop, each exception that escapes a task or a
+   *     connection handler
+   */
+  public NettyRuntime(String threadNamePrefix, Consumer<Throwable> fatalErrorHandler) {
+    this(threadNamePrefix, fatalErrorHandler, Transport.selectBest(), HANDSHAKE_TIMEOUT);
+  }
+
+  NettyRuntime(
+      String threadNamePrefix,
+      Consumer<Throwable> fatalErrorHandler,
+      Transport transport,
+      Duration handshakeTimeout) {
+    this.threadNamePrefix = threadNamePrefix;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.transport = transport;
+    this.network =
+        new NettyNetwork(
+            transport,
+            handshakeTimeout.toNanos(),
+            () -> createNettyLoop("acceptor"),
+            new DefaultThreadFactory(threadNamePrefix + "-resolver", true));
+  }
+
+  /** Creates a loop whose thread is named {@code <threadNamePrefix>-<name>}. */
+  public EventLoop createLoop(String name) {
+    return createNettyLoop(name);
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  /**
+   * Runs the tasks that are already queued, closes all sockets without calling their handlers, and
+   * waits for the threads to end. Later tasks and timers are dropped. May be called on a loop.
+   */
+  @Override
+  public void close() {
+    List<NettyLoop> stoppingLoops;
+    synchronized (this) {
+      closed = true;
+      stoppingLoops = List.copyOf(loops);
+      loops.clear();
+    }
+    stoppingLoops.forEach(NettyLoop::requestStop);
+    stoppingLoops.forEach(NettyLoop::waitUntilStopped);
+    network.stopResolver();
+  }
+
+  private synchronized NettyLoop createNettyLoop(String name) {
+    if (closed) {
+      throw new IllegalStateException("cannot create loop " + name + ": the runtime is closed");
+    }
+    NettyLoop loop = new NettyLoop(threadNamePrefix + "-" + name, transport, fatalErrorHandler);
+    loops.add(loop);
+    return loop;
+  }
+}

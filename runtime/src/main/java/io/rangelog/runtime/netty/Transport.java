@@ -1,0 +1,49 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** The operating system interface. NIO rounds timers up to whole milliseconds; epoll does not. */
+enum Transport {
+  EPOLL,
+  NIO;
+
+  private static final int FIRST_JDK_WITH_JNI_WARNING = 24;
+
+  static Transport selectBest() {
+    return isNativeAccessEnabled() && Epoll.isAvailable() ? EPOLL : NIO;
+  }
+
+  /** Loading a native library without {@code --enable-native-access} would print a warning. */
+  private static boolean isNativeAccessEnabled() {
+    if (Runtime.version().feature() < FIRST_JDK_WITH_JNI_WARNING) {
+      return true;
+    }
+    try {
+      return (boolean)
+          Module.class.getMethod("isNativeAccessEnabled").invoke(Channel.class.getModule());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Module.isNativeAccessEnabled is not accessible", e);
+    }
+  }
+
+  IoHandlerFactory createIoHandlerFactory() {
+    return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  Channel createChannel() {
+    return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  ServerChannel createServerChannel() {
+    return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+}
