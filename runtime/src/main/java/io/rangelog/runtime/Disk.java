@@ -1,0 +1,51 @@
+package io.rangelog.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat data directory. File operations block, so after start-up they are called only from work
+ * on a {@link DiskQueue}. A power loss may drop, tear or reorder whatever was not synced: file
+ * contents are synced by {@link #syncFiles}, and names by {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** How a file is opened. */
+  enum OpenMode {
+    /** Throws {@link java.nio.file.NoSuchFileException} if the file is missing. */
+    EXISTING,
+    /** Creates the file if it is missing. */
+    CREATE,
+    /** Like CREATE, and bypasses the page cache. Offsets, lengths and buffers must be aligned. */
+    CREATE_DIRECT
+  }
+
+  /** Opens a file for reading and writing. */
+  DiskFile open(String name, OpenMode mode) throws IOException;
+
+  /** Returns the file names, sorted. */
+  List<String> listFiles() throws IOException;
+
+  /** Atomically renames a file, replacing any file called {@code targetName}. */
+  void rename(String sourceName, String targetName) throws IOException;
+
+  /** Deletes the file if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Makes the contents and sizes of {@code files} durable, with concurrent fsyncs. */
+  void syncFiles(List<DiskFile> files) throws IOException;
+
+  /** Makes earlier creations, renames and deletions durable. */
+  void syncDirectory() throws IOException;
+
+  /** Returns the alignment of direct I/O, a power of two. A write may tear at its multiples. */
+  int getAlignmentBytes();
+
+  /** Allocates a zeroed buffer for direct I/O. {@code capacityBytes} must be aligned. */
+  ByteBuffer allocateBuffer(int capacityBytes);
+
+  DiskQueue createQueue(String name);
+
+  /** Returns a time that never decreases. Any thread may call this. */
+  long getMonotonicNanos();
+}

@@ -1,0 +1,70 @@
+package io.rangelog.runtime.file;
+
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.runtime.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** A {@link DiskFile} over a file channel. */
+final class ChannelFile implements DiskFile {
+  private final Path path;
+  private final FileChannel channel;
+  private final Consumer<ChannelFile> onClose;
+
+  ChannelFile(Path path, FileChannel channel, Consumer<ChannelFile> onClose) {
+    this.path = path;
+    this.channel = channel;
+    this.onClose = onClose;
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only as text, which depends on the locale. */
+  static IOException classifyFailure(Path path, IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    boolean full =
+        message.contains("No space left")
+            || message.contains("quota exceeded")
+            || path.resolveSibling(".").toFile().getUsableSpace() == 0;
+    return full ? new DiskFullException("no space for " + path + ": " + message) : failure;
+  }
+
+  @Override
+  public void read(ByteBuffer target, long offset) throws IOException {
+    while (target.hasRemaining()) {
+      int count = channel.read(target, offset);
+      offset += count;
+      // Direct I/O refuses a further read at the unaligned end of a file.
+      if (count < 0 || (target.hasRemaining() && offset >= channel.size())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void write(ByteBuffer source, long offset) throws IOException {
+    try {
+      while (source.hasRemaining()) {
+        offset += channel.write(source, offset);
+      }
+    } catch (IOException e) {
+      throw classifyFailure(path, e);
+    }
+  }
+
+  @Override
+  public long getSizeBytes() throws IOException {
+    return channel.size();
+  }
+
+  void syncData() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public void close() throws IOException {
+    onClose.accept(this);
+    channel.close();
+  }
+}

@@ -1,0 +1,315 @@
+package io.rangelog.runtime.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.DiskQueue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Disk} in a directory of the local file system. Each queue has its own thread. */
+public final class FileDisk implements Disk, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+  private static final String LOCK_FILE_NAME = "lock";
+  private static final int ALIGNMENT_BYTES = 4096;
+  private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
+  private static final long CLOSE_TIMEOUT_SECONDS = 10;
+  private static final OpenOption[] EXISTING_OPTIONS = {READ, WRITE};
+  private static final OpenOption[] CREATE_OPTIONS = {READ, WRITE, CREATE};
+
+  private final Path directory;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final FileChannel lockChannel;
+  private final OpenOption[] directOptions;
+  private final ExecutorService syncExecutor =
+      Executors.newCachedThreadPool(createThreadFactory("fsync"));
+  private final List<ExecutorService> queueExecutors = new CopyOnWriteArrayList<>();
+  private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean stopped = new AtomicBoolean();
+  private volatile long fsyncDelayNanos;
+
+  /**
+   * Creates {@code dataDirectory} if needed, and locks it.
+   *
+   * @param fsyncDelay added to every fsync, to imitate a slower device
+   * @param fatalErrorHandler receives the first failure of queued work, on a disk thread
+   * @throws IOException if the directory is unusable or in use by another process
+   */
+  public FileDisk(Path dataDirectory, Duration fsyncDelay, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this.directory = dataDirectory.toAbsolutePath();
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.fsyncDelayNanos = fsyncDelay.toNanos();
+    createDurableDirectory(directory);
+    Path lockPath = directory.resolve(LOCK_FILE_NAME);
+    // Closing any descriptor of a file releases its POSIX lock, so the probe comes first.
+    this.directOptions = probeDirectOptions(lockPath);
+    this.lockChannel = FileChannel.open(lockPath, CREATE_OPTIONS);
+    if (!tryLock(lockChannel)) {
+      lockChannel.close();
+      throw new IOException("data directory " + directory + " is in use by another broker");
+    }
+  }
+
+  /** Changes the delay of later fsyncs. Any thread may call this. */
+  public void setFsyncDelay(Duration fsyncDelay) {
+    fsyncDelayNanos = fsyncDelay.toNanos();
+  }
+
+  @Override
+  public DiskFile open(String name, OpenMode mode) throws IOException {
+    Path path = directory.resolve(name);
+    OpenOption[] options =
+        switch (mode) {
+          case EXISTING -> EXISTING_OPTIONS;
+          case CREATE -> CREATE_OPTIONS;
+          case CREATE_DIRECT -> directOptions;
+        };
+    try {
+      ChannelFile file = new ChannelFile(path, FileChannel.open(path, options), openFiles::remove);
+      openFiles.add(file);
+      return file;
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw ChannelFile.classifyFailure(path, e);
+    }
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !name.equals(LOCK_FILE_NAME))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void rename(String sourceName, String targetName) throws IOException {
+    Path target = directory.resolve(targetName);
+    try {
+      Files.move(directory.resolve(sourceName), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw ChannelFile.classifyFailure(target, e);
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncFiles(List<DiskFile> files) throws IOException {
+    if (files.isEmpty()) {
+      return;
+    }
+    List<CompletableFuture<Void>> others = new ArrayList<>();
+    for (DiskFile file : files.subList(1, files.size())) {
+      others.add(CompletableFuture.runAsync(() -> syncFileUnchecked(file), syncExecutor));
+    }
+    syncFile(files.get(0));
+    try {
+      others.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw new IOException("fsync failed in " + directory, e.getCause());
+    }
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    sleepNanos(fsyncDelayNanos);
+    forceDirectory(directory);
+  }
+
+  @Override
+  public int getAlignmentBytes() {
+    return ALIGNMENT_BYTES;
+  }
+
+  @Override
+  public ByteBuffer allocateBuffer(int capacityBytes) {
+    return ByteBuffer.allocateDirect(capacityBytes + ALIGNMENT_BYTES)
+        .alignedSlice(ALIGNMENT_BYTES)
+        .slice(0, capacityBytes);
+  }
+
+  @Override
+  public DiskQueue createQueue(String name) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            THREAD_IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    queueExecutors.add(executor);
+    return (work, onComplete) -> executor.execute(() -> runWork(work, onComplete));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  /** Waits for running work, drops queued work and unlocks the directory. It syncs nothing. */
+  @Override
+  public void close() throws IOException {
+    stopped.set(true);
+    queueExecutors.forEach(ExecutorService::shutdown);
+    try {
+      for (ExecutorService executor : queueExecutors) {
+        if (!executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+          throw new IOException(
+              "disk work in " + directory + " exceeded " + CLOSE_TIMEOUT_SECONDS + " s");
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while closing " + directory, e);
+    }
+    syncExecutor.shutdown();
+    for (ChannelFile file : List.copyOf(openFiles)) {
+      file.close();
+    }
+    lockChannel.close();
+  }
+
+  private void runWork(DiskQueue.Work work, Runnable onComplete) {
+    try {
+      runUntilSpaceSuffices(work);
+      if (!stopped.get()) {
+        onComplete.run();
+      }
+    } catch (Throwable failure) {
+      if (!stopped.getAndSet(true)) {
+        fatalErrorHandler.accept(failure);
+      }
+    }
+  }
+
+  private void runUntilSpaceSuffices(DiskQueue.Work work) throws IOException {
+    for (boolean firstAttempt = true; !stopped.get(); firstAttempt = false) {
+      try {
+        work.run();
+        return;
+      } catch (DiskFullException e) {
+        if (firstAttempt) {
+          LOGGER.warn("Waiting for free disk space: {}", e.getMessage());
+        }
+        sleepNanos(DiskQueue.DISK_FULL_RETRY_NANOS);
+      }
+    }
+  }
+
+  private void syncFile(DiskFile file) throws IOException {
+    sleepNanos(fsyncDelayNanos);
+    ((ChannelFile) file).syncData();
+  }
+
+  private void syncFileUnchecked(DiskFile file) {
+    try {
+      syncFile(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void sleepNanos(long durationNanos) {
+    long deadlineNanos = System.nanoTime() + durationNanos;
+    for (long remaining = durationNanos; remaining > 0; ) {
+      LockSupport.parkNanos(remaining);
+      remaining = deadlineNanos - System.nanoTime();
+    }
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return task -> {
+      Thread thread = new Thread(task, "disk-" + name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  private static void createDurableDirectory(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      createDurableDirectory(parent);
+      Files.createDirectories(path);
+      forceDirectory(parent);
+    }
+  }
+
+  private static void forceDirectory(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  /** Returns the options for direct I/O, or buffered ones if the file system has none. */
+  private static OpenOption[] probeDirectOptions(Path path) throws IOException {
+    FileChannel.open(path, CREATE_OPTIONS).close();
+    try {
+      // Naming this class in source causes a javac warning that cannot be suppressed.
+      Object direct =
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+      OpenOption[] options = {READ, WRITE, CREATE, (OpenOption) direct};
+      FileChannel.open(path, options).close();
+      long blockBytes = Files.getFileStore(path).getBlockSize();
+      if (ALIGNMENT_BYTES % blockBytes != 0) {
+        throw new IOException("block size " + blockBytes + " does not divide " + ALIGNMENT_BYTES);
+      }
+      return options;
+    } catch (ReflectiveOperationException | IOException | UnsupportedOperationException e) {
+      LOGGER.info("Using buffered I/O in {}: {}", path.getParent(), e.toString());
+      return CREATE_OPTIONS;
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.rangelog.simulated;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The contents of one file of a {@link SimulatedDisk}: as read, and as a power loss leaves them.
+ */
+final class SimulatedFile {
+  private Image visible = new Image();
+  private Image durable = new Image();
+  private final List<Write> unsyncedWrites = new ArrayList<>();
+
+  /** A write that has reached the page cache. */
+  record Write(int offset, ByteBuffer bytes) {}
+
+  int getSizeBytes() {
+    return visible.size;
+  }
+
+  void read(ByteBuffer target, long offset) {
+    if (offset < visible.size) {
+      int length = Math.min(target.remaining(), visible.size - (int) offset);
+      target.put(visible.bytes, (int) offset, length);
+    }
+  }
+
+  /** Shows {@code write} to the running process. It survives nothing until {@link #cacheWrite}. */
+  void showWrite(Write write) {
+    visible.apply(write);
+  }
+
+  void cacheWrite(Write write) {
+    unsyncedWrites.add(write);
+  }
+
+  void sync() {
+    unsyncedWrites.forEach(durable::apply);
+    unsyncedWrites.clear();
+  }
+
+  /** Forgets the writes that the process had not finished. */
+  void reloadFromCache() {
+    visible = durable.copy();
+    unsyncedWrites.forEach(visible::apply);
+  }
+
+  /** Keeps none, all or a random subset of the unsynced sectors, and drops the rest. */
+  void tearUnsyncedWrites(RandomGenerator random, int sectorBytes) {
+    double keepProbability = new double[] {0, 0.5, 0.9, 1}[random.nextInt(4)];
+    for (Write write : unsyncedWrites) {
+      int length = write.bytes().capacity();
+      for (int start = 0; start < length; ) {
+        int offset = write.offset() + start;
+        int count = Math.min(length - start, sectorBytes - offset % sectorBytes);
+        if (random.nextDouble() < keepProbability) {
+          durable.apply(new Write(offset, write.bytes().slice(start, count)));
+        }
+        start += count;
+      }
+    }
+    unsyncedWrites.clear();
+  }
+
+  void flipBit(long bitIndex) {
+    visible.flipBit(bitIndex);
+    durable.flipBit(bitIndex);
+  }
+
+  void truncate(int sizeBytes) {
+    sync();
+    durable.size = Math.min(durable.size, sizeBytes);
+    durable = durable.copy();
+    reloadFromCache();
+  }
+
+  SimulatedFile copyDurableState() {
+    SimulatedFile copy = new SimulatedFile();
+    copy.durable = durable.copy();
+    copy.reloadFromCache();
+    return copy;
+  }
+
+  private static final class Image {
+    private byte[] bytes = new byte[0];
+    private int size;
+
+    void apply(Write write) {
+      int length = write.bytes().capacity();
+      size = Math.max(size, write.offset() + length);
+      if (size > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
+      }
+      write.bytes().get(0, bytes, write.offset(), length);
+    }
+
+    void flipBit(long bitIndex) {
+      if (bitIndex / Byte.SIZE < size) {
+        bytes[(int) (bitIndex / Byte.SIZE)] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      }
+    }
+
+    Image copy() {
+      Image copy = new Image();
+      copy.bytes = Arrays.copyOf(bytes, size);
+      copy.size = size;
+      return copy;
+    }
+  }
+}
