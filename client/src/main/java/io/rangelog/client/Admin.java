@@ -1,0 +1,93 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.Futures.awaitResult;
+
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.SealList;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Operator calls, in the message types of {@code control.proto}. Thread-safe. Each call is retried
+ * until {@link ClientConfig#requestTimeout} and applied at most once; a change that fails with
+ * {@link ErrorCode#TIMEOUT} may have been applied. Failures are {@link RangelogException}s.
+ */
+public interface Admin {
+  /** Returns one broker's view of the cluster. */
+  default ClusterStatus getClusterStatus() {
+    return awaitResult(getClusterStatusAsync());
+  }
+
+  CompletableFuture<ClusterStatus> getClusterStatusAsync();
+
+  /** Returns the sorted topic names of all shards. */
+  default List<String> listTopics() {
+    return awaitResult(listTopicsAsync());
+  }
+
+  CompletableFuture<List<String>> listTopicsAsync();
+
+  /** Creates a topic with the default range count and settings. */
+  default TopicState createTopic(String topic) {
+    return createTopic(topic, 0, TopicSettings.getDefaultInstance());
+  }
+
+  /** Creates a topic. A {@code rangeCount} of 0 and absent settings select the defaults. */
+  default TopicState createTopic(String topic, int rangeCount, TopicSettings settings) {
+    return awaitResult(createTopicAsync(topic, rangeCount, settings));
+  }
+
+  CompletableFuture<TopicState> createTopicAsync(
+      String topic, int rangeCount, TopicSettings settings);
+
+  /** Changes the settings that are present in {@code settings}. */
+  default TopicState alterTopic(String topic, TopicSettings settings) {
+    return awaitResult(alterTopicAsync(topic, settings));
+  }
+
+  CompletableFuture<TopicState> alterTopicAsync(String topic, TopicSettings settings);
+
+  /** Deletes a topic and its records, and returns its last state. */
+  default TopicState deleteTopic(String topic) {
+    return awaitResult(deleteTopicAsync(topic));
+  }
+
+  CompletableFuture<TopicState> deleteTopicAsync(String topic);
+
+  /** Returns settings and counters, and with {@code includeRanges} also ranges and streams. */
+  default TopicState describeTopic(String topic, boolean includeRanges) {
+    return awaitResult(describeTopicAsync(topic, includeRanges));
+  }
+
+  CompletableFuture<TopicState> describeTopicAsync(String topic, boolean includeRanges);
+
+  /**
+   * Forces splits, merges or handoffs, and returns the topic's state when all are done. The request
+   * timeout restarts whenever one of them completes.
+   */
+  default TopicState forceOperations(String topic, ForceOperations operations) {
+    return awaitResult(forceOperationsAsync(topic, operations));
+  }
+
+  default TopicState forceOperations(String topic, ForceOperations.Kind kind, int count) {
+    return awaitResult(forceOperationsAsync(topic, kind, count));
+  }
+
+  default CompletableFuture<TopicState> forceOperationsAsync(
+      String topic, ForceOperations.Kind kind, int count) {
+    return forceOperationsAsync(
+        topic, ForceOperations.newBuilder().setKind(kind).setCount(count).build());
+  }
+
+  CompletableFuture<TopicState> forceOperationsAsync(String topic, ForceOperations operations);
+
+  /** Returns retained seals whose number is above {@code afterSealNumber}, oldest first. */
+  default List<SealList.Seal> listSeals(String topic, long afterSealNumber) {
+    return awaitResult(listSealsAsync(topic, afterSealNumber));
+  }
+
+  CompletableFuture<List<SealList.Seal>> listSealsAsync(String topic, long afterSealNumber);
+}

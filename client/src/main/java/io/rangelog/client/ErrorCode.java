@@ -1,0 +1,36 @@
+package io.rangelog.client;
+
+/** The cause of a {@link RangelogException}. */
+public enum ErrorCode {
+  /** Retention may have deleted a record after the cursor. */
+  CURSOR_EXPIRED,
+  /** The text or bytes are not an intact cursor of a supported version. */
+  CURSOR_DAMAGED,
+  /** The cursor belongs to a topic of another name. */
+  CURSOR_WRONG_TOPIC,
+  /** The cursor belongs to a deleted topic of the same name, or to that name in another cluster. */
+  CURSOR_TOPIC_DELETED,
+  /** The record was not appended now, and its sequence is too old to tell whether it was before. */
+  STALE_SEQUENCE,
+  /** The producer ID is new, and the broker holds its limit of IDs. */
+  TOO_MANY_PRODUCERS,
+  TOPIC_NOT_FOUND,
+  TOPIC_ALREADY_EXISTS,
+  /** The key or the whole record exceeds its size limit. */
+  RECORD_TOO_LARGE,
+  /** The send buffer is full, and the send was not allowed to block. */
+  BUFFER_FULL,
+  /** The key's range is unavailable, and waiting records have used their share of the buffer. */
+  KEY_UNAVAILABLE,
+  TIMEOUT,
+  /** A broker refused the request's arguments. */
+  INVALID_ARGUMENT,
+  /** The broker and the client have no protocol version in common. */
+  UNSUPPORTED_VERSION,
+  /** The client, producer or consumer is closed. */
+  CLOSED,
+  /** The calling thread was interrupted while it was blocked. Its interrupt flag stays set. */
+  INTERRUPTED,
+  /** A defect in the client or a broker. */
+  INTERNAL
+}

@@ -1,0 +1,88 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.Futures.awaitResult;
+
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The connections, threads and send buffer that producers and consumers share. Thread-safe; a
+ * process normally has one. Methods fail with {@link RangelogException}.
+ */
+public interface RangelogClient extends AutoCloseable {
+  /** Connects with default settings; {@code bootstrap} has the form {@code HOST:PORT[,...]}. */
+  static RangelogClient connect(String bootstrap) {
+    return connect(ClientConfig.createDefault(bootstrap));
+  }
+
+  /** Starts the I/O threads. Brokers are first contacted by the first call that needs them. */
+  static RangelogClient connect(ClientConfig config) {
+    return java.util.Optional.<RangelogClient>empty().orElseThrow(); // Implementation follows.
+  }
+
+  /**
+   * Builds a client on one loop, which the caller owns. A simulation uses only the non-blocking
+   * methods.
+   */
+  static RangelogClient create(ClientConfig config, EventLoop loop, Network network) {
+    return create(config, List.of(loop), network);
+  }
+
+  /**
+   * Builds a client on loops that the caller owns and may share between clients. {@link
+   * ClientConfig#ioThreadCount} is ignored.
+   */
+  static RangelogClient create(ClientConfig config, List<EventLoop> loops, Network network) {
+    return java.util.Optional.<RangelogClient>empty().orElseThrow(); // Implementation follows.
+  }
+
+  /** Creates a producer with a random ID and automatic sequences, for an existing topic. */
+  default Producer createProducer(String topic) {
+    return awaitResult(createProducerAsync(topic));
+  }
+
+  /** Creates a producer with a caller-chosen ID. It is a small object without a connection. */
+  default SequencedProducer createProducer(String topic, String producerId) {
+    return awaitResult(createProducerAsync(topic, producerId));
+  }
+
+  CompletableFuture<Producer> createProducerAsync(String topic);
+
+  CompletableFuture<SequencedProducer> createProducerAsync(String topic, String producerId);
+
+  default Consumer createConsumer(String topic, StartPosition start) {
+    return createConsumer(topic, start, ConsumerOptions.createDefault());
+  }
+
+  /**
+   * Creates a consumer, and returns when its start and its optional end are fixed. A cursor of
+   * another topic fails here; an expired one fails in a poll.
+   */
+  default Consumer createConsumer(String topic, StartPosition start, ConsumerOptions options) {
+    return awaitResult(createConsumerAsync(topic, start, options));
+  }
+
+  CompletableFuture<Consumer> createConsumerAsync(
+      String topic, StartPosition start, ConsumerOptions options);
+
+  /** Returns the cursor that {@code start} means now, for example to split it among workers. */
+  default Cursor resolveCursor(String topic, StartPosition start) {
+    return awaitResult(resolveCursorAsync(topic, start));
+  }
+
+  CompletableFuture<Cursor> resolveCursorAsync(String topic, StartPosition start);
+
+  Admin getAdmin();
+
+  /**
+   * Refuses new calls, waits until all sends have completed (at most the send timeout), then fails
+   * other pending calls and closes all consumers and connections.
+   */
+  CompletableFuture<Void> closeAsync();
+
+  /** The blocking form of {@link #closeAsync}, which also stops the threads of {@link #connect}. */
+  @Override
+  void close();
+}

@@ -1,0 +1,23 @@
+package io.rangelog.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed client operation. The message starts with the error code. */
+public class RangelogException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  public RangelogException(ErrorCode code, String detail) {
+    this(code, detail, null);
+  }
+
+  public RangelogException(ErrorCode code, String detail, @Nullable Throwable cause) {
+    super(code + ": " + detail, cause);
+    this.code = code;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+}

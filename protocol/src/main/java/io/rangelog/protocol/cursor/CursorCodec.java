@@ -1,0 +1,134 @@
+package io.rangelog.protocol.cursor;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The byte format of a {@link TopicCursor}.
+ *
+ * <pre>
+ * int8   format version
+ * int64  topic ID
+ * int32  topic name hash
+ * varint highest position
+ * steps that cover the hash space in order, each:
+ *   int8   bits 0 to 5: trailing zero bits of the step's hash count, or 63 for the last step
+ *          bit 6: the step is outside the key slice
+ *   varint hash count without its trailing zero bits; absent in the last step
+ *   varint highest position minus the step's position; absent outside the key slice
+ * int32  CRC32C of all preceding bytes
+ * </pre>
+ */
+public final class CursorCodec {
+  private static final int VERSION = 1;
+  private static final int SHIFT_MASK = 0x3f;
+  private static final int LAST_STEP = SHIFT_MASK;
+  private static final int MAX_SHIFT = LAST_STEP - 1;
+  private static final int ABSENT_FLAG = 0x40;
+
+  /** Bit 7 of a step's first byte: the top bit of a hash count that exceeds a 63-bit varint. */
+  private static final int TOP_BIT_FLAG = 0x80;
+
+  private CursorCodec() {}
+
+  public static byte[] encode(TopicCursor cursor) {
+    List<IntervalMap.Entry<Long>> entries = cursor.positions().getEntries();
+    long highestPosition = 0;
+    for (IntervalMap.Entry<Long> entry : entries) {
+      highestPosition = Math.max(highestPosition, entry.value());
+    }
+    WireWriter writer = new WireWriter();
+    writer.writeByte(VERSION).writeLong(cursor.topicId()).writeInt(cursor.topicNameHash());
+    writer.writeVarint(highestPosition);
+    long first = 0;
+    for (IntervalMap.Entry<Long> entry : entries) {
+      if (entry.interval().first() != first) {
+        writeStep(writer, new HashInterval(first, entry.interval().first() - 1), ABSENT_FLAG);
+      }
+      writeStep(writer, entry.interval(), 0);
+      writer.writeVarint(highestPosition - entry.value());
+      first = entry.interval().last() + 1;
+    }
+    if (first != 0) {
+      writeStep(writer, new HashInterval(first, -1), ABSENT_FLAG);
+    }
+    return writer.writeInt(computeChecksum(writer.getArray(), writer.getSize())).toByteArray();
+  }
+
+  /** Decodes {@code bytes}, or throws {@link MalformedDataException} if they are damaged. */
+  public static TopicCursor decode(byte[] bytes) {
+    int contentLength = bytes.length - Integer.BYTES;
+    if (contentLength < 1
+        || new WireReader(bytes, contentLength, Integer.BYTES).readInt()
+            != computeChecksum(bytes, contentLength)) {
+      throw new MalformedDataException("checksum mismatch in cursor of " + bytes.length + " bytes");
+    }
+    WireReader reader = new WireReader(bytes, 0, contentLength);
+    byte version = reader.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException("cursor has version " + version + ", expected " + VERSION);
+    }
+    long topicId = reader.readLong();
+    int topicNameHash = reader.readInt();
+    long highestPosition = reader.readVarint();
+    IntervalMap<Long> positions = new IntervalMap<>();
+    long first = 0;
+    do {
+      int tag = reader.readByte();
+      HashInterval interval = readInterval(reader, tag, first);
+      positions.put(interval, readPosition(reader, tag, highestPosition));
+      first = interval.last() + 1;
+    } while (first != 0);
+    if (reader.hasRemaining() || positions.isEmpty()) {
+      throw new MalformedDataException("cursor has trailing bytes or an empty key slice");
+    }
+    return new TopicCursor(topicId, topicNameHash, positions);
+  }
+
+  private static void writeStep(WireWriter writer, HashInterval interval, int flags) {
+    if (interval.last() == -1) {
+      writer.writeByte(flags | LAST_STEP);
+      return;
+    }
+    long hashCount = interval.last() - interval.first() + 1;
+    int shift = Math.min(MAX_SHIFT, Long.numberOfTrailingZeros(hashCount));
+    long shiftedCount = hashCount >>> shift;
+    writer.writeByte(flags | shift | (shiftedCount < 0 ? TOP_BIT_FLAG : 0));
+    writer.writeVarint(shiftedCount & Long.MAX_VALUE);
+  }
+
+  private static HashInterval readInterval(WireReader reader, int tag, long first) {
+    int shift = tag & SHIFT_MASK;
+    if (shift == LAST_STEP) {
+      return new HashInterval(first, -1);
+    }
+    long shiftedCount = reader.readVarint() | ((tag & TOP_BIT_FLAG) != 0 ? Long.MIN_VALUE : 0);
+    if (shiftedCount == 0 || Long.numberOfLeadingZeros(shiftedCount) < shift) {
+      throw new MalformedDataException("invalid hash count " + shiftedCount + " << " + shift);
+    }
+    return new HashInterval(first, first + (shiftedCount << shift) - 1);
+  }
+
+  private static @Nullable Long readPosition(WireReader reader, int tag, long highestPosition) {
+    if ((tag & ABSENT_FLAG) != 0) {
+      return null;
+    }
+    long position = highestPosition - reader.readVarint();
+    if (position < 0) {
+      throw new MalformedDataException("cursor position " + position + " is negative");
+    }
+    return position;
+  }
+
+  private static int computeChecksum(byte[] array, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,111 @@
+package io.rangelog.protocol.cursor;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A step function from key hashes of one topic to positions: every record at or below it is
+ * consumed. Hashes without a position are outside the cursor's key slice.
+ *
+ * @param topicNameHash distinguishes another topic from a deleted topic of the same name
+ * @param positions not empty, not negative, and not modified after construction
+ */
+public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> positions) {
+  public static final int MAX_SLICE_COUNT = 1 << 16;
+
+  /** Slices are equal to within 2^-12 of their size, which keeps their boundaries short. */
+  private static final int SLICE_PRECISION_BITS = 12;
+
+  public TopicCursor {
+    if (positions.isEmpty()) {
+      throw new IllegalArgumentException("positions must not be empty");
+    }
+  }
+
+  public static int hashTopicName(String topicName) {
+    return (int) Hashes.hashKey(topicName.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the key slice. */
+  public IntervalSet getIntervals() {
+    return positions.findIntervals(position -> true);
+  }
+
+  public TopicCursor withPositions(IntervalMap<Long> newPositions) {
+    return new TopicCursor(topicId, topicNameHash, newPositions);
+  }
+
+  /**
+   * Restricts this cursor to disjoint key slices of nearly equal size, in hash order. The
+   * boundaries depend only on this cursor's key slice and {@code sliceCount}, not on positions.
+   */
+  public List<TopicCursor> split(int sliceCount) {
+    IntervalSet intervals = getIntervals();
+    BigInteger hashCount = BigInteger.ZERO;
+    for (HashInterval interval : intervals) {
+      hashCount = hashCount.add(countHashes(interval));
+    }
+    int maxSliceCount = hashCount.min(BigInteger.valueOf(MAX_SLICE_COUNT)).intValueExact();
+    if (sliceCount < 1 || sliceCount > maxSliceCount) {
+      throw new IllegalArgumentException(
+          "sliceCount must be from 1 to " + maxSliceCount + ", but is " + sliceCount);
+    }
+    BigInteger divisor = BigInteger.valueOf(sliceCount);
+    int zeroBitCount =
+        Math.max(0, hashCount.divide(divisor).bitLength() - SLICE_PRECISION_BITS - 2);
+    List<TopicCursor> slices = new ArrayList<>();
+    long first = 0;
+    for (int i = 1; i < sliceCount; i++) {
+      BigInteger rank = hashCount.multiply(BigInteger.valueOf(i)).divide(divisor);
+      long next = findHash(intervals, rank.shiftRight(zeroBitCount).shiftLeft(zeroBitCount));
+      slices.add(restrictTo(new HashInterval(first, next - 1)));
+      first = next;
+    }
+    slices.add(restrictTo(new HashInterval(first, -1)));
+    return slices;
+  }
+
+  /** Returns the pointwise maximum with a cursor of the same topic, over both key slices. */
+  public TopicCursor merge(TopicCursor other) {
+    if (other.topicId != topicId) {
+      throw new IllegalArgumentException(
+          String.format("topic IDs %016x and %016x differ", topicId, other.topicId));
+    }
+    IntervalMap<Long> merged = new IntervalMap<>(positions);
+    for (IntervalMap.Entry<Long> entry : other.positions.getEntries()) {
+      merged.update(entry.interval(), 0L, position -> Math.max(position, entry.value()));
+    }
+    return withPositions(merged);
+  }
+
+  private TopicCursor restrictTo(HashInterval interval) {
+    IntervalMap<Long> restricted = new IntervalMap<>();
+    for (IntervalMap.Entry<Long> entry : positions.getEntries(interval)) {
+      restricted.put(entry.interval(), entry.value());
+    }
+    return withPositions(restricted);
+  }
+
+  /** Returns the member of {@code intervals} that has {@code rank} members below it. */
+  private static long findHash(IntervalSet intervals, BigInteger rank) {
+    BigInteger remaining = rank;
+    for (HashInterval interval : intervals) {
+      if (remaining.compareTo(countHashes(interval)) < 0) {
+        return interval.first() + remaining.longValue();
+      }
+      remaining = remaining.subtract(countHashes(interval));
+    }
+    throw new IllegalStateException("rank " + rank + " is outside " + intervals);
+  }
+
+  private static BigInteger countHashes(HashInterval interval) {
+    return new BigInteger(Long.toUnsignedString(interval.last() - interval.first()))
+        .add(BigInteger.ONE);
+  }
+}
