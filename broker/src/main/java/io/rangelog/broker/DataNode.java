@@ -1,0 +1,109 @@
+package io.rangelog.broker;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.data.ReportSender;
+import io.rangelog.broker.data.TransferClient;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.leader.FollowerLinks;
+import io.rangelog.broker.leader.LeaderServices;
+import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.broker.leader.StreamLeader;
+import io.rangelog.broker.produce.ProduceService;
+import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.replica.LeaderConnection;
+import io.rangelog.broker.replica.ReplicaStore;
+import io.rangelog.broker.replica.StreamReplica;
+import io.rangelog.broker.replica.TransferServer;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+
+/** Wires the parts that run on the data loop, and dispatches commands and connections to them. */
+final class DataNode {
+  private final DataContext context;
+  private final TransferClient transferClient;
+  private final ProducerStates producerStates;
+  private final ReplicaStore replicas;
+  private final LeaderServices leaderServices;
+  private final ProduceService produceService;
+  private final LoadSampler loadSampler;
+
+  DataNode(DataContext context, DeliveryService delivery) {
+    this.context = context;
+    ReportSender reportSender = new ReportSender(context);
+    LeaderTotals totals = new LeaderTotals();
+    transferClient = new TransferClient(context);
+    producerStates = new ProducerStates(context, transferClient);
+    replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender);
+    leaderServices =
+        new LeaderServices(
+            context, new FollowerLinks(context), producerStates, reportSender, totals);
+    produceService = new ProduceService(context, totals);
+    loadSampler = new LoadSampler(context, totals, replicas, delivery);
+  }
+
+  void start() {
+    replicas.recoverStreams();
+    context.loop().scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
+  }
+
+  long getClusterId() {
+    return context.clusterId();
+  }
+
+  /** Any thread may call this. */
+  BrokerLoad getLoad() {
+    return loadSampler.getLoad();
+  }
+
+  ConnectionHandler acceptConnection(Hello hello, Connection connection) {
+    return switch (hello.getKind()) {
+      case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection);
+      case PEER_REPLICATION -> new LeaderConnection(replicas, hello.getSender(), connection);
+      case PEER_TRANSFER -> new TransferServer(replicas, connection);
+      default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");
+    };
+  }
+
+  void onCommand(StreamCommand command) {
+    StreamDescriptor stream = command.getStream();
+    if (command.hasDelete()) {
+      replicas.delete(stream.getStreamId());
+      return;
+    }
+    StreamReplica replica =
+        command.hasAssign() && DataContext.isLeaderOf(stream, context.identity())
+            ? replicas.findOrCreateActive(stream, this::createLeader)
+            : replicas.findOrCreateFenced(stream);
+    switch (command.getKindCase()) {
+      case ASSIGN -> {
+        if (replica.getRole() instanceof StreamLeader leader) {
+          leader.onAssign(command.getAssign());
+        }
+      }
+      case FENCE -> replica.fence();
+      case COPY -> replica.copyThrough(command.getCopy().getThroughPosition());
+      case CLOSE -> replica.close(stream, command.getClose().getClosure());
+      case DELETE, KIND_NOT_SET -> {}
+    }
+    replica.reportStatus();
+  }
+
+  private StreamLeader createLeader(StreamReplica replica) {
+    return new StreamLeader(
+        leaderServices, replica, produceService.getLeaderListener(replica.getTopicId()));
+  }
+
+  private void onTick() {
+    leaderServices.links().onTick();
+    replicas.onTick();
+    produceService.onTick();
+    producerStates.onTick();
+    transferClient.onTick();
+    loadSampler.onTick();
+  }
+}

@@ -1,0 +1,65 @@
+package io.rangelog.broker;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.broker.replica.ReplicaStore;
+
+/** Turns the data plane's counters into the load that the broker gossips. */
+final class LoadSampler {
+  private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+
+  private record Sample(
+      long timeNanos, long recordCount, long appendedBytes, long deliveredBytes) {}
+
+  private final DataContext context;
+  private final LeaderTotals totals;
+  private final ReplicaStore replicas;
+  private final DeliveryService delivery;
+  private Sample previous;
+  private long writeDelaySumNanos;
+  private int tickCount;
+  private volatile BrokerLoad load = BrokerLoad.NONE;
+
+  LoadSampler(
+      DataContext context, LeaderTotals totals, ReplicaStore replicas, DeliveryService delivery) {
+    this.context = context;
+    this.totals = totals;
+    this.replicas = replicas;
+    this.delivery = delivery;
+    this.previous = new Sample(context.loop().getMonotonicNanos(), 0, 0, 0);
+  }
+
+  /** Any thread may call this. */
+  BrokerLoad getLoad() {
+    return load;
+  }
+
+  void onTick() {
+    writeDelaySumNanos += context.storage().getWriteDelayNanos();
+    tickCount++;
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos - previous.timeNanos() < SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    Sample current =
+        new Sample(
+            nowNanos,
+            totals.getAppendedRecordCount(),
+            replicas.getAppendedBytes(),
+            delivery.getDeliveredBytes());
+    double seconds = (nowNanos - previous.timeNanos()) / 1e9;
+    load =
+        new BrokerLoad(
+            Math.round((current.recordCount() - previous.recordCount()) / seconds),
+            Math.round((current.appendedBytes() - previous.appendedBytes()) / seconds),
+            Math.round((current.deliveredBytes() - previous.deliveredBytes()) / seconds),
+            totals.getLeaderCount(),
+            writeDelaySumNanos / tickCount,
+            /* draining= */ false);
+    previous = current;
+    writeDelaySumNanos = 0;
+    tickCount = 0;
+  }
+}

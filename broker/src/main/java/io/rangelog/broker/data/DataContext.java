@@ -1,0 +1,47 @@
+package io.rangelog.broker.data;
+
+import io.rangelog.broker.cluster.ControlPlane;
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.Storage;
+
+/** The identity and the services of a started data plane. */
+public record DataContext(
+    DataPlaneConfig config,
+    EventLoop loop,
+    Network network,
+    Storage storage,
+    long clusterId,
+    BrokerIdentity identity,
+    ControlPlane controlPlane) {
+
+  public int getBrokerId() {
+    return identity.getBrokerId();
+  }
+
+  public Hello createHello(ConnectionKind kind) {
+    return Hello.newBuilder().setKind(kind).setClusterId(clusterId).setSender(identity).build();
+  }
+
+  /** Returns whether this broker, on this disk, counts toward the stream's majority. */
+  public boolean isReplicaOf(StreamDescriptor stream) {
+    return stream.getReplicasList().stream().anyMatch(replica -> matches(replica, identity));
+  }
+
+  /** Returns whether {@code broker} is the one process that may ever append to the stream. */
+  public static boolean isLeaderOf(StreamDescriptor stream, BrokerIdentity broker) {
+    return stream.getReplicasCount() > 0
+        && matches(stream.getReplicas(0), broker)
+        && stream.getLeaderIncarnation() == broker.getIncarnation();
+  }
+
+  private static boolean matches(Replica replica, BrokerIdentity broker) {
+    return replica.getEndpoint().getBrokerId() == broker.getBrokerId()
+        && replica.getDiskId() == broker.getDiskId();
+  }
+}

@@ -1,0 +1,55 @@
+package io.rangelog.broker.data;
+
+/**
+ * Limits and timeouts of the data plane.
+ *
+ * @param leaderTimeoutNanos silence after which a follower suspects its leader
+ * @param stallTimeoutNanos time without a commit after which a leader rejects records
+ * @param followerLagTimeoutNanos lag after which a leader asks for a follower's replacement
+ * @param holdTimeoutNanos how long records and subscriptions wait for an interval to open
+ * @param maxBlockBytes size at which a block is cut within one loop pass
+ * @param maxBufferedBytes uncommitted or unsynced bytes above which connections are not read
+ * @param maxReadBytes size of one read for a subscriber, a lagging follower or a repair
+ * @param maxFlushDelayNanos longest pause between two flushes of a busy delivery loop
+ * @param maxProducerCount producer IDs over all topics, above which new IDs are refused
+ * @param maxResolvedSpanCount spans kept per producer below its lowest unresolved sequence
+ * @param producerPageBytes size of one page of producer state
+ */
+public record DataPlaneConfig(
+    long leaderTimeoutNanos,
+    long stallTimeoutNanos,
+    long followerLagTimeoutNanos,
+    long holdTimeoutNanos,
+    int maxBlockBytes,
+    long maxBufferedBytes,
+    int maxReadBytes,
+    long maxFlushDelayNanos,
+    long repairBytesPerSecond,
+    int maxProducerCount,
+    int maxResolvedSpanCount,
+    int producerPageBytes) {
+  /**
+   * The period of all data plane housekeeping. Timeouts add this up per tick instead of reading the
+   * clock, so a pause of the broker itself does not expire them.
+   */
+  public static final long TICK_NANOS = 100_000_000;
+
+  /** An entry takes about 200 bytes, so the tables stay below 40% of the heap. */
+  private static final int HEAP_BYTES_PER_PRODUCER = 512;
+
+  public static DataPlaneConfig createDefault() {
+    return new DataPlaneConfig(
+        /* leaderTimeoutNanos= */ 500_000_000,
+        /* stallTimeoutNanos= */ 1_000_000_000,
+        /* followerLagTimeoutNanos= */ 3_000_000_000L,
+        /* holdTimeoutNanos= */ 400_000_000,
+        /* maxBlockBytes= */ 256 << 10,
+        /* maxBufferedBytes= */ 48 << 20,
+        /* maxReadBytes= */ 256 << 10,
+        /* maxFlushDelayNanos= */ 4_000_000,
+        /* repairBytesPerSecond= */ 50 << 20,
+        /* maxProducerCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PRODUCER),
+        /* maxResolvedSpanCount= */ 1024,
+        /* producerPageBytes= */ 128 << 10);
+  }
+}

@@ -1,0 +1,94 @@
+package io.rangelog.broker.data;
+
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Fetches blocks and producer state from other brokers. It has its own connections, so that a large
+ * response never delays replication.
+ */
+public final class TransferClient {
+  private static final long RESPONSE_TIMEOUT_NANOS = 2_000_000_000;
+  private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
+
+  private final DataContext context;
+  private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
+  private long nextRequestId;
+
+  public TransferClient(DataContext context) {
+    this.context = context;
+  }
+
+  /** Calls {@code callback} exactly once, never inline; after a failure, with an empty response. */
+  public void send(
+      String address, TransferRequest.Builder request, Consumer<TransferResponse> callback) {
+    Link link = linksByAddress.computeIfAbsent(address, Link::new);
+    if (link.callbacks.isEmpty()) {
+      link.silentNanos = 0;
+    }
+    link.callbacks.put(nextRequestId, callback);
+    link.connection.send(FrameType.TRANSFER_REQUEST, request.setRequestId(nextRequestId++).build());
+  }
+
+  public void onTick() {
+    for (Link link : List.copyOf(linksByAddress.values())) {
+      link.silentNanos += DataPlaneConfig.TICK_NANOS;
+      if (link.silentNanos
+          > (link.callbacks.isEmpty() ? IDLE_TIMEOUT_NANOS : RESPONSE_TIMEOUT_NANOS)) {
+        link.connection.close();
+        link.failRequests();
+      }
+    }
+  }
+
+  private final class Link implements ConnectionHandler {
+    private final String address;
+    private final Connection connection;
+    private final Map<Long, Consumer<TransferResponse>> callbacks = new LinkedHashMap<>();
+    private long silentNanos;
+
+    Link(String address) {
+      this.address = address;
+      this.connection =
+          context
+              .network()
+              .connect(
+                  context.loop(), address, context.createHello(ConnectionKind.PEER_TRANSFER), this);
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      if (type != FrameType.TRANSFER_RESPONSE) {
+        throw new MalformedDataException("unexpected " + type + " on a transfer connection");
+      }
+      TransferResponse response = Messages.parse(TransferResponse.parser(), payload);
+      Consumer<TransferResponse> callback = callbacks.remove(response.getRequestId());
+      if (callback == null) {
+        throw new MalformedDataException("unknown request ID " + response.getRequestId());
+      }
+      silentNanos = 0;
+      callback.accept(response);
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      failRequests();
+    }
+
+    private void failRequests() {
+      linksByAddress.remove(address);
+      callbacks.values().forEach(c -> c.accept(TransferResponse.getDefaultInstance()));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.rangelog.broker.delivery;
+
+import io.rangelog.broker.data.ClientHeartbeat;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The broker's end of one consumer's connection: its requests and its flow control. */
+final class ConsumeConnection implements ConnectionHandler {
+  /** Bounds the broker memory of a consumer that grants credit but does not read. */
+  private static final long MAX_QUEUED_BYTES = 512 << 10;
+
+  private static final long MAX_CREDIT_BYTES = 1L << 40;
+
+  private final DeliveryWorker worker;
+  private final Connection connection;
+  private final ClientHeartbeat heartbeat;
+  private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
+  private IntervalSet subscribedIntervals = IntervalSet.EMPTY;
+  private long creditBytes;
+  private long lastFlushNumber;
+
+  ConsumeConnection(DeliveryWorker worker, Connection connection) {
+    this.worker = worker;
+    this.connection = connection;
+    this.heartbeat = new ClientHeartbeat(connection);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    switch (type) {
+      case SUBSCRIBE -> onSubscribe(Messages.parse(Subscribe.parser(), payload));
+      case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a consumer");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    worker.removeConnection(this);
+  }
+
+  /** Returns whether a frame may be sent. If not, {@code stream} is served again once it may. */
+  boolean requestWindow(StreamSubscribers stream) {
+    if (hasWindow()) {
+      return true;
+    }
+    blockedStreams.add(stream);
+    return false;
+  }
+
+  void sendDelivery(WireWriter payload) {
+    creditBytes -= payload.getSize();
+    lastFlushNumber = worker.countDelivery(payload.getSize(), lastFlushNumber);
+    heartbeat.onFrameSent();
+    connection.send(FrameType.DELIVERY, payload);
+  }
+
+  void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {
+    subscribedIntervals = subscribedIntervals.subtract(intervals);
+    connection.send(FrameType.REDIRECT, redirect.addAllIntervals(intervals.toProto()).build());
+  }
+
+  void onTick() {
+    heartbeat.onTick();
+    resumeBlockedStreams();
+  }
+
+  private void onSubscribe(Subscribe request) {
+    Map<Long, List<HashInterval>> intervalsByPosition = new TreeMap<>();
+    for (IntervalPosition entry : request.getPositionsList()) {
+      if (entry.getPosition() < 0 || entry.getPosition() > SpanSet.MAX_VALUE) {
+        throw new MalformedDataException("invalid subscription position " + entry.getPosition());
+      }
+      intervalsByPosition
+          .computeIfAbsent(entry.getPosition(), _ -> new ArrayList<>())
+          .add(HashInterval.fromProto(entry.getInterval()));
+    }
+    intervalsByPosition.forEach(
+        (position, intervalList) -> {
+          IntervalSet intervals = IntervalSet.copyOf(intervalList);
+          if (!subscribedIntervals.intersect(intervals).isEmpty()) {
+            throw new MalformedDataException("intervals " + intervals + " are already subscribed");
+          }
+          subscribedIntervals = subscribedIntervals.union(intervals);
+          worker.subscribe(this, request.getStreamId(), intervals, position);
+        });
+  }
+
+  private void onCredit(long sizeBytes) {
+    if (sizeBytes < 0 || sizeBytes > MAX_CREDIT_BYTES - creditBytes) {
+      throw new MalformedDataException("invalid credit of " + sizeBytes + " bytes");
+    }
+    creditBytes += sizeBytes;
+    resumeBlockedStreams();
+  }
+
+  private boolean hasWindow() {
+    return creditBytes > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  private void resumeBlockedStreams() {
+    if (hasWindow()) {
+      blockedStreams.forEach(StreamSubscribers::requestService);
+      blockedStreams.clear();
+    }
+  }
+}

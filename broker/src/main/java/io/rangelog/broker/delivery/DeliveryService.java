@@ -1,0 +1,48 @@
+package io.rangelog.broker.delivery;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Spreads consume connections over the delivery loops, and passes stream views to them. */
+public final class DeliveryService {
+  private final Map<Long, StreamView> views = new ConcurrentHashMap<>();
+  private final List<DeliveryWorker> workers;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  public DeliveryService(DataPlaneConfig config, List<EventLoop> loops, Storage storage) {
+    workers = loops.stream().map(loop -> new DeliveryWorker(config, loop, storage, views)).toList();
+  }
+
+  /** Any thread may call this. */
+  public Network.Admission admitConsumer() {
+    return workers.get(Math.floorMod(connectionCount.getAndIncrement(), workers.size())).admit();
+  }
+
+  public void publishView(long streamId, StreamView view) {
+    Long key = streamId;
+    views.put(key, view);
+    notifyWorkers(key);
+  }
+
+  public void removeView(long streamId) {
+    views.remove(streamId);
+    notifyWorkers(streamId);
+  }
+
+  /** Any thread may call this. */
+  public long getDeliveredBytes() {
+    return workers.stream().mapToLong(DeliveryWorker::getDeliveredBytes).sum();
+  }
+
+  private void notifyWorkers(Long streamId) {
+    for (DeliveryWorker worker : workers) {
+      worker.onViewChanged(streamId);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.rangelog.broker.delivery;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.Storage;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
+ * flushes at once, and a flush that wrote to many connections is followed by a pause in which
+ * commits accumulate.
+ */
+final class DeliveryWorker {
+  /** About three times the cost of one socket write, which caps their share of the loop. */
+  private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 20_000;
+
+  private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
+
+  private final DataPlaneConfig config;
+  private final EventLoop loop;
+  private final Map<Long, StreamView> views;
+  private final BlockReader blockReader;
+  private final Set<ConsumeConnection> connections = new LinkedHashSet<>();
+  private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
+  private final Set<Long> subscribedStreamIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final LongAdder deliveredBytes = new LongAdder();
+  private long flushNumber;
+  private int writtenConnectionCount;
+  private boolean ticking;
+
+  DeliveryWorker(
+      DataPlaneConfig config, EventLoop loop, Storage storage, Map<Long, StreamView> views) {
+    this.config = config;
+    this.loop = loop;
+    this.views = views;
+    this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
+  }
+
+  Network.Admission admit() {
+    return new Network.Accept(
+        loop,
+        connection -> {
+          ConsumeConnection consumer = new ConsumeConnection(this, connection);
+          connections.add(consumer);
+          if (!ticking) {
+            ticking = true;
+            loop.scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
+          }
+          return consumer;
+        });
+  }
+
+  /** Called on the data loop. */
+  void onViewChanged(Long streamId) {
+    if (subscribedStreamIds.contains(streamId)) {
+      requestFlush();
+    }
+  }
+
+  long getDeliveredBytes() {
+    return deliveredBytes.sum();
+  }
+
+  void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
+    subscribedStreamIds.add(streamId);
+    subscribersByStreamId
+        .computeIfAbsent(
+            streamId, _ -> new StreamSubscribers(streamId, blockReader, this::requestFlush))
+        .add(new Subscription(consumer, intervals, position));
+  }
+
+  void removeConnection(ConsumeConnection consumer) {
+    connections.remove(consumer);
+    subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
+  }
+
+  /** Counts a frame, and returns the number of the flush that it belongs to. */
+  long countDelivery(int sizeBytes, long previousFlushNumber) {
+    deliveredBytes.add(sizeBytes);
+    if (previousFlushNumber != flushNumber) {
+      writtenConnectionCount++;
+    }
+    return flushNumber;
+  }
+
+  private void requestFlush() {
+    if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled.set(false);
+    flushNumber++;
+    writtenConnectionCount = 0;
+    subscribersByStreamId.forEach(
+        (streamId, subscribers) ->
+            subscribers.serve(views.getOrDefault(streamId, StreamView.UNKNOWN)));
+    long delayNanos =
+        Math.min(
+            writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION, config.maxFlushDelayNanos());
+    if (delayNanos >= MIN_FLUSH_DELAY_NANOS && flushScheduled.compareAndSet(false, true)) {
+      loop.schedule(delayNanos, this::flush);
+    }
+  }
+
+  private void onTick() {
+    for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
+      subscribers.onTick(config.holdTimeoutNanos());
+      if (subscribers.isEmpty()) {
+        subscribersByStreamId.remove(subscribers.getStreamId());
+        subscribedStreamIds.remove(subscribers.getStreamId());
+      }
+    }
+    connections.forEach(ConsumeConnection::onTick);
+  }
+}

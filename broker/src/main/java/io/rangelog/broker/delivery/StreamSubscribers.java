@@ -1,0 +1,273 @@
+package io.rangelog.broker.delivery;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.Redirect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the subscriptions of one delivery loop to one stream. Within a flush, subscribers at the
+ * same position share one read, and those with the same intervals too share one encoded frame.
+ */
+final class StreamSubscribers {
+  /** Bounds the heap that one flush holds for subscribers at many different positions. */
+  private static final int MAX_SHARED_READ_COUNT = 16;
+
+  private record ReadKey(long afterPosition, long maxPosition) {}
+
+  private record Frame(WireWriter payload, int recordCount) {}
+
+  /** Consecutive blocks that advance a subscriber through a position, and their frames. */
+  private record Read(List<Block> blocks, long throughPosition, Map<IntervalSet, Frame> frames) {}
+
+  private record MergeKey(ConsumeConnection consumer, long position) {}
+
+  private final long streamId;
+  private final BlockReader blockReader;
+  private final Runnable flushRequester;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<ReadKey, Read> sharedReads = new HashMap<>();
+  private StreamView view = StreamView.UNKNOWN;
+  private boolean serviceRequested;
+  private boolean mergeRequested;
+
+  StreamSubscribers(long streamId, BlockReader blockReader, Runnable flushRequester) {
+    this.streamId = streamId;
+    this.blockReader = blockReader;
+    this.flushRequester = flushRequester;
+  }
+
+  long getStreamId() {
+    return streamId;
+  }
+
+  boolean isEmpty() {
+    return subscriptions.isEmpty();
+  }
+
+  void add(Subscription subscription) {
+    subscriptions.add(subscription);
+    mergeRequested = true;
+    requestService();
+  }
+
+  void remove(ConsumeConnection consumer) {
+    for (Subscription subscription : subscriptions) {
+      subscription.removed |= subscription.consumer.equals(consumer);
+    }
+  }
+
+  void requestService() {
+    serviceRequested = true;
+    flushRequester.run();
+  }
+
+  /** Sends each subscription at most one frame of records. */
+  void serve(StreamView latestView) {
+    if (latestView.equals(view) && !serviceRequested) {
+      return;
+    }
+    boolean becameComplete = latestView.complete() != view.complete();
+    view = latestView;
+    serviceRequested = false;
+    // An ownership check may append subscriptions.
+    for (int i = 0; i < subscriptions.size(); i++) {
+      Subscription subscription = subscriptions.get(i);
+      if (becameComplete) {
+        subscription.checkedOwnership = null;
+      }
+      if (!subscription.removed && !subscription.reading) {
+        serveSubscription(subscription);
+      }
+    }
+    sharedReads.clear();
+    if (mergeRequested) {
+      mergeSubscriptions();
+    }
+  }
+
+  /** Sends postponed advances, and redirects what this replica has been unable to serve. */
+  void onTick(long holdTimeoutNanos) {
+    for (Subscription subscription : subscriptions) {
+      if (subscription.removed || subscription.reading) {
+        continue;
+      }
+      if (subscription.hasUnsentAdvance && subscription.consumer.requestWindow(this)) {
+        sendAdvance(subscription);
+      }
+      boolean held =
+          !subscription.isOwned()
+              || (!view.advancing() && getMaxPosition(subscription) <= subscription.position);
+      subscription.heldNanos = held ? subscription.heldNanos + DataPlaneConfig.TICK_NANOS : 0;
+      if (subscription.heldNanos >= holdTimeoutNanos) {
+        redirectUnavailable(subscription);
+      }
+    }
+    mergeSubscriptions();
+  }
+
+  private void serveSubscription(Subscription subscription) {
+    if (!view.ownership().equals(subscription.checkedOwnership)) {
+      checkOwnership(subscription);
+    }
+    long afterPosition = subscription.position;
+    long maxPosition = getMaxPosition(subscription);
+    if (subscription.removed
+        || maxPosition <= afterPosition
+        || !subscription.consumer.requestWindow(this)) {
+      return;
+    }
+    Read read = findCachedRead(afterPosition, maxPosition);
+    if (read != null) {
+      advance(subscription, read);
+      return;
+    }
+    subscription.reading = true;
+    long readablePosition = Math.min(maxPosition, view.readablePosition());
+    blockReader.readFromDisk(
+        streamId,
+        afterPosition,
+        readablePosition,
+        blocks -> {
+          subscription.reading = false;
+          if (subscription.removed) {
+            return;
+          }
+          if (blocks.isEmpty()) {
+            redirectUnavailable(subscription);
+          } else {
+            advance(subscription, createRead(blocks, readablePosition, maxPosition));
+            requestService();
+          }
+        });
+  }
+
+  private long getMaxPosition(Subscription subscription) {
+    return view.complete()
+        ? subscription.ownedThroughPosition
+        : Math.min(subscription.ownedThroughPosition, view.readablePosition());
+  }
+
+  private @Nullable Read findCachedRead(long afterPosition, long maxPosition) {
+    ReadKey key = new ReadKey(afterPosition, maxPosition);
+    Read read = sharedReads.get(key);
+    if (read == null) {
+      long readablePosition = Math.min(maxPosition, view.readablePosition());
+      List<Block> blocks =
+          afterPosition >= readablePosition
+              ? List.of()
+              : blockReader.readCached(streamId, afterPosition, readablePosition);
+      if (blocks == null) {
+        return null;
+      }
+      read = createRead(blocks, readablePosition, maxPosition);
+      if (sharedReads.size() == MAX_SHARED_READ_COUNT) {
+        sharedReads.clear();
+      }
+      sharedReads.put(key, read);
+    }
+    return read;
+  }
+
+  private static Read createRead(List<Block> blocks, long readablePosition, long maxPosition) {
+    boolean stoppedEarly =
+        !blocks.isEmpty() && blocks.getLast().getLastPosition() < readablePosition;
+    return new Read(
+        blocks, stoppedEarly ? blocks.getLast().getLastPosition() : maxPosition, new HashMap<>());
+  }
+
+  private void advance(Subscription subscription, Read read) {
+    Frame frame = read.frames().get(subscription.intervals);
+    if (frame == null) {
+      frame = encodeFrame(subscription, read.throughPosition(), read.blocks());
+      read.frames().put(subscription.intervals, frame);
+    }
+    subscription.position = read.throughPosition();
+    subscription.hasUnsentAdvance = frame.recordCount() == 0;
+    if (frame.recordCount() > 0) {
+      subscription.consumer.sendDelivery(frame.payload());
+    }
+    if (!subscription.isOwned()) {
+      checkOwnership(subscription);
+    }
+    if (getMaxPosition(subscription) > subscription.position) {
+      requestService();
+    }
+  }
+
+  private static Frame encodeFrame(
+      Subscription subscription, long throughPosition, List<Block> blocks) {
+    WireWriter payload = new WireWriter();
+    int recordCount =
+        Delivery.write(
+            payload, subscription.intervals, subscription.position, throughPosition, blocks);
+    return new Frame(payload, recordCount);
+  }
+
+  /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
+  private void checkOwnership(Subscription subscription) {
+    OwnershipCheck check = new OwnershipCheck(subscription, view);
+    if (subscription.hasUnsentAdvance && !(check.redirected.isEmpty() && check.awaited.isEmpty())) {
+      sendAdvance(subscription);
+    }
+    check.redirected.forEach(
+        (redirect, intervals) ->
+            subscription.consumer.sendRedirect(
+                IntervalSet.copyOf(intervals), redirect.toBuilder().setStreamId(streamId)));
+    subscription.checkedOwnership = view.ownership();
+    if (check.owned.isEmpty()) {
+      subscription.intervals = IntervalSet.copyOf(check.awaited);
+      subscription.ownedThroughPosition = 0;
+      subscription.removed = check.awaited.isEmpty();
+      return;
+    }
+    subscription.intervals = IntervalSet.copyOf(check.owned);
+    subscription.ownedThroughPosition = check.ownedThroughPosition;
+    mergeRequested = true;
+    if (!check.awaited.isEmpty()) {
+      IntervalSet awaited = IntervalSet.copyOf(check.awaited);
+      add(new Subscription(subscription.consumer, awaited, subscription.position));
+    }
+  }
+
+  private static void sendAdvance(Subscription subscription) {
+    subscription.hasUnsentAdvance = false;
+    subscription.consumer.sendDelivery(
+        encodeFrame(subscription, subscription.position, List.of()).payload());
+  }
+
+  private void redirectUnavailable(Subscription subscription) {
+    subscription.removed = true;
+    subscription.consumer.sendRedirect(
+        subscription.intervals, Redirect.newBuilder().setStreamId(streamId));
+  }
+
+  /** Joins a consumer's subscriptions that have met, so that it gets one frame per flush. */
+  private void mergeSubscriptions() {
+    mergeRequested = false;
+    Map<MergeKey, Subscription> targets = new HashMap<>();
+    for (Subscription subscription : subscriptions) {
+      if (subscription.removed || subscription.reading || !subscription.isOwned()) {
+        continue;
+      }
+      Subscription target =
+          targets.putIfAbsent(
+              new MergeKey(subscription.consumer, subscription.position), subscription);
+      if (target != null) {
+        target.intervals = target.intervals.union(subscription.intervals);
+        target.hasUnsentAdvance |= subscription.hasUnsentAdvance;
+        target.checkedOwnership = null;
+        subscription.removed = true;
+        requestService();
+      }
+    }
+    subscriptions.removeIf(subscription -> subscription.removed);
+  }
+}

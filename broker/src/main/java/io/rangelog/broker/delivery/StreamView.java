@@ -1,0 +1,13 @@
+package io.rangelog.broker.delivery;
+
+/**
+ * What a replica may serve of one stream.
+ *
+ * @param readablePosition the replica holds all blocks through it, and all of them count
+ * @param complete no later block will ever count, so ownership alone limits a subscriber
+ * @param advancing the replica expects to learn of later commits
+ */
+public record StreamView(
+    Ownership ownership, long readablePosition, boolean complete, boolean advancing) {
+  static final StreamView UNKNOWN = new StreamView(Ownership.NONE, 0, false, false);
+}

@@ -1,0 +1,148 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.broker.replica.StreamPosition;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's connection to one follower broker, shared by all their streams. */
+final class FollowerLink implements ConnectionHandler {
+  private static final byte[] EMPTY_PAYLOAD = {};
+
+  /** Above this, blocks are sent later from storage instead of being queued. */
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final long REDIAL_TIMEOUT_NANOS = 2_000_000_000;
+  private static final long UNUSED_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final DataContext context;
+  private final BrokerEndpoint endpoint;
+  private final Map<Long, FollowerProgress> progressByStreamId = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private boolean open;
+  private long silentNanos;
+  private long connectionSilentNanos;
+  private long unusedNanos;
+
+  FollowerLink(DataContext context, BrokerEndpoint endpoint) {
+    this.context = context;
+    this.endpoint = endpoint;
+  }
+
+  void addStream(long streamId, FollowerProgress progress) {
+    if (progressByStreamId.isEmpty()) {
+      silentNanos = 0;
+    }
+    progressByStreamId.put(streamId, progress);
+    if (connection == null) {
+      connect();
+    } else {
+      progress.onConnected();
+    }
+  }
+
+  void removeStream(long streamId) {
+    progressByStreamId.remove(streamId);
+  }
+
+  @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  boolean isOpen() {
+    return connection != null && open;
+  }
+
+  boolean hasWindow() {
+    return connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  boolean isSilent() {
+    return silentNanos >= context.config().stallTimeoutNanos();
+  }
+
+  void onTick() {
+    silentNanos += DataPlaneConfig.TICK_NANOS;
+    connectionSilentNanos += DataPlaneConfig.TICK_NANOS;
+    unusedNanos = progressByStreamId.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
+    if (connection != null && connectionSilentNanos >= REDIAL_TIMEOUT_NANOS) {
+      // TCP backs off during a partition, so a new connection recovers sooner than the old one.
+      connection.close();
+      connection = null;
+    }
+    if (connection != null) {
+      connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
+    } else if (!progressByStreamId.isEmpty()) {
+      connect();
+    }
+  }
+
+  boolean closeIfUnused() {
+    boolean unused = unusedNanos >= UNUSED_TIMEOUT_NANOS && progressByStreamId.isEmpty();
+    if (unused && connection != null) {
+      connection.close();
+    }
+    return unused;
+  }
+
+  @Override
+  public void onOpen() {
+    open = true;
+    List.copyOf(progressByStreamId.values()).forEach(FollowerProgress::sendMissingBlocks);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    silentNanos = 0;
+    connectionSilentNanos = 0;
+    switch (type) {
+      case STREAM_ACKNOWLEDGEMENT -> {
+        StreamPosition acknowledgement = StreamPosition.decode(payload);
+        FollowerProgress progress = progressByStreamId.get(acknowledgement.streamId());
+        if (progress != null) {
+          progress.onAcknowledgement(acknowledgement);
+        }
+      }
+      case STREAM_NOTICE -> {
+        StreamNotice notice = Messages.parse(StreamNotice.parser(), payload);
+        FollowerProgress progress = progressByStreamId.get(notice.getStreamId());
+        if (progress != null) {
+          progress.onNotice(notice);
+        }
+      }
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a follower");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    connection = null;
+  }
+
+  private void connect() {
+    open = false;
+    connectionSilentNanos = 0;
+    connection =
+        context
+            .network()
+            .connect(
+                context.loop(),
+                endpoint.getAddress(),
+                context.createHello(ConnectionKind.PEER_REPLICATION),
+                this);
+    List.copyOf(progressByStreamId.values()).forEach(FollowerProgress::onConnected);
+  }
+}

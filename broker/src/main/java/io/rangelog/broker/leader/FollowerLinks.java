@@ -1,0 +1,26 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One replication connection per follower broker, for as long as a stream needs it. */
+public final class FollowerLinks {
+  private final DataContext context;
+  private final Map<BrokerEndpoint, FollowerLink> linksByEndpoint = new LinkedHashMap<>();
+
+  public FollowerLinks(DataContext context) {
+    this.context = context;
+  }
+
+  public void onTick() {
+    List.copyOf(linksByEndpoint.values()).forEach(FollowerLink::onTick);
+    linksByEndpoint.values().removeIf(FollowerLink::closeIfUnused);
+  }
+
+  FollowerLink getLink(BrokerEndpoint endpoint) {
+    return linksByEndpoint.computeIfAbsent(endpoint, _ -> new FollowerLink(context, endpoint));
+  }
+}

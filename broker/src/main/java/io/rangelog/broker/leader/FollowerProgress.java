@@ -1,0 +1,190 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.broker.replica.StreamPosition;
+import io.rangelog.broker.replica.StreamReplica;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.runtime.Connection;
+import java.util.List;
+
+/** Replicates one stream to one follower: directly while it keeps up, else from storage. */
+final class FollowerProgress {
+  private final DataContext context;
+  private final StreamLeader leader;
+  private final StreamReplica replica;
+  private final FollowerLink link;
+  private final BrokerIdentity identity;
+  private long sentPosition;
+  private long acknowledgedPosition;
+  private boolean reading;
+  private boolean detached;
+
+  // The follower has been behind lagPosition, once the last position, for lagNanos.
+  private long lagPosition;
+  private long lagNanos;
+
+  FollowerProgress(
+      DataContext context,
+      StreamLeader leader,
+      StreamReplica replica,
+      Replica follower,
+      FollowerLink link) {
+    this.context = context;
+    this.leader = leader;
+    this.replica = replica;
+    this.link = link;
+    this.identity =
+        BrokerIdentity.newBuilder()
+            .setBrokerId(follower.getEndpoint().getBrokerId())
+            .setDiskId(follower.getDiskId())
+            .build();
+  }
+
+  void attach() {
+    link.addStream(replica.getStreamId(), this);
+  }
+
+  /** Tells the follower that the leader has stopped, and sends nothing more. */
+  void detach() {
+    sendNotice(StreamNotice.newBuilder().setStopped(StreamNotice.Stopped.getDefaultInstance()));
+    detached = true;
+    link.removeStream(replica.getStreamId());
+  }
+
+  int getBrokerId() {
+    return identity.getBrokerId();
+  }
+
+  long getAcknowledgedPosition() {
+    return acknowledgedPosition;
+  }
+
+  boolean isDetached() {
+    return detached;
+  }
+
+  boolean isReachable() {
+    return !detached && !link.isSilent();
+  }
+
+  boolean isFailed() {
+    return !isReachable() || lagNanos >= context.config().followerLagTimeoutNanos();
+  }
+
+  /** Repeats everything that the previous connection may have lost, the last commit included. */
+  void onConnected() {
+    sentPosition = acknowledgedPosition;
+    sendStart();
+    sendCommit();
+    leader.getOperations().sendCoverageRequests(this);
+  }
+
+  void sendStart() {
+    Connection connection = link.getConnection();
+    if (connection != null && !detached) {
+      connection.send(FrameType.STREAM_START, leader.createStart());
+    }
+  }
+
+  void sendBlock(Block block) {
+    Connection connection = link.getConnection();
+    if (connection != null
+        && !detached
+        && block.getPreviousPosition() == sentPosition
+        && link.hasWindow()) {
+      connection.send(
+          FrameType.STREAM_APPEND, block.getArray(), block.getOffset(), block.getSizeBytes());
+      sentPosition = block.getLastPosition();
+    }
+  }
+
+  void sendCommit() {
+    Connection connection = link.getConnection();
+    if (connection != null && !detached) {
+      long syncCounter = context.storage().getSyncCounter();
+      connection.send(
+          FrameType.STREAM_COMMIT,
+          new StreamPosition(replica.getStreamId(), replica.getCommittedPosition(), syncCounter)
+              .encode());
+    }
+  }
+
+  void sendNotice(StreamNotice.Builder notice) {
+    Connection connection = link.getConnection();
+    if (connection != null && !detached) {
+      connection.send(FrameType.STREAM_NOTICE, notice.setStreamId(replica.getStreamId()).build());
+    }
+  }
+
+  void sendMissingBlocks() {
+    if (reading
+        || detached
+        || sentPosition == replica.getLastPosition()
+        || !link.isOpen()
+        || !link.hasWindow()) {
+      return;
+    }
+    reading = true;
+    context
+        .storage()
+        .read(
+            replica.getStreamId(),
+            sentPosition,
+            replica.getLastPosition(),
+            context.config().maxReadBytes(),
+            context.loop(),
+            this::onRead);
+  }
+
+  void onAcknowledgement(StreamPosition acknowledgement) {
+    if (acknowledgement.position() > replica.getLastPosition()) {
+      throw new MalformedDataException(
+          "acknowledged position " + acknowledgement.position() + " was never appended");
+    }
+    context.controlPlane().observeSyncCounter(identity, acknowledgement.syncCounter());
+    acknowledgedPosition = Math.max(acknowledgedPosition, acknowledgement.position());
+    sentPosition = Math.max(sentPosition, acknowledgedPosition);
+    sendMissingBlocks();
+    leader.advanceCommit();
+  }
+
+  void onNotice(StreamNotice notice) {
+    switch (notice.getKindCase()) {
+      case REFUSED -> {
+        detach();
+        leader.onFollowerRefused();
+      }
+      case COVERED_OPERATION_ID ->
+          leader.getOperations().onCovered(notice.getCoveredOperationId(), getBrokerId());
+      default ->
+          throw new MalformedDataException(
+              "unexpected " + notice.getKindCase() + " from a follower");
+    }
+  }
+
+  void onTick() {
+    sendMissingBlocks();
+    lagNanos += DataPlaneConfig.TICK_NANOS;
+    if (acknowledgedPosition >= lagPosition) {
+      lagPosition = replica.getLastPosition();
+      lagNanos = 0;
+    }
+  }
+
+  private void onRead(List<Block> blocks) {
+    reading = false;
+    if (blocks.isEmpty() && !detached) {
+      // The leader's own copy is unreadable, so the follower can never catch up from it.
+      detach();
+      leader.onFollowerRefused();
+    }
+    blocks.forEach(this::sendBlock);
+    sendMissingBlocks();
+  }
+}

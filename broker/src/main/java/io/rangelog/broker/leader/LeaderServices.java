@@ -1,0 +1,13 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.ReportSender;
+import io.rangelog.broker.producerstate.ProducerStates;
+
+/** What all leaders of a broker share. */
+public record LeaderServices(
+    DataContext context,
+    FollowerLinks links,
+    ProducerStates producerStates,
+    ReportSender reportSender,
+    LeaderTotals totals) {}

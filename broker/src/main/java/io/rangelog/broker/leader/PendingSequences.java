@@ -1,0 +1,116 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequences in a stream's uncommitted blocks and in its next block. They are not facts yet, so
+ * they never enter the producer table from here, and they end with the leader.
+ */
+final class PendingSequences {
+  /** An upper bound of the encoded size of one span. */
+  private static final int SPAN_BYTES = 20;
+
+  private final Map<ProducerId, Producer> producers = new HashMap<>();
+  private final List<Producer> nextBlockProducers = new ArrayList<>();
+  private int nextBlockSummaryBytes;
+
+  // Consecutive records mostly come from one request section.
+  private @Nullable ProducerSummary cachedSection;
+  private @Nullable Producer cachedProducer;
+
+  private static final class Producer {
+    final ProducerId producerId;
+    final Queue<SpanSet> uncommittedSequences = new ArrayDeque<>(1);
+    @Nullable SpanSet nextBlockSequences;
+    long lowestUnresolvedSequence;
+    long highestSequence = -1;
+
+    Producer(ProducerId producerId) {
+      this.producerId = producerId;
+    }
+
+    boolean contains(long sequence) {
+      return sequence <= highestSequence
+          && ((nextBlockSequences != null && nextBlockSequences.contains(sequence))
+              || uncommittedSequences.stream().anyMatch(set -> set.contains(sequence)));
+    }
+  }
+
+  boolean containsProducer(ProducerId producerId) {
+    return producers.containsKey(producerId);
+  }
+
+  /** Adds {@code sequence} to the next block, or returns false if it is pending already. */
+  @SuppressWarnings("ReferenceEquality") // The cache is per section, not per equal summary.
+  boolean add(ProducerSummary section, long sequence) {
+    Producer producer = cachedProducer;
+    boolean isNewSection = section != cachedSection;
+    if (producer == null || isNewSection) {
+      producer = producers.computeIfAbsent(section.producerId(), Producer::new);
+    }
+    if (producer.contains(sequence)) {
+      return false;
+    }
+    SpanSet sequences = producer.nextBlockSequences;
+    if (sequences == null) {
+      sequences = new SpanSet();
+      producer.nextBlockSequences = sequences;
+      producer.lowestUnresolvedSequence = Long.MAX_VALUE;
+      nextBlockProducers.add(producer);
+    }
+    if (isNewSection) {
+      // Followers see only blocks, and need both facts to keep their tables small.
+      sequences.addAll(section.sequences());
+      producer.lowestUnresolvedSequence =
+          Math.min(producer.lowestUnresolvedSequence, section.lowestUnresolvedSequence());
+      nextBlockSummaryBytes += (section.sequences().getSpanCount() + 1) * SPAN_BYTES;
+      cachedSection = section;
+      cachedProducer = producer;
+    }
+    sequences.add(sequence);
+    producer.highestSequence = Math.max(producer.highestSequence, sequence);
+    return true;
+  }
+
+  /** Returns an upper bound of what the sections add to the next block. */
+  int getNextBlockSummaryBytes() {
+    return nextBlockSummaryBytes;
+  }
+
+  /** Returns the summaries of the next block, which stay pending until they are released. */
+  List<ProducerSummary> finishBlock() {
+    List<ProducerSummary> summaries = new ArrayList<>(nextBlockProducers.size());
+    for (Producer producer : nextBlockProducers) {
+      SpanSet sequences = Objects.requireNonNull(producer.nextBlockSequences);
+      summaries.add(
+          new ProducerSummary(producer.producerId, producer.lowestUnresolvedSequence, sequences));
+      producer.uncommittedSequences.add(sequences);
+      producer.nextBlockSequences = null;
+    }
+    nextBlockProducers.clear();
+    nextBlockSummaryBytes = 0;
+    cachedSection = null;
+    return summaries;
+  }
+
+  /** Releases the oldest uncommitted block, whose sequences the producer table now has. */
+  void release(List<ProducerSummary> summaries) {
+    for (ProducerSummary summary : summaries) {
+      Producer producer = Objects.requireNonNull(producers.get(summary.producerId()));
+      producer.uncommittedSequences.remove();
+      if (producer.uncommittedSequences.isEmpty() && producer.nextBlockSequences == null) {
+        producers.remove(producer.producerId);
+      }
+    }
+  }
+}

@@ -1,0 +1,375 @@
+package io.rangelog.broker.leader;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.producerstate.ProducerTable;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamStart;
+import io.rangelog.broker.replica.ReplicaRole;
+import io.rangelog.broker.replica.StreamReplica;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.proto.Marker;
+import io.rangelog.runtime.CoalescedTask;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+
+/** Turns one stream's records and markers into blocks, and commits them. */
+public final class StreamLeader implements ReplicaRole {
+  private static final long LOAD_REPORT_INTERVAL_NANOS = 1_000_000_000;
+  private static final long MARKER_REPORT_INTERVAL_NANOS = 200_000_000;
+  private static final Marker BARRIER =
+      Marker.newBuilder()
+          .setKind(Marker.Kind.BARRIER)
+          .setInterval(HashInterval.ALL.toProto())
+          .build();
+
+  private record UncommittedBlock(
+      Block block, List<ProducerSummary> summaries, CommitActions actions) {}
+
+  private final LeaderServices services;
+  private final DataContext context;
+  private final StreamReplica replica;
+  private final LeaderListener listener;
+  private final ProducerTable producerTable;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private final LeaderOperations operations;
+  private final RangeLoadMeter loadMeter = new RangeLoadMeter();
+  private final PendingSequences pendingSequences = new PendingSequences();
+  private final BlockBuilder blockBuilder;
+  private final Deque<UncommittedBlock> uncommittedBlocks = new ArrayDeque<>();
+  private final List<ObjLongConsumer<IntervalSet>> barrierCallbacks = new ArrayList<>();
+  private final CoalescedTask flushTask;
+  private final CoalescedTask reportTask;
+  private final long[] durablePositions;
+  private CommitActions nextBlockActions = new CommitActions();
+  private long retentionMillis;
+  private long sizeBytes;
+  private long uncommittedBytes;
+  private long nanosSinceCommit;
+  private long nanosSinceReport;
+  private long lastLoadReportNanos;
+  private boolean attached;
+  private boolean stalled;
+  private boolean stopped;
+
+  public StreamLeader(LeaderServices services, StreamReplica replica, LeaderListener listener) {
+    this.services = services;
+    this.context = services.context();
+    this.replica = replica;
+    this.listener = listener;
+    this.producerTable = replica.getProducerState().getTable();
+    this.blockBuilder = new BlockBuilder(replica.getStreamId());
+    this.flushTask = new CoalescedTask(context.loop(), this::flush);
+    this.reportTask = new CoalescedTask(context.loop(), () -> sendReport(createStatus()));
+    this.operations =
+        new LeaderOperations(
+            this,
+            listener,
+            services.producerStates().openTopic(replica.getTopicId()),
+            loadMeter,
+            context.getBrokerId());
+    List<Replica> replicas = replica.getDescriptor().getReplicasList();
+    this.durablePositions = new long[replicas.size()];
+    for (Replica follower : replicas.subList(1, replicas.size())) {
+      FollowerLink link = services.links().getLink(follower.getEndpoint());
+      followers.add(new FollowerProgress(context, this, replica, follower, link));
+    }
+    this.lastLoadReportNanos = context.loop().getMonotonicNanos();
+    services.totals().leaderCount++;
+  }
+
+  public void onAssign(StreamCommand.Assign assign) {
+    boolean retentionExtended = assign.getRetentionMillis() > retentionMillis;
+    retentionMillis = Math.max(retentionMillis, assign.getRetentionMillis());
+    replica.getProducerState().extendRetention(retentionMillis);
+    if (!attached) {
+      attached = true;
+      followers.forEach(FollowerProgress::attach);
+    } else if (retentionExtended) {
+      followers.forEach(FollowerProgress::sendStart);
+    }
+    operations.onAssignment(assign.getVersion(), assign.getOperationsList());
+    requestReport();
+  }
+
+  public IntervalSet getOpenIntervals() {
+    return operations.getOpenIntervals();
+  }
+
+  public IntervalSet getClaimedIntervals() {
+    return operations.getClaimedIntervals();
+  }
+
+  public IntervalSet getHeldIntervals() {
+    return operations.getHeldIntervals();
+  }
+
+  /** Returns whether commits have stopped, so that records must be rejected rather than queued. */
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** Gives up the stream, which makes the coordinator recover it. */
+  public void stop() {
+    replica.fence();
+  }
+
+  /** Appends a record of an open interval unless it is a duplicate, and answers {@code sender}. */
+  public void appendRecord(RecordSender sender, IncomingRecord record) {
+    ProducerId producerId = record.producer.producerId();
+    ProducerTable.Entry known = producerTable.get(producerId);
+    if (known != null && known.isStored(record.sequence)) {
+      sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
+    } else if (known != null && known.isStale(record.sequence)) {
+      sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
+    } else if (known == null
+        && !services.producerStates().hasRoomForProducer()
+        && !pendingSequences.containsProducer(producerId)) {
+      sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
+    } else if (pendingSequences.add(record.producer, record.sequence)) {
+      blockBuilder.addRecord(record.keyHash, record.array, record.offset, record.length);
+      nextBlockActions.addAcknowledgement(sender, ProduceOutcome.APPENDED, record.serial);
+      flushTask.request();
+      if (isNextBlockFull()) {
+        flushRecords();
+      }
+    } else {
+      // The original is not committed yet, and is at the latest in the newest block.
+      CommitActions actions =
+          blockBuilder.getRecordCount() > 0
+              ? nextBlockActions
+              : uncommittedBlocks.getLast().actions();
+      actions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
+    }
+  }
+
+  /** Commits a barrier, then passes the intervals that were open at it, and its position. */
+  public void appendBarrier(ObjLongConsumer<IntervalSet> onCommitted) {
+    barrierCallbacks.add(onCommitted);
+    flushTask.request();
+  }
+
+  @Override
+  public void onDurable(long durablePosition) {
+    advanceCommit();
+  }
+
+  @Override
+  public void onStopped() {
+    stopped = true;
+    services.totals().leaderCount--;
+    setStalled(true);
+    followers.forEach(FollowerProgress::detach);
+    uncommittedBlocks.clear();
+    listener.onIntervalsChanged(this);
+  }
+
+  @Override
+  public void onTick() {
+    followers.forEach(FollowerProgress::onTick);
+    nanosSinceCommit =
+        uncommittedBlocks.isEmpty() ? 0 : nanosSinceCommit + DataPlaneConfig.TICK_NANOS;
+    nanosSinceReport += DataPlaneConfig.TICK_NANOS;
+    updateStalled();
+    long durationNanos = context.loop().getMonotonicNanos() - lastLoadReportNanos;
+    if (durationNanos >= LOAD_REPORT_INTERVAL_NANOS) {
+      lastLoadReportNanos += durationNanos;
+      LeaderStatus.Builder status = createStatus();
+      if (loadMeter.hasLoad() || stalled || status.getFailedFollowerBrokerIdsCount() > 0) {
+        sendReport(status.setLoad(loadMeter.takeLoad(durationNanos)));
+      }
+    }
+    if (nanosSinceReport >= MARKER_REPORT_INTERVAL_NANOS && operations.hasUnconfirmedMarker()) {
+      requestReport();
+    }
+  }
+
+  LeaderOperations getOperations() {
+    return operations;
+  }
+
+  List<FollowerProgress> getFollowers() {
+    return followers;
+  }
+
+  int getMajoritySize() {
+    return durablePositions.length / 2 + 1;
+  }
+
+  StreamStart createStart() {
+    return StreamStart.newBuilder()
+        .setStream(replica.getDescriptor())
+        .setRetentionMillis(retentionMillis)
+        .build();
+  }
+
+  void requestReport() {
+    reportTask.request();
+  }
+
+  void flushRecords() {
+    if (blockBuilder.getRecordCount() == 0) {
+      return;
+    }
+    List<ProducerSummary> summaries = pendingSequences.finishBlock();
+    Block block = blockBuilder.buildRecordBlock(context.loop().getWallClockNanos(), summaries);
+    loadMeter.addBlock(block);
+    services.totals().appendedRecordCount += block.getRecordCount();
+    appendBlock(new UncommittedBlock(block, summaries, nextBlockActions));
+    nextBlockActions = new CommitActions();
+  }
+
+  void appendMarkers(List<Marker> markers, long minPosition, Consumer<Block> onCommitted) {
+    long position = Math.max(minPosition, context.loop().getWallClockNanos());
+    Block block = blockBuilder.buildMarkerBlock(position, markers);
+    CommitActions actions = new CommitActions();
+    actions.addCallback(() -> onCommitted.accept(block));
+    appendBlock(new UncommittedBlock(block, List.of(), actions));
+  }
+
+  /** Commits what any majority has made durable, whether or not the leader is part of it. */
+  void advanceCommit() {
+    durablePositions[0] = replica.getDurablePosition();
+    for (int i = 0; i < followers.size(); i++) {
+      durablePositions[i + 1] = followers.get(i).getAcknowledgedPosition();
+    }
+    Arrays.sort(durablePositions);
+    long position = durablePositions[durablePositions.length - getMajoritySize()];
+    if (position <= replica.getCommittedPosition()) {
+      return;
+    }
+    replica.commit(position);
+    followers.forEach(FollowerProgress::sendCommit);
+    nanosSinceCommit = 0;
+    updateStalled();
+    while (!uncommittedBlocks.isEmpty()
+        && uncommittedBlocks.getFirst().block().getLastPosition() <= position) {
+      UncommittedBlock committed = uncommittedBlocks.removeFirst();
+      addUncommittedBytes(-committed.block().getSizeBytes());
+      pendingSequences.release(committed.summaries());
+      committed.actions().run();
+    }
+  }
+
+  void onFollowerRefused() {
+    long memberCount = 1 + followers.stream().filter(follower -> !follower.isDetached()).count();
+    if (memberCount < getMajoritySize()) {
+      stop();
+    }
+  }
+
+  private boolean isNextBlockFull() {
+    return blockBuilder.getRecordCount() == BlockBuilder.MAX_RECORD_COUNT
+        || blockBuilder.getRecordBytes() + pendingSequences.getNextBlockSummaryBytes()
+            >= context.config().maxBlockBytes();
+  }
+
+  private void flush() {
+    if (stopped) {
+      return;
+    }
+    flushRecords();
+    if (!barrierCallbacks.isEmpty()) {
+      // An interval that ended before the barrier may have newer records on another stream.
+      IntervalSet intervals = getOpenIntervals();
+      List<ObjLongConsumer<IntervalSet>> callbacks = List.copyOf(barrierCallbacks);
+      barrierCallbacks.clear();
+      appendMarkers(
+          List.of(BARRIER),
+          0,
+          block -> callbacks.forEach(c -> c.accept(intervals, block.getLastPosition())));
+    }
+  }
+
+  private void appendBlock(UncommittedBlock uncommitted) {
+    Block block = uncommitted.block();
+    uncommittedBlocks.add(uncommitted);
+    sizeBytes += block.getSizeBytes();
+    addUncommittedBytes(block.getSizeBytes());
+    replica.append(block);
+    for (FollowerProgress follower : followers) {
+      follower.sendBlock(block);
+    }
+  }
+
+  private void addUncommittedBytes(long deltaBytes) {
+    uncommittedBytes += deltaBytes;
+    if (!stalled) {
+      services.totals().uncommittedBytes += deltaBytes;
+    }
+  }
+
+  private void updateStalled() {
+    int reachableCount = 1;
+    for (FollowerProgress follower : followers) {
+      reachableCount += follower.isReachable() ? 1 : 0;
+    }
+    // Half of the budget stays free, so that one stream's backlog does not pause the others.
+    boolean backlogged =
+        nanosSinceCommit > DataPlaneConfig.TICK_NANOS
+            && uncommittedBytes > context.config().maxBufferedBytes() / 2;
+    setStalled(
+        reachableCount < getMajoritySize()
+            || nanosSinceCommit >= context.config().stallTimeoutNanos()
+            || backlogged);
+  }
+
+  private void setStalled(boolean value) {
+    if (stalled == value) {
+      return;
+    }
+    stalled = value;
+    services.totals().uncommittedBytes += stalled ? -uncommittedBytes : uncommittedBytes;
+    replica.setAdvancing(!stalled);
+    requestReport();
+    if (stalled) {
+      Set<RecordSender> senders = new LinkedHashSet<>();
+      uncommittedBlocks.forEach(block -> block.actions().drainSenders(senders));
+      nextBlockActions.drainSenders(senders);
+      listener.onCommitInterrupted(senders, getClaimedIntervals());
+    }
+  }
+
+  private LeaderStatus.Builder createStatus() {
+    LeaderStatus.Builder status =
+        LeaderStatus.newBuilder()
+            .setStreamId(replica.getStreamId())
+            .setAssignmentVersion(operations.getVersion())
+            .addAllCompletions(operations.getCompletions())
+            .setSizeBytes(sizeBytes)
+            .setLastRecordPosition(replica.getLastRecordPosition())
+            .setHasQuorum(!stalled);
+    for (FollowerProgress follower : followers) {
+      if (follower.isFailed()) {
+        status.addFailedFollowerBrokerIds(follower.getBrokerId());
+      }
+    }
+    return status;
+  }
+
+  private void sendReport(LeaderStatus.Builder status) {
+    if (!stopped) {
+      nanosSinceReport = 0;
+      services.reportSender().send(status.build());
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.rangelog.broker.produce;
+
+import io.rangelog.broker.data.ClientHeartbeat;
+import io.rangelog.broker.leader.IncomingRecord;
+import io.rangelog.broker.leader.RecordSender;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One client's produce connection: its record serial numbers, attempts and acknowledgements. */
+final class ProduceConnection implements ConnectionHandler, RecordSender {
+  /** A client that leaves this many response bytes unread is disconnected. */
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+
+  private static final int MAX_REJECTED_TOPIC_COUNT = 1 << 16;
+
+  private final ProduceService service;
+  private final Hello hello;
+  private final Connection connection;
+  private final ClientHeartbeat heartbeat;
+  private final CoalescedTask acknowledgementTask;
+  private final Map<ProduceOutcome, SpanSet> unsentSerials = new EnumMap<>(ProduceOutcome.class);
+
+  // Per topic and interval, the attempt that its latest rejection started. The topic need not be
+  // known here: it may open between two records of one attempt.
+  private final Map<Long, IntervalMap<Long>> minAttemptsByTopicId = new HashMap<>();
+  private long rejectionCount;
+  private long lastAttempt;
+  private long nextSerial;
+  private boolean closed;
+
+  ProduceConnection(ProduceService service, EventLoop loop, Hello hello, Connection connection) {
+    this.service = service;
+    this.hello = hello;
+    this.connection = connection;
+    this.heartbeat = new ClientHeartbeat(connection);
+    this.acknowledgementTask = new CoalescedTask(loop, this::sendAcknowledgements);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    switch (type) {
+      case PRODUCE -> onProduce(payload);
+      case BARRIER_REQUEST -> onBarrier(Messages.parse(BarrierRequest.parser(), payload));
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a producer");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    close();
+  }
+
+  @Override
+  public void acknowledge(ProduceOutcome outcome, long serial) {
+    getUnsentSerials(outcome).add(serial);
+  }
+
+  @Override
+  public void acknowledge(ProduceOutcome outcome, SpanSet serials) {
+    getUnsentSerials(outcome).addAll(serials);
+  }
+
+  long getConnectionNumber() {
+    return hello.getConnectionNumber();
+  }
+
+  void close() {
+    closed = true;
+    connection.close();
+    service.removeConnection(hello.getClientId(), this);
+  }
+
+  /** Returns whether the latest request's attempt has ended for {@code keyHash}. */
+  boolean isRejected(long topicId, long keyHash) {
+    if (closed || lastAttempt == rejectionCount) {
+      return closed;
+    }
+    IntervalMap<Long> minAttempts = minAttemptsByTopicId.get(topicId);
+    Long minAttempt = minAttempts == null ? null : minAttempts.get(keyHash);
+    return minAttempt != null && lastAttempt < minAttempt;
+  }
+
+  /** Ends the current attempt for {@code intervals}. An empty address names no new leader. */
+  void reject(long topicId, IntervalSet intervals, String leaderAddress) {
+    // The client would otherwise resend records that are about to be acknowledged.
+    sendAcknowledgements();
+    minAttemptsByTopicId
+        .computeIfAbsent(topicId, _ -> new IntervalMap<>())
+        .put(intervals, ++rejectionCount);
+    connection.send(
+        FrameType.PRODUCE_REJECTION,
+        ProduceRejection.newBuilder()
+            .setTopicId(topicId)
+            .addAllIntervals(intervals.toProto())
+            .setLeaderAddress(leaderAddress)
+            .build());
+  }
+
+  void onTick() {
+    heartbeat.onTick();
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      close();
+    }
+  }
+
+  private void onProduce(byte[] payload) {
+    ProduceRequest request = new ProduceRequest(payload);
+    startRequest(request.getAttempt());
+    long topicId = request.getTopicId();
+    TopicRouter router = service.findRouter(topicId);
+    while (request.hasNextSection()) {
+      IncomingRecord record = new IncomingRecord(request.readSection(), payload);
+      while (request.readRecord()) {
+        record.set(nextSerial++, request.getSequence(), request.getRecord());
+        if (isRejected(topicId, record.getKeyHash())) {
+          continue;
+        }
+        if (router == null) {
+          reject(topicId, IntervalSet.ALL, "");
+        } else {
+          router.routeRecord(this, record);
+        }
+      }
+    }
+    service.applyBackpressure(connection);
+  }
+
+  private void startRequest(long attempt) {
+    if (attempt < lastAttempt || attempt > rejectionCount) {
+      throw new MalformedDataException(
+          "attempt %d is not between %d and %d".formatted(attempt, lastAttempt, rejectionCount));
+    }
+    lastAttempt = attempt;
+    if (attempt == rejectionCount) {
+      minAttemptsByTopicId.clear();
+    } else if (minAttemptsByTopicId.size() > MAX_REJECTED_TOPIC_COUNT) {
+      throw new MalformedDataException("client ignores " + rejectionCount + " rejections");
+    }
+  }
+
+  private void onBarrier(BarrierRequest request) {
+    TopicRouter router = service.findRouter(request.getTopicId());
+    if (router != null) {
+      router.appendBarriers(
+          (intervals, position) ->
+              connection.send(
+                  FrameType.BARRIER_RESPONSE,
+                  BarrierResponse.newBuilder()
+                      .setRequestId(request.getRequestId())
+                      .addAllIntervals(intervals.toProto())
+                      .setPosition(position)
+                      .build()));
+    }
+  }
+
+  private SpanSet getUnsentSerials(ProduceOutcome outcome) {
+    acknowledgementTask.request();
+    return unsentSerials.computeIfAbsent(outcome, _ -> new SpanSet());
+  }
+
+  private void sendAcknowledgements() {
+    unsentSerials.forEach(
+        (outcome, serials) -> {
+          if (!serials.isEmpty()) {
+            WireWriter payload = new WireWriter();
+            outcome.write(payload);
+            serials.write(payload);
+            serials.clear();
+            heartbeat.onFrameSent();
+            connection.send(FrameType.PRODUCE_ACKNOWLEDGEMENT, payload);
+          }
+        });
+  }
+}

@@ -1,0 +1,98 @@
+package io.rangelog.broker.produce;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.leader.LeaderListener;
+import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's produce connections and topic routers, and the memory limit that they share. */
+public final class ProduceService {
+  private static final long RESUME_CHECK_INTERVAL_NANOS = 1_000_000;
+
+  private final DataContext context;
+  private final LeaderTotals leaderTotals;
+  private final Map<Long, TopicRouter> routersByTopicId = new LinkedHashMap<>();
+  private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
+  private final List<Connection> pausedConnections = new ArrayList<>();
+  private long heldBytes;
+
+  public ProduceService(DataContext context, LeaderTotals leaderTotals) {
+    this.context = context;
+    this.leaderTotals = leaderTotals;
+  }
+
+  public LeaderListener getLeaderListener(long topicId) {
+    return routersByTopicId.computeIfAbsent(topicId, _ -> new TopicRouter(topicId, this));
+  }
+
+  /** Keeps only a client's newest connection, so that its older attempts are never processed. */
+  public ConnectionHandler acceptConnection(Hello hello, Connection connection) {
+    ProduceConnection accepted = new ProduceConnection(this, context.loop(), hello, connection);
+    ProduceConnection existing = connectionsByClientId.get(hello.getClientId());
+    if (existing != null && existing.getConnectionNumber() > hello.getConnectionNumber()) {
+      accepted.close();
+    } else {
+      if (existing != null) {
+        existing.close();
+      }
+      connectionsByClientId.put(hello.getClientId(), accepted);
+    }
+    return accepted;
+  }
+
+  public void onTick() {
+    List.copyOf(connectionsByClientId.values()).forEach(ProduceConnection::onTick);
+    routersByTopicId.values().forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
+    routersByTopicId.values().removeIf(TopicRouter::isUnused);
+  }
+
+  @Nullable TopicRouter findRouter(long topicId) {
+    return routersByTopicId.get(topicId);
+  }
+
+  void removeConnection(long clientId, ProduceConnection connection) {
+    connectionsByClientId.remove(clientId, connection);
+  }
+
+  void addHeldBytes(long deltaBytes) {
+    heldBytes += deltaBytes;
+  }
+
+  /** Held records get a quarter of the budget, so that they never pause other intervals. */
+  boolean hasRoomToHold() {
+    return heldBytes < context.config().maxBufferedBytes() / 4;
+  }
+
+  /** Stops reading {@code connection} while the broker is over its memory limit. */
+  void applyBackpressure(Connection connection) {
+    if (isOverLimit()) {
+      if (pausedConnections.isEmpty()) {
+        context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
+      }
+      connection.setReadEnabled(false);
+      pausedConnections.add(connection);
+    }
+  }
+
+  private boolean isOverLimit() {
+    long bufferedBytes =
+        Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes());
+    return bufferedBytes > context.config().maxBufferedBytes();
+  }
+
+  private void resumeConnections() {
+    if (isOverLimit()) {
+      context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
+    } else {
+      pausedConnections.forEach(connection -> connection.setReadEnabled(true));
+      pausedConnections.clear();
+    }
+  }
+}

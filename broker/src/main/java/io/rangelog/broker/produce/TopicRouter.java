@@ -1,0 +1,166 @@
+package io.rangelog.broker.produce;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.leader.IncomingRecord;
+import io.rangelog.broker.leader.LeaderListener;
+import io.rangelog.broker.leader.RecordSender;
+import io.rangelog.broker.leader.StreamLeader;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.StreamRoute;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+
+/** Sends each record of one topic to the local leader of its key, holds it, or rejects it. */
+final class TopicRouter implements LeaderListener {
+  /** A successor is a good hint only shortly after the handoff. */
+  private static final long SUCCESSOR_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private sealed interface Route {}
+
+  private record Open(StreamLeader leader) implements Route {}
+
+  private record Held() implements Route {}
+
+  private record Moved(String leaderAddress) implements Route {}
+
+  private record HeldRecord(
+      ProduceConnection connection, IncomingRecord record, long heldAtNanos) {}
+
+  private final long topicId;
+  private final ProduceService service;
+  private final Set<StreamLeader> leaders = new LinkedHashSet<>();
+  private final IntervalMap<Route> successors = new IntervalMap<>();
+  private IntervalMap<Route> routes = new IntervalMap<>();
+
+  // In arrival order. A key has held records only while its route is Held.
+  private List<HeldRecord> heldRecords = new ArrayList<>();
+  private long tickedNanos;
+  private long lastEndNanos;
+
+  TopicRouter(long topicId, ProduceService service) {
+    this.topicId = topicId;
+    this.service = service;
+  }
+
+  void routeRecord(ProduceConnection connection, IncomingRecord record) {
+    routeRecord(connection, record, tickedNanos);
+  }
+
+  void appendBarriers(ObjLongConsumer<IntervalSet> onCommitted) {
+    for (StreamLeader leader : leaders) {
+      if (!leader.isStalled()) {
+        leader.appendBarrier(onCommitted);
+      }
+    }
+  }
+
+  boolean isUnused() {
+    return leaders.isEmpty() && successors.isEmpty();
+  }
+
+  void onTick(long holdTimeoutNanos) {
+    tickedNanos += DataPlaneConfig.TICK_NANOS;
+    while (!heldRecords.isEmpty()
+        && tickedNanos - heldRecords.getFirst().heldAtNanos() > holdTimeoutNanos) {
+      HeldRecord oldest = heldRecords.getFirst();
+      rejectRoute(oldest.connection(), oldest.record().getKeyHash(), "");
+    }
+    if (!successors.isEmpty() && tickedNanos - lastEndNanos > SUCCESSOR_TIMEOUT_NANOS) {
+      successors.put(HashInterval.ALL, null);
+      rebuildRoutes();
+    }
+  }
+
+  @Override
+  public void onOpening(StreamLeader leader, HashInterval interval) {
+    // One of two streams that claim an interval has been recovered without its leader knowing.
+    // Stopping it ends the attempts whose records it may have lost.
+    for (StreamLeader other : List.copyOf(leaders)) {
+      if (!other.equals(leader)
+          && !other.getClaimedIntervals().intersect(IntervalSet.of(interval)).isEmpty()) {
+        other.stop();
+      }
+    }
+    successors.put(interval, null);
+  }
+
+  @Override
+  public void onEnded(HashInterval interval, StreamRoute successor) {
+    if (successor.getReplicasCount() > 0) {
+      successors.put(interval, new Moved(successor.getReplicas(0).getAddress()));
+      lastEndNanos = tickedNanos;
+    }
+  }
+
+  @Override
+  public void onIntervalsChanged(StreamLeader leader) {
+    if (leader.isStopped()) {
+      leaders.remove(leader);
+    } else {
+      leaders.add(leader);
+    }
+    rebuildRoutes();
+  }
+
+  @Override
+  public void onCommitInterrupted(Set<RecordSender> senders, IntervalSet intervals) {
+    for (RecordSender sender : senders) {
+      reject((ProduceConnection) sender, intervals, "");
+    }
+  }
+
+  private void routeRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
+    switch (routes.get(record.getKeyHash())) {
+      case Open(StreamLeader leader) when !leader.isStalled() ->
+          leader.appendRecord(connection, record);
+      case Held _ when service.hasRoomToHold() -> {
+        heldRecords.add(new HeldRecord(connection, record.copy(), heldAtNanos));
+        service.addHeldBytes(record.getLength());
+      }
+      case Moved(String leaderAddress) ->
+          rejectRoute(connection, record.getKeyHash(), leaderAddress);
+      case null, default -> rejectRoute(connection, record.getKeyHash(), "");
+    }
+  }
+
+  private void rebuildRoutes() {
+    routes = new IntervalMap<>(successors);
+    for (StreamLeader leader : leaders) {
+      routes.put(leader.getHeldIntervals(), new Held());
+    }
+    for (StreamLeader leader : leaders) {
+      routes.put(leader.getOpenIntervals(), new Open(leader));
+    }
+    List<HeldRecord> previouslyHeld = heldRecords;
+    heldRecords = new ArrayList<>();
+    previouslyHeld.forEach(held -> service.addHeldBytes(-held.record().getLength()));
+    for (HeldRecord held : previouslyHeld) {
+      if (!held.connection().isRejected(topicId, held.record().getKeyHash())) {
+        routeRecord(held.connection(), held.record(), held.heldAtNanos());
+      }
+    }
+  }
+
+  private void rejectRoute(ProduceConnection connection, long keyHash, String leaderAddress) {
+    reject(connection, IntervalSet.of(routes.getIntervalAt(keyHash)), leaderAddress);
+  }
+
+  private void reject(ProduceConnection connection, IntervalSet intervals, String leaderAddress) {
+    connection.reject(topicId, intervals, leaderAddress);
+    heldRecords.removeIf(
+        held -> {
+          boolean rejected =
+              held.connection().equals(connection)
+                  && intervals.contains(held.record().getKeyHash());
+          if (rejected) {
+            service.addHeldBytes(-held.record().getLength());
+          }
+          return rejected;
+        });
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The broker's side of produce connections: routing records to leaders, holding them during a
+ * handoff, and rejecting them.
+ *
+ * <p>Once a record is rejected, or may be lost with its stream, no later record of its key is
+ * accepted from the same attempt (I6).
+ */
+package io.rangelog.broker.produce;

@@ -1,0 +1,115 @@
+package io.rangelog.broker.producerstate;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** One topic's producer table with its coverage, and their exchange as pages. */
+public final class ProducerState {
+  private static final int FORMAT_VERSION = 1;
+  private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  private final EventLoop loop;
+  private final int pageBytes;
+  private final long tableId;
+  private final ProducerTable table;
+  private final Coverage coverage = new Coverage();
+  private final Runnable onCoverageAdded;
+  private long retentionMillis;
+
+  ProducerState(DataPlaneConfig config, EventLoop loop, Runnable onCoverageAdded) {
+    this.loop = loop;
+    this.pageBytes = config.producerPageBytes();
+    this.tableId = loop.getRandom().nextLong();
+    this.table = new ProducerTable(config.maxResolvedSpanCount());
+    this.onCoverageAdded = onCoverageAdded;
+  }
+
+  public ProducerTable getTable() {
+    return table;
+  }
+
+  /** Adds the sequences of a block that is committed, or at or below a closed stream's end. */
+  public void addBlock(Block block) {
+    long nowNanos = loop.getMonotonicNanos();
+    for (ProducerSummary summary : block.readProducerSummaries()) {
+      table.addSummary(summary, nowNanos);
+    }
+  }
+
+  /** Declares that all blocks with records of the interval in these positions were added. */
+  public void addCoverage(HashInterval interval, long afterPosition, long throughPosition) {
+    coverage.add(interval, afterPosition, throughPosition);
+    onCoverageAdded.run();
+  }
+
+  /** Returns the highest position p for which (afterPosition, p] is covered in all of interval. */
+  public long getCoveredThrough(HashInterval interval, long afterPosition) {
+    return coverage.getCoveredThrough(interval, afterPosition);
+  }
+
+  /** Keeps idle producers for at least this long. A shorter retention never shortens that. */
+  public void extendRetention(long topicRetentionMillis) {
+    retentionMillis = Math.max(retentionMillis, topicRetentionMillis);
+  }
+
+  /**
+   * Returns the page after the one that had {@code previousTableId} and {@code afterVersion}.
+   * Coverage goes only into the last page, when the receiver has every entry that it stands for.
+   */
+  public ProducerStatePage exportPage(long previousTableId, long afterVersion) {
+    WireWriter entries = new WireWriter();
+    long throughVersion =
+        table.writeEntries(
+            previousTableId == tableId ? afterVersion : 0,
+            entries,
+            pageBytes,
+            loop.getMonotonicNanos());
+    ProducerStatePage.Builder page =
+        ProducerStatePage.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setTableId(tableId)
+            .setThroughVersion(throughVersion)
+            .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()))
+            .setRetentionMillis(retentionMillis);
+    if (throughVersion == table.getVersion()) {
+      page.setIsLast(true).addAllCoverage(coverage.toProto());
+    }
+    return page.build();
+  }
+
+  /** Forms the union with a page. All earlier pages of its table must have been imported. */
+  void importPage(ProducerStatePage page) {
+    if (page.getFormatVersion() != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "unsupported producer state version " + page.getFormatVersion());
+    }
+    extendRetention(page.getRetentionMillis());
+    table.readEntries(new WireReader(page.getEntries().toByteArray()), loop.getMonotonicNanos());
+    coverage.addAll(page.getCoverageList());
+    onCoverageAdded.run();
+  }
+
+  long getTableId() {
+    return tableId;
+  }
+
+  /** Returns a number that increases whenever the table or the coverage changes. */
+  long getChangeCount() {
+    return table.getVersion() + coverage.getChangeCount();
+  }
+
+  void removeIdleProducers() {
+    long timeoutMillis = Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS);
+    table.removeIdleProducers(
+        TimeUnit.MILLISECONDS.toNanos(timeoutMillis), loop.getMonotonicNanos());
+  }
+}

@@ -1,0 +1,108 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.WireReader;
+import java.util.List;
+
+/**
+ * Extends a fenced or closed copy with blocks from the other replicas, for a recovery or a repair.
+ * It asks for more only when the previous blocks are durable, so the disk sets its pace.
+ */
+final class BlockFetcher {
+  private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
+  private static final long MAX_RETRY_DELAY_NANOS = 3_200_000_000L;
+
+  private final StreamReplica replica;
+  private final ReplicaStore store;
+  private long targetPosition;
+  private int sourceIndex;
+  private boolean awaitingProgress;
+  private long waitedNanos;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private int emptyResponseCount;
+
+  BlockFetcher(StreamReplica replica, ReplicaStore store) {
+    this.replica = replica;
+    this.store = store;
+  }
+
+  /** Sets the target. A closed end replaces the target of a recovery that lost. */
+  void fetchThrough(long position) {
+    targetPosition = replica.isClosed() ? position : Math.max(targetPosition, position);
+    sendRequest();
+  }
+
+  void onDurable() {
+    awaitingProgress = false;
+    retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    emptyResponseCount = 0;
+    sendRequest();
+  }
+
+  void onTick() {
+    waitedNanos += DataPlaneConfig.TICK_NANOS;
+    if (awaitingProgress && waitedNanos >= retryDelayNanos) {
+      retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
+      switchSource();
+    }
+    sendRequest();
+  }
+
+  private void switchSource() {
+    awaitingProgress = false;
+    sourceIndex++;
+  }
+
+  private void sendRequest() {
+    long afterPosition = replica.getLastPosition();
+    if (awaitingProgress
+        || afterPosition >= targetPosition
+        || replica.getDurablePosition() < afterPosition
+        || (replica.isClosed() && !store.hasRepairBudget())) {
+      return;
+    }
+    // The leader comes last, because its failure is the usual cause of a recovery.
+    List<Replica> sources =
+        replica.getDescriptor().getReplicasList().reversed().stream()
+            .filter(other -> other.getEndpoint().getBrokerId() != store.getContext().getBrokerId())
+            .toList();
+    if (sources.isEmpty()) {
+      return;
+    }
+    awaitingProgress = true;
+    waitedNanos = 0;
+    TransferRequest.Builder request = TransferRequest.newBuilder();
+    request
+        .getFetchBlocksBuilder()
+        .setStreamId(replica.getStreamId())
+        .setAfterPosition(afterPosition)
+        .setThroughPosition(targetPosition);
+    String address = sources.get(sourceIndex % sources.size()).getEndpoint().getAddress();
+    store.getTransferClient().send(address, request, response -> onResponse(response, sources));
+  }
+
+  private void onResponse(TransferResponse response, List<Replica> sources) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    if (response.getBlocks().isEmpty() && ++emptyResponseCount < sources.size()) {
+      switchSource();
+      sendRequest();
+    }
+    store.spendRepairBudget(response.getBlocks().size());
+    WireReader reader = new WireReader(response.getBlocks().toByteArray());
+    while (reader.hasRemaining()) {
+      Block block = Block.read(reader);
+      // A response that another source overtook repeats blocks.
+      if (block.getStreamId() == replica.getStreamId()
+          && block.getPreviousPosition() == replica.getLastPosition()
+          && block.getLastPosition() <= targetPosition) {
+        replica.append(block);
+      }
+    }
+  }
+}

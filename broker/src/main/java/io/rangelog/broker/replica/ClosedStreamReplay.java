@@ -1,0 +1,73 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.producerstate.ProducerState;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+
+/**
+ * Adds to the producer table the blocks of a closed stream that it does not cover: the suffix that
+ * a recovery kept, what a restart lost, or what a repair fetched. Blocks above the end are not
+ * read.
+ */
+final class ClosedStreamReplay {
+  private final StreamReplica replica;
+  private final StreamClosure closure;
+  private final DataContext context;
+  private final ProducerState producerState;
+
+  ClosedStreamReplay(StreamReplica replica, StreamClosure closure, DataContext context) {
+    this.replica = replica;
+    this.closure = closure;
+    this.context = context;
+    this.producerState = replica.getProducerState();
+  }
+
+  /** The replica must hold all blocks through the closed end. */
+  void start() {
+    long afterPosition = Long.MAX_VALUE;
+    for (SealedRun run : closure.getRunsList()) {
+      long coveredPosition =
+          producerState.getCoveredThrough(
+              HashInterval.fromProto(run.getInterval()), run.getStartPosition());
+      if (coveredPosition < run.getEndPosition()) {
+        afterPosition = Math.min(afterPosition, coveredPosition);
+      }
+    }
+    if (afterPosition != Long.MAX_VALUE) {
+      replayAfter(afterPosition);
+    }
+  }
+
+  private void replayAfter(long position) {
+    if (position >= closure.getEndPosition()) {
+      for (SealedRun run : closure.getRunsList()) {
+        producerState.addCoverage(
+            HashInterval.fromProto(run.getInterval()),
+            run.getStartPosition(),
+            run.getEndPosition());
+      }
+      return;
+    }
+    context
+        .storage()
+        .read(
+            replica.getStreamId(),
+            position,
+            closure.getEndPosition(),
+            context.config().maxReadBytes(),
+            context.loop(),
+            this::onRead);
+  }
+
+  private void onRead(List<Block> blocks) {
+    // After an unreadable block the coverage stays missing, and is fetched from another broker.
+    if (!blocks.isEmpty() && !replica.isDeleted()) {
+      blocks.forEach(producerState::addBlock);
+      replayAfter(blocks.getLast().getLastPosition());
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.delivery.Ownership;
+import io.rangelog.broker.producerstate.ProducerState;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.Marker;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * What an active copy derives from its committed blocks: ownership for subscribers, and producer
+ * state with its coverage. An uncommitted block contributes to neither.
+ */
+final class CommittedPrefix {
+  private final ProducerState producerState;
+  private final Queue<Block> uncommittedBlocks = new ArrayDeque<>(0);
+  // The start position of each interval that is open as of the committed position.
+  private final IntervalMap<Long> openStartPositions = new IntervalMap<>();
+  private Ownership ownership = Ownership.NONE;
+  private long position;
+  private long coveredPosition;
+
+  CommittedPrefix(ProducerState producerState) {
+    this.producerState = producerState;
+  }
+
+  ProducerState getProducerState() {
+    return producerState;
+  }
+
+  Ownership getOwnership() {
+    return ownership;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  void addUncommitted(Block block) {
+    uncommittedBlocks.add(block);
+  }
+
+  /** Applies the blocks through {@code committedPosition}, and returns whether there were any. */
+  boolean advance(long committedPosition) {
+    long previousPosition = position;
+    while (!uncommittedBlocks.isEmpty()
+        && uncommittedBlocks.element().getLastPosition() <= committedPosition) {
+      Block block = uncommittedBlocks.remove();
+      position = block.getLastPosition();
+      if (block.getRecordCount() > 0) {
+        producerState.addBlock(block);
+      } else {
+        applyMarkers(block.readMarkers());
+      }
+    }
+    return position != previousPosition;
+  }
+
+  /** Covers the open intervals from their own start: an open marker says nothing of ancestors. */
+  void addOpenCoverage() {
+    if (coveredPosition != position) {
+      coveredPosition = position;
+      addCoverage(HashInterval.ALL);
+    }
+  }
+
+  /** Drops the uncommitted blocks. Those at or below the closed end are read again from storage. */
+  void stop() {
+    addOpenCoverage();
+    uncommittedBlocks.clear();
+  }
+
+  private void applyMarkers(List<Marker> markers) {
+    ownership = ownership.applyMarkers(markers, position);
+    for (Marker marker : markers) {
+      HashInterval interval = HashInterval.fromProto(marker.getInterval());
+      if (marker.getKind() == Marker.Kind.OPEN) {
+        openStartPositions.put(interval, marker.getStartPosition());
+      } else if (marker.getKind() == Marker.Kind.END) {
+        addCoverage(interval);
+        openStartPositions.put(interval, null);
+      }
+    }
+  }
+
+  private void addCoverage(HashInterval interval) {
+    for (IntervalMap.Entry<Long> entry : openStartPositions.getEntries(interval)) {
+      producerState.addCoverage(entry.interval(), entry.value(), position);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.broker.proto.StreamStart;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A follower's end of the connection that carries all streams of one leader. Liveness is judged
+ * here, once per broker pair.
+ */
+public final class LeaderConnection implements ConnectionHandler {
+  private static final byte[] EMPTY_PAYLOAD = {};
+  private static final long ABANDON_TIMEOUT_NANOS = 30_000_000_000L;
+
+  private final ReplicaStore store;
+  private final DataContext context;
+  private final BrokerIdentity leader;
+  private final Connection connection;
+  private final Map<Long, StreamFollower> followersByStreamId = new LinkedHashMap<>();
+  private EventLoop.Timer tickTimer;
+  private long silentNanos;
+  private boolean readPaused;
+  private boolean closed;
+
+  public LeaderConnection(ReplicaStore store, BrokerIdentity leader, Connection connection) {
+    this.store = store;
+    this.context = store.getContext();
+    this.leader = leader;
+    this.connection = connection;
+    this.tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    silentNanos = 0;
+    switch (type) {
+      case STREAM_APPEND -> onAppend(Block.read(new WireReader(payload)));
+      case STREAM_COMMIT -> onCommit(StreamPosition.decode(payload));
+      case STREAM_START -> onStart(Messages.parse(StreamStart.parser(), payload));
+      case STREAM_NOTICE -> onNotice(Messages.parse(StreamNotice.parser(), payload));
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a leader");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    closed = true;
+    tickTimer.cancel();
+    followersByStreamId.values().removeIf(StreamFollower::isStopped);
+    List.copyOf(followersByStreamId.values()).forEach(StreamFollower::checkLeader);
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  boolean isSilent() {
+    return closed || silentNanos >= context.config().leaderTimeoutNanos();
+  }
+
+  void refuseStream(long streamId) {
+    followersByStreamId.remove(streamId);
+    connection.send(
+        FrameType.STREAM_NOTICE,
+        StreamNotice.newBuilder()
+            .setStreamId(streamId)
+            .setRefused(StreamNotice.Refused.getDefaultInstance())
+            .build());
+  }
+
+  private void onStart(StreamStart start) {
+    if (!DataContext.isLeaderOf(start.getStream(), leader)) {
+      throw new MalformedDataException(
+          "broker " + leader.getBrokerId() + " started a stream that it does not lead");
+    }
+    StreamReplica replica =
+        store.findOrCreateActive(
+            start.getStream(), created -> new StreamFollower(created, store, this));
+    if (replica.getRole() instanceof StreamFollower follower) {
+      followersByStreamId.put(replica.getStreamId(), follower);
+      follower.onStart(this, start.getRetentionMillis());
+    } else {
+      refuseStream(replica.getStreamId());
+    }
+  }
+
+  private void onAppend(Block block) {
+    StreamFollower follower = findFollower(block.getStreamId());
+    if (follower != null) {
+      follower.onBlock(block);
+    }
+    if (!readPaused && context.storage().getUnsyncedBytes() > context.config().maxBufferedBytes()) {
+      setReadPaused(true);
+      context.storage().sync(() -> setReadPaused(false));
+    }
+  }
+
+  private void onCommit(StreamPosition commit) {
+    context.controlPlane().observeSyncCounter(leader, commit.syncCounter());
+    StreamFollower follower = findFollower(commit.streamId());
+    if (follower != null) {
+      follower.onCommit(commit.position());
+    }
+  }
+
+  private void onNotice(StreamNotice notice) {
+    StreamFollower follower = findFollower(notice.getStreamId());
+    if (follower == null) {
+      return;
+    }
+    switch (notice.getKindCase()) {
+      case STOPPED -> follower.onLeaderStopped();
+      case COVERAGE_REQUEST -> follower.onCoverageRequest(notice.getCoverageRequest());
+      default ->
+          throw new MalformedDataException("unexpected " + notice.getKindCase() + " from a leader");
+    }
+  }
+
+  /** A follower that moved to a newer connection and stopped there is still in this map. */
+  private @Nullable StreamFollower findFollower(long streamId) {
+    StreamFollower follower = followersByStreamId.get(streamId);
+    return follower == null || follower.isStopped() ? null : follower;
+  }
+
+  private void setReadPaused(boolean paused) {
+    readPaused = paused;
+    connection.setReadEnabled(!paused);
+  }
+
+  private void onTick() {
+    tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
+    // A follower whose own disk keeps it from reading is cut off from commits just the same.
+    silentNanos += DataPlaneConfig.TICK_NANOS;
+    if (silentNanos > ABANDON_TIMEOUT_NANOS) {
+      connection.close();
+      onClose(Failure.getDefaultInstance());
+    } else if (connection.getQueuedBytes() == 0) {
+      connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
+    }
+  }
+}

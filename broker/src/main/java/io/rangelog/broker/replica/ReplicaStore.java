@@ -1,0 +1,199 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.data.ReportSender;
+import io.rangelog.broker.data.TransferClient;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.storage.RecoveredStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** All stream copies of a broker, and the one sync per loop pass that they share. */
+public final class ReplicaStore {
+  /** Complete copies are reported in turn, so that a Delete that was lost is sent again. */
+  private static final long INVENTORY_INTERVAL_NANOS = 10_000_000_000L;
+
+  private static final int INVENTORY_BATCH_SIZE = 128;
+
+  private final DataContext context;
+  private final DeliveryService delivery;
+  private final ProducerStates producerStates;
+  private final TransferClient transferClient;
+  private final ReportSender reportSender;
+  private final DeletionFloors deletionFloors;
+  private final Map<Long, StreamReplica> replicasByStreamId = new HashMap<>();
+  private final Map<Long, Integer> streamCountsByTopicId = new HashMap<>();
+  private final Set<StreamReplica> incompleteReplicas = new LinkedHashSet<>();
+  private final Queue<StreamReplica> completeReplicas = new ArrayDeque<>();
+  private final Set<StreamReplica> unsyncedReplicas = new LinkedHashSet<>();
+  private final CoalescedTask syncTask;
+  private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
+  private long repairBudgetBytes;
+  private long appendedBytes;
+
+  public ReplicaStore(
+      DataContext context,
+      DeliveryService delivery,
+      ProducerStates producerStates,
+      TransferClient transferClient,
+      ReportSender reportSender) {
+    this.context = context;
+    this.delivery = delivery;
+    this.producerStates = producerStates;
+    this.transferClient = transferClient;
+    this.reportSender = reportSender;
+    this.deletionFloors =
+        new DeletionFloors(context.storage().openStateLog(DeletionFloors.LOG_NAME, context.loop()));
+    this.syncTask = new CoalescedTask(context.loop(), this::syncReplicas);
+  }
+
+  /** Loads the streams on disk, and reports the open ones so that their recovery starts. */
+  public void recoverStreams() {
+    for (RecoveredStream stream : context.storage().getRecoveredStreams()) {
+      StreamReplica replica = register(StreamReplica.recover(this, stream));
+      if (!replica.isClosed()) {
+        replica.reportStatus();
+      }
+    }
+    producerStates.deleteStoredTopicsExcept(streamCountsByTopicId.keySet());
+  }
+
+  public @Nullable StreamReplica find(long streamId) {
+    return replicasByStreamId.get(streamId);
+  }
+
+  /** Returns the copy of a stream. An unknown stream is created fenced. */
+  public StreamReplica findOrCreateFenced(StreamDescriptor descriptor) {
+    StreamReplica replica = find(descriptor.getStreamId());
+    return replica != null ? replica : register(StreamReplica.create(this, descriptor));
+  }
+
+  /** Returns the copy of a stream. An unknown stream is created active, if it is safe to. */
+  public StreamReplica findOrCreateActive(
+      StreamDescriptor descriptor, Function<StreamReplica, ReplicaRole> roleFactory) {
+    boolean mayStart =
+        find(descriptor.getStreamId()) == null
+            && context.isReplicaOf(descriptor)
+            && deletionFloors.isAboveFloor(descriptor.getStreamId());
+    StreamReplica replica = findOrCreateFenced(descriptor);
+    if (mayStart) {
+      replica.setRole(roleFactory.apply(replica));
+    }
+    return replica;
+  }
+
+  public void delete(long streamId) {
+    deletionFloors.raiseFloor(streamId);
+    StreamReplica replica = replicasByStreamId.remove(streamId);
+    if (replica == null) {
+      return;
+    }
+    replica.delete();
+    incompleteReplicas.remove(replica);
+    if (streamCountsByTopicId.merge(replica.getTopicId(), -1, Integer::sum) == 0) {
+      streamCountsByTopicId.remove(replica.getTopicId());
+      producerStates.deleteTopic(replica.getTopicId());
+    }
+    syncTask.request();
+  }
+
+  public long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  public void onTick() {
+    long tickBudgetBytes =
+        context.config().repairBytesPerSecond()
+            / (TimeUnit.SECONDS.toNanos(1) / DataPlaneConfig.TICK_NANOS);
+    repairBudgetBytes = Math.min(repairBudgetBytes + tickBudgetBytes, tickBudgetBytes);
+    for (StreamReplica replica : List.copyOf(incompleteReplicas)) {
+      if (replica.isComplete()) {
+        incompleteReplicas.remove(replica);
+        completeReplicas.add(replica);
+      } else {
+        replica.onTick();
+      }
+    }
+    nanosSinceInventory += DataPlaneConfig.TICK_NANOS;
+    if (nanosSinceInventory >= INVENTORY_INTERVAL_NANOS) {
+      nanosSinceInventory = 0;
+      reportInventory();
+    }
+  }
+
+  DataContext getContext() {
+    return context;
+  }
+
+  DeliveryService getDelivery() {
+    return delivery;
+  }
+
+  ProducerStates getProducerStates() {
+    return producerStates;
+  }
+
+  TransferClient getTransferClient() {
+    return transferClient;
+  }
+
+  ReportSender getReportSender() {
+    return reportSender;
+  }
+
+  boolean hasRepairBudget() {
+    return repairBudgetBytes > 0;
+  }
+
+  void spendRepairBudget(int sizeBytes) {
+    repairBudgetBytes -= sizeBytes;
+  }
+
+  void onAppended(StreamReplica replica, int sizeBytes) {
+    appendedBytes += sizeBytes;
+    requestSync(replica);
+  }
+
+  void requestSync(StreamReplica replica) {
+    unsyncedReplicas.add(replica);
+    syncTask.request();
+  }
+
+  private StreamReplica register(StreamReplica replica) {
+    replicasByStreamId.put(replica.getStreamId(), replica);
+    streamCountsByTopicId.merge(replica.getTopicId(), 1, Integer::sum);
+    incompleteReplicas.add(replica);
+    return replica;
+  }
+
+  private void syncReplicas() {
+    List<Runnable> completions = new ArrayList<>(unsyncedReplicas.size());
+    for (StreamReplica replica : unsyncedReplicas) {
+      completions.add(replica.prepareSync());
+    }
+    unsyncedReplicas.clear();
+    context.storage().sync(() -> completions.forEach(Runnable::run));
+  }
+
+  private void reportInventory() {
+    completeReplicas.removeIf(StreamReplica::isDeleted);
+    for (int i = Math.min(INVENTORY_BATCH_SIZE, completeReplicas.size()); i > 0; i--) {
+      StreamReplica replica = completeReplicas.remove();
+      replica.reportStatus();
+      completeReplicas.add(replica);
+    }
+  }
+}

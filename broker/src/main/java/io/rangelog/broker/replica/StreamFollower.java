@@ -1,0 +1,125 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Appends and acknowledges a leader's blocks, and reports the leader when it falls silent. */
+final class StreamFollower implements ReplicaRole {
+  private static final long SUSPICION_INTERVAL_NANOS = 200_000_000;
+
+  private final StreamReplica replica;
+  private final ReplicaStore store;
+  private final DataContext context;
+  private final Set<Long> fetchingOperationIds = new HashSet<>();
+  private LeaderConnection connection;
+  private long leaderCommittedPosition;
+  private long nanosUntilSuspicionReport;
+  private boolean stopped;
+
+  StreamFollower(StreamReplica replica, ReplicaStore store, LeaderConnection connection) {
+    this.replica = replica;
+    this.store = store;
+    this.context = store.getContext();
+    this.connection = connection;
+  }
+
+  /** The leader has started the stream on {@code newConnection}, and may have missed anything. */
+  void onStart(LeaderConnection newConnection, long retentionMillis) {
+    connection = newConnection;
+    replica.getProducerState().extendRetention(retentionMillis);
+    onDurable(replica.getDurablePosition());
+  }
+
+  void onBlock(Block block) {
+    if (block.getLastPosition() <= replica.getLastPosition()) {
+      return;
+    }
+    if (block.getPreviousPosition() != replica.getLastPosition()) {
+      throw new MalformedDataException(
+          "block after position %d does not follow last position %d"
+              .formatted(block.getPreviousPosition(), replica.getLastPosition()));
+    }
+    replica.append(block);
+    replica.commit(leaderCommittedPosition);
+  }
+
+  void onCommit(long position) {
+    leaderCommittedPosition = Math.max(leaderCommittedPosition, position);
+    replica.commit(leaderCommittedPosition);
+  }
+
+  void onCoverageRequest(Operation operation) {
+    long operationId = operation.getOperationId();
+    if (!fetchingOperationIds.add(operationId)) {
+      return;
+    }
+    store
+        .getProducerStates()
+        .openTopic(replica.getTopicId())
+        .fetchCoverage(
+            operation,
+            () -> !stopped,
+            () -> {
+              fetchingOperationIds.remove(operationId);
+              sendNotice(StreamNotice.newBuilder().setCoveredOperationId(operationId));
+            });
+  }
+
+  void onLeaderStopped() {
+    replica.fence();
+  }
+
+  /** Reports a leader that is silent or whose connection was reset. */
+  void checkLeader() {
+    boolean suspected = connection.isSilent();
+    replica.setAdvancing(!suspected);
+    if (!suspected) {
+      nanosUntilSuspicionReport = 0;
+    } else if (nanosUntilSuspicionReport <= 0) {
+      nanosUntilSuspicionReport = SUSPICION_INTERVAL_NANOS;
+      store
+          .getReportSender()
+          .send(replica.createStatus(ReplicaStatus.State.LEADER_SUSPECTED).build());
+    }
+  }
+
+  @Override
+  public void onDurable(long durablePosition) {
+    long syncCounter = context.storage().getSyncCounter();
+    connection
+        .getConnection()
+        .send(
+            FrameType.STREAM_ACKNOWLEDGEMENT,
+            new StreamPosition(replica.getStreamId(), durablePosition, syncCounter).encode());
+  }
+
+  @Override
+  public void onStopped() {
+    stopped = true;
+    connection.refuseStream(replica.getStreamId());
+  }
+
+  @Override
+  public void onTick() {
+    nanosUntilSuspicionReport -= DataPlaneConfig.TICK_NANOS;
+    checkLeader();
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  private void sendNotice(StreamNotice.Builder notice) {
+    connection
+        .getConnection()
+        .send(FrameType.STREAM_NOTICE, notice.setStreamId(replica.getStreamId()).build());
+  }
+}

@@ -1,0 +1,85 @@
+package io.rangelog.broker.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.producerstate.ProducerState;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.List;
+
+/** Answers another broker's requests for blocks and producer state. */
+public final class TransferServer implements ConnectionHandler {
+  private final ReplicaStore store;
+  private final Connection connection;
+
+  public TransferServer(ReplicaStore store, Connection connection) {
+    this.store = store;
+    this.connection = connection;
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    if (type != FrameType.TRANSFER_REQUEST) {
+      throw new MalformedDataException("unexpected " + type + " on a transfer connection");
+    }
+    TransferRequest request = Messages.parse(TransferRequest.parser(), payload);
+    TransferResponse.Builder response =
+        TransferResponse.newBuilder().setRequestId(request.getRequestId());
+    switch (request.getKindCase()) {
+      case FETCH_BLOCKS -> sendBlocks(request.getFetchBlocks(), response);
+      case FETCH_PRODUCER_STATE -> sendProducerState(request.getFetchProducerState(), response);
+      case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {}
+
+  private void sendBlocks(TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
+    StreamReplica replica = store.find(request.getStreamId());
+    if (replica == null || replica.getLastPosition() <= request.getAfterPosition()) {
+      sendResponse(response);
+      return;
+    }
+    replica.fence();
+    DataContext context = store.getContext();
+    context
+        .storage()
+        .read(
+            request.getStreamId(),
+            request.getAfterPosition(),
+            request.getThroughPosition(),
+            context.config().maxReadBytes(),
+            context.loop(),
+            blocks -> sendResponse(response.setBlocks(concatenate(blocks))));
+  }
+
+  private void sendProducerState(
+      TransferRequest.FetchProducerState request, TransferResponse.Builder response) {
+    ProducerState state = store.getProducerStates().findState(request.getTopicId());
+    if (state != null) {
+      response.setPage(state.exportPage(request.getTableId(), request.getAfterVersion()));
+    }
+    sendResponse(response);
+  }
+
+  private void sendResponse(TransferResponse.Builder response) {
+    connection.send(FrameType.TRANSFER_RESPONSE, response.build());
+  }
+
+  private static ByteString concatenate(List<Block> blocks) {
+    return ByteString.copyFrom(
+        blocks.stream()
+            .map(
+                b -> UnsafeByteOperations.unsafeWrap(b.getArray(), b.getOffset(), b.getSizeBytes()))
+            .toList());
+  }
+}
