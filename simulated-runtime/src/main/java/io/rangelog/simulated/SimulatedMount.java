@@ -158,7 +158,7 @@ final class SimulatedMount implements Disk {
   }
 
   void resumeQueues() {
-    hungSteps.forEach(step -> scheduleStep(0, step));
+    hungSteps.forEach(step -> loop.execute(() -> scheduleStep(0, step)));
     hungSteps.clear();
   }
 
@@ -209,7 +209,7 @@ final class SimulatedMount implements Disk {
     public void submit(Work work, Runnable onComplete) {
       tasks.add(new Task(work, onComplete));
       if (tasks.size() == 1) {
-        scheduleStep(drawOperationNanos(), this::startTask);
+        loop.execute(() -> scheduleStep(drawOperationNanos(), this::startTask));
       }
     }
 

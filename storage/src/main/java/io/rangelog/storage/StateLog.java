@@ -14,7 +14,11 @@ public interface StateLog {
   /** Appends one entry, which after a crash is present whole or not at all. */
   void append(byte[] entry, Runnable onDurable);
 
-  /** Atomically replaces all earlier entries. It does not delay the writes of other logs. */
+  /**
+   * Atomically replaces all earlier entries. It does not delay the writes of other logs or streams:
+   * until a large replacement is durable, those writes and {@link Storage#sync} may overtake it and
+   * the later writes of this log. Only this log's own callbacks report those durable.
+   */
   void replace(List<byte[]> entries, Runnable onDurable);
 
   /** Returns the total size of the current entries, for deciding when to call replace. */

@@ -39,10 +39,16 @@ public interface Storage {
   /** Creates the stream if needed, and replaces its metadata, which is opaque to the storage. */
   void putStreamMetadata(long streamId, byte[] metadata);
 
-  /** Appends to the block's stream, which must exist and end at the block's previous position. */
+  /**
+   * Appends to the block's stream, which must exist and end at the block's previous position. A
+   * disk thread reads the block's array later, so its bytes must never change.
+   */
   void append(Block block);
 
-  /** Runs {@code callback} once all earlier writes, state logs included, are durable. */
+  /**
+   * Runs {@code callback} once all earlier writes, state logs included, are durable. {@link
+   * StateLog#replace} states the one exception.
+   */
   void sync(Runnable callback);
 
   /** Tells that no append is expected soon, so that the stream's buffers can be released. */

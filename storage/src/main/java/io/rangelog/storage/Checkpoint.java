@@ -1,0 +1,123 @@
+package io.rangelog.storage;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.proto.CatalogEntry;
+import io.rangelog.storage.proto.Manifest;
+import io.rangelog.storage.stream.StoredStream;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that make one checkpoint durable. Replacing the manifest commits them. */
+final class Checkpoint {
+  /** Bounds the open files and threads of one round of concurrent fsyncs. */
+  private static final int MAX_CONCURRENT_SYNC_COUNT = 32;
+
+  private final Manifest header;
+  private final List<CatalogEntry> deletions;
+  private final List<StreamChange> streamChanges;
+  private final List<EntryFile.Append> stateAppends;
+  private final List<String> obsoleteFileNames;
+  private EntryFile.@Nullable Append catalogAppend;
+
+  /** A stream, and its state at the checkpoint's group. */
+  record StreamChange(StoredStream stream, CatalogEntry entry) {}
+
+  Checkpoint(
+      Manifest header,
+      List<CatalogEntry> deletions,
+      List<StreamChange> streamChanges,
+      List<EntryFile.Append> stateAppends,
+      List<String> obsoleteFileNames) {
+    this.header = header;
+    this.deletions = deletions;
+    this.streamChanges = streamChanges;
+    this.stateAppends = stateAppends;
+    this.obsoleteFileNames = new ArrayList<>(obsoleteFileNames);
+  }
+
+  long getGroupNumber() {
+    return header.getGroupNumber();
+  }
+
+  /** Blocks until the checkpoint is durable. Its blocks must be flushed. It may be repeated. */
+  void write(Disk disk, StreamCatalog catalog, FileNames fileNames) throws IOException {
+    if (catalogAppend == null) {
+      syncFiles(disk, listGrownStreamFiles(catalog));
+      long previousNumber = catalog.getExtent().getFileNumber();
+      catalogAppend = catalog.applyChanges(listCatalogChanges());
+      if (catalog.getExtent().getFileNumber() != previousNumber) {
+        obsoleteFileNames.add(FileNames.getCatalogName(previousNumber));
+      }
+    }
+    Manifest manifest =
+        header.toBuilder()
+            .setCatalog(catalog.getExtent())
+            .setNextFileNumber(fileNames.getNextNumber())
+            .build();
+    List<EntryFile.Append> appends = new ArrayList<>(stateAppends);
+    appends.add(catalogAppend);
+    appends.add(new EntryFile.Append(FileNames.NEXT_MANIFEST, 0, List.of(manifest.toByteString())));
+    // A longer file from an interrupted checkpoint would leave bytes after the entry.
+    disk.delete(FileNames.NEXT_MANIFEST);
+    for (EntryFile.Append append : appends) {
+      append.write(disk);
+    }
+    syncFiles(disk, appends.stream().map(EntryFile.Append::fileName).toList());
+    // The names of new files must be durable before a manifest that needs them.
+    disk.syncDirectory();
+    disk.rename(FileNames.NEXT_MANIFEST, FileNames.MANIFEST);
+    disk.syncDirectory();
+    for (String name : obsoleteFileNames) {
+      disk.delete(name);
+    }
+  }
+
+  private List<String> listGrownStreamFiles(StreamCatalog catalog) {
+    List<String> names = new ArrayList<>();
+    for (StreamChange change : streamChanges) {
+      CatalogEntry previous = catalog.getEntry(change.entry().getStreamId());
+      if (previous == null
+          || previous.getFileNumber() != change.entry().getFileNumber()
+          || previous.getSizeBytes() != change.entry().getSizeBytes()) {
+        names.add(change.stream().getDataFileName());
+        names.add(change.stream().getIndexFileName());
+      }
+    }
+    return names;
+  }
+
+  private List<CatalogEntry> listCatalogChanges() {
+    List<CatalogEntry> changes = new ArrayList<>(deletions);
+    streamChanges.forEach(change -> changes.add(change.entry()));
+    return changes;
+  }
+
+  /** Skips missing files: a stream may be empty, too small for an index, or deleted meanwhile. */
+  private static void syncFiles(Disk disk, List<String> names) throws IOException {
+    List<DiskFile> files = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      DiskFile file = openIfExists(disk, names.get(i));
+      if (file != null) {
+        files.add(file);
+      }
+      if (files.size() == MAX_CONCURRENT_SYNC_COUNT || i == names.size() - 1) {
+        disk.syncFiles(files);
+        while (!files.isEmpty()) {
+          files.removeLast().close();
+        }
+      }
+    }
+  }
+
+  private static @Nullable DiskFile openIfExists(Disk disk, String name) throws IOException {
+    try {
+      return disk.open(name, Disk.OpenMode.EXISTING);
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.rangelog.storage;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskQueue;
+import io.rangelog.storage.proto.Manifest;
+import io.rangelog.storage.stream.StreamFlusher;
+import io.rangelog.storage.wal.LogRecord;
+import io.rangelog.storage.wal.RecoveredLog;
+import io.rangelog.storage.wal.WriteAheadLog;
+import java.util.List;
+
+/**
+ * Owns the write-ahead log, applies its durable groups, and schedules the flushes and checkpoints
+ * that let it recycle segments. Those run on their own queues, so they never hold up a commit.
+ *
+ * <p>The log calls in under its lock, so nothing here takes the log's lock while holding this one.
+ */
+final class Checkpointer implements WriteAheadLog.Listener {
+  /** Pending state log entries are on the heap, so they start a checkpoint sooner. */
+  private static final int STATE_THRESHOLD_DIVISOR = 4;
+
+  private final StorageConfig config;
+  private final Disk disk;
+  private final DurableState state;
+  private final StreamFlusher flusher;
+  private final Manifest manifestHeader;
+  private final DiskQueue queue;
+  private final WriteAheadLog log;
+  private long appliedGroupNumber;
+  private long checkpointGroupNumber;
+  private boolean running;
+  private boolean requested;
+
+  /** {@code state} must hold the effects of all groups of {@code recoveredLog}. */
+  Checkpointer(
+      StorageConfig config,
+      Disk disk,
+      Manifest manifest,
+      RecoveredLog recoveredLog,
+      DurableState state) {
+    this.config = config;
+    this.disk = disk;
+    this.state = state;
+    this.flusher = state.getFlusher();
+    this.manifestHeader = manifest.toBuilder().setEpoch(recoveredLog.getNextEpoch()).build();
+    this.queue = disk.createQueue("checkpoint");
+    this.appliedGroupNumber = recoveredLog.getLastGroupNumber();
+    this.checkpointGroupNumber = manifest.getGroupNumber();
+    this.log = new WriteAheadLog(config, disk, recoveredLog, this);
+  }
+
+  WriteAheadLog getLog() {
+    return log;
+  }
+
+  @Override
+  public synchronized void onGroupDurable(long groupNumber, List<LogRecord> records) {
+    for (LogRecord record : records) {
+      record.effect().run();
+    }
+    appliedGroupNumber = groupNumber;
+    startDueWork();
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return flusher.isBacklogged();
+  }
+
+  /** Starts a checkpoint, however little has changed, unless nothing has. */
+  synchronized void requestCheckpoint() {
+    requested = appliedGroupNumber > checkpointGroupNumber;
+    startDueWork();
+  }
+
+  synchronized void startDueWork() {
+    if (!running && appliedGroupNumber > checkpointGroupNumber && isCheckpointDue()) {
+      startCheckpoint();
+    } else if (flusher.isFlushDue()) {
+      flusher.startFlush(this::finishFlush);
+    }
+  }
+
+  /** Each changed stream costs an fsync, so more of them make checkpoints rarer. */
+  private boolean isCheckpointDue() {
+    long thresholdBytes =
+        Math.clamp(
+            (long) state.getChangedStreamCount() * config.writeBufferBytes(),
+            config.checkpointBytes(),
+            config.maxLogBytes() / 2);
+    return requested
+        || log.getFilledBytes() >= thresholdBytes
+        || state.getStateFiles().getUnwrittenBytes()
+            >= config.checkpointBytes() / STATE_THRESHOLD_DIVISOR;
+  }
+
+  private void startCheckpoint() {
+    running = true;
+    requested = false;
+    checkpointGroupNumber = appliedGroupNumber;
+    Checkpoint checkpoint =
+        state.takeCheckpoint(manifestHeader.toBuilder().setGroupNumber(appliedGroupNumber).build());
+    flusher.startFlush(
+        () -> {
+          queue.submit(
+              () -> checkpoint.write(disk, state.getCatalog(), state.getFileNames()),
+              () -> finishCheckpoint(checkpoint));
+          finishFlush();
+        });
+  }
+
+  private void finishFlush() {
+    log.resumeCommits();
+    startDueWork();
+  }
+
+  private void finishCheckpoint(Checkpoint checkpoint) {
+    log.releaseSegments(checkpoint.getGroupNumber());
+    synchronized (this) {
+      running = false;
+      startDueWork();
+    }
+  }
+}

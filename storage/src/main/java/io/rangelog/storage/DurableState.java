@@ -1,0 +1,95 @@
+package io.rangelog.storage;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Block;
+import io.rangelog.storage.proto.CatalogEntry;
+import io.rangelog.storage.proto.Manifest;
+import io.rangelog.storage.stream.StoredStream;
+import io.rangelog.storage.stream.StreamFlusher;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The effects of the durable groups since the last checkpoint began. Recovery applies them on its
+ * thread; afterwards the checkpointer's lock guards this object.
+ */
+final class DurableState {
+  private final StreamFlusher flusher;
+  private final StateFiles stateFiles;
+  private final StreamCatalog catalog;
+  private final FileNames fileNames = new FileNames();
+  private final Set<StoredStream> changedStreams = new LinkedHashSet<>();
+  private final List<Long> deletedStreamIds = new ArrayList<>();
+
+  DurableState(StreamFlusher flusher) {
+    this.flusher = flusher;
+    this.stateFiles = new StateFiles(fileNames);
+    this.catalog = new StreamCatalog(fileNames);
+  }
+
+  StreamFlusher getFlusher() {
+    return flusher;
+  }
+
+  StateFiles getStateFiles() {
+    return stateFiles;
+  }
+
+  StreamCatalog getCatalog() {
+    return catalog;
+  }
+
+  FileNames getFileNames() {
+    return fileNames;
+  }
+
+  int getChangedStreamCount() {
+    return changedStreams.size();
+  }
+
+  /** Includes {@code stream} in the next checkpoint. */
+  void markChanged(StoredStream stream) {
+    changedStreams.add(stream);
+  }
+
+  void putStreamMetadata(StoredStream stream, ByteString metadata) {
+    stream.setDurableMetadata(metadata);
+    markChanged(stream);
+  }
+
+  void appendBlock(StoredStream stream, Block block, long cacheAddress) {
+    flusher.addDurableBlock(stream, block, cacheAddress);
+    markChanged(stream);
+  }
+
+  void deleteStream(StoredStream stream) {
+    changedStreams.remove(stream);
+    deletedStreamIds.add(stream.getStreamId());
+    flusher.discardFiles(stream);
+  }
+
+  /**
+   * Takes the changes so far, at the boundary between two groups.
+   *
+   * @param header the manifest's identity, group number and epoch
+   */
+  Checkpoint takeCheckpoint(Manifest header) {
+    List<CatalogEntry> deletions =
+        deletedStreamIds.stream()
+            .map(id -> CatalogEntry.newBuilder().setStreamId(id).setDeleted(true).build())
+            .toList();
+    List<Checkpoint.StreamChange> changes =
+        changedStreams.stream()
+            .map(stream -> new Checkpoint.StreamChange(stream, stream.createCatalogEntry()))
+            .toList();
+    deletedStreamIds.clear();
+    changedStreams.clear();
+    List<EntryFile.Append> stateAppends = stateFiles.takeAppends();
+    Manifest manifest =
+        header.toBuilder().clearStateFiles().addAllStateFiles(stateFiles.listFiles()).build();
+    return new Checkpoint(
+        manifest, deletions, changes, stateAppends, stateFiles.takeObsoleteFileNames());
+  }
+}

@@ -1,0 +1,220 @@
+package io.rangelog.storage;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.proto.CatalogEntry;
+import io.rangelog.storage.proto.Mutation;
+import io.rangelog.storage.stream.StoredStream;
+import io.rangelog.storage.stream.StreamTable;
+import io.rangelog.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Storage} over a {@link Disk}. Stopping it needs no call: every stop is a crash. */
+public final class LogStorage implements Storage {
+  private static final long MAINTENANCE_INTERVAL_NANOS = 1_000_000_000;
+
+  /** After this write delay, deleted streams free their space without waiting for the log. */
+  private static final long STALLED_WRITE_DELAY_NANOS = 5_000_000_000L;
+
+  private final EventLoop dataLoop;
+  private final long diskId;
+  private final boolean newDisk;
+  private final StreamTable streams;
+  private final FileNames fileNames;
+  private final Mutations mutations;
+  private final Checkpointer checkpointer;
+  private final WriteAheadLog log;
+  private final StateLogs stateLogs;
+  private final List<RecoveredStream> recoveredStreams;
+  private final List<String> recoveredStateLogNames;
+  private final List<StoredStream> deletedStreams = new ArrayList<>();
+
+  private LogStorage(StorageConfig config, Disk disk, EventLoop dataLoop, Recovery.Result result) {
+    this.dataLoop = dataLoop;
+    this.diskId = result.manifest().getDiskId();
+    this.newDisk = result.newDisk();
+    this.streams = result.streams();
+    this.fileNames = result.state().getFileNames();
+    this.mutations = new Mutations(streams, result.state());
+    this.checkpointer =
+        new Checkpointer(config, disk, result.manifest(), result.log(), result.state());
+    this.log = checkpointer.getLog();
+    this.stateLogs =
+        new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
+    this.recoveredStreams = streams.listStreams().stream().map(LogStorage::describeStream).toList();
+    this.recoveredStateLogNames = List.copyOf(result.stateEntriesByName().keySet());
+  }
+
+  /**
+   * Recovers or initializes the data directory, blocking the calling thread. {@code dataLoop} must
+   * be idle meanwhile, because a new disk ID is drawn from its generator.
+   *
+   * @throws UncheckedIOException if the disk fails, or holds an unsupported format version
+   */
+  public static LogStorage open(StorageConfig config, Disk disk, EventLoop dataLoop) {
+    if (config.writeBufferBytes() < disk.getAlignmentBytes()) {
+      throw new IllegalArgumentException(
+          "writeBufferBytes must be at least "
+              + disk.getAlignmentBytes()
+              + ", but is "
+              + config.writeBufferBytes());
+    }
+    LogStorage storage;
+    try {
+      Recovery.Result result = Recovery.recover(config, disk, dataLoop.getRandom());
+      storage = new LogStorage(config, disk, dataLoop, result);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
+    }
+    storage.checkpointer.startDueWork();
+    dataLoop.execute(() -> storage.startTimers(config));
+    return storage;
+  }
+
+  @Override
+  public long getDiskId() {
+    return diskId;
+  }
+
+  @Override
+  public boolean isNewDisk() {
+    return newDisk;
+  }
+
+  @Override
+  public long getSyncCounter() {
+    return log.getDurableGroupNumber();
+  }
+
+  @Override
+  public long getWriteDelayNanos() {
+    return log.getWriteDelayNanos();
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return log.getUnsyncedBytes();
+  }
+
+  @Override
+  public List<RecoveredStream> getRecoveredStreams() {
+    return recoveredStreams;
+  }
+
+  @Override
+  public void putStreamMetadata(long streamId, byte[] metadata) {
+    StoredStream stream = streams.getStream(streamId);
+    Mutation.PutStreamMetadata.Builder put =
+        Mutation.PutStreamMetadata.newBuilder()
+            .setStreamId(streamId)
+            .setFileNumber(stream == null ? fileNames.allocateNumber() : stream.getFileNumber())
+            .setMetadata(ByteString.copyFrom(metadata));
+    log.append(mutations.applyMutation(Mutation.newBuilder().setPutStreamMetadata(put).build()));
+  }
+
+  @Override
+  public void append(Block block) {
+    StoredStream stream = streams.getStream(block.getStreamId());
+    if (stream == null || stream.getLastPosition() != block.getPreviousPosition()) {
+      throw new IllegalStateException(
+          "a block with previous position "
+              + block.getPreviousPosition()
+              + " cannot be appended to stream "
+              + HexFormat.of().toHexDigits(block.getStreamId())
+              + (stream == null
+                  ? ", which does not exist"
+                  : ", which ends at " + stream.getLastPosition()));
+    }
+    log.append(mutations.appendBlock(stream, block));
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    log.sync(dataLoop, callback);
+  }
+
+  @Override
+  public void releaseStream(long streamId) {
+    StoredStream stream = streams.getStream(streamId);
+    if (stream != null) {
+      streams.releaseStream(stream);
+    }
+  }
+
+  @Override
+  public void deleteStream(long streamId) {
+    StoredStream stream = streams.getStream(streamId);
+    if (stream != null) {
+      log.append(mutations.applyMutation(Mutation.newBuilder().setDeleteStream(streamId).build()));
+      log.requestCommit();
+      deletedStreams.add(stream);
+    }
+  }
+
+  @Override
+  public @Nullable List<Block> readCached(
+      long streamId, long afterPosition, long throughPosition, int maxBytes) {
+    return streams.readCached(streamId, Math.max(0, afterPosition), throughPosition, maxBytes);
+  }
+
+  @Override
+  public void read(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      EventLoop loop,
+      Consumer<List<Block>> callback) {
+    streams.read(streamId, Math.max(0, afterPosition), throughPosition, maxBytes, loop, callback);
+  }
+
+  @Override
+  public List<String> getRecoveredStateLogNames() {
+    return recoveredStateLogNames;
+  }
+
+  @Override
+  public StateLog openStateLog(String name, EventLoop loop) {
+    return stateLogs.open(name, loop);
+  }
+
+  private static RecoveredStream describeStream(StoredStream stream) {
+    CatalogEntry entry = stream.createCatalogEntry();
+    return new RecoveredStream(
+        entry.getStreamId(),
+        entry.getMetadata(),
+        entry.getLastPosition(),
+        entry.getLastRecordPosition(),
+        entry.getDamaged());
+  }
+
+  private void startTimers(StorageConfig config) {
+    dataLoop.scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    dataLoop.scheduleRepeating(
+        config.checkpointIntervalNanos(),
+        () -> {
+          checkpointer.requestCheckpoint();
+          log.deleteUnusedSegments();
+        });
+  }
+
+  private void runMaintenance() {
+    log.requestCommit();
+    log.decaySegmentDemand();
+    streams.releaseEvictedStreams();
+    deletedStreams.removeIf(StoredStream::isDiscarded);
+    // On a full disk the deletion cannot become durable until its own space is free. If a crash
+    // comes first, recovery finds the data file missing and reports the stream as damaged.
+    if (log.getWriteDelayNanos() >= STALLED_WRITE_DELAY_NANOS) {
+      deletedStreams.forEach(streams.getFlusher()::discardFiles);
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.rangelog.storage;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Messages;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.storage.proto.CatalogEntry;
+import io.rangelog.storage.proto.FileExtent;
+import io.rangelog.storage.proto.Manifest;
+import io.rangelog.storage.proto.StateFile;
+import io.rangelog.storage.stream.StoredStream;
+import io.rangelog.storage.stream.StreamTable;
+import io.rangelog.storage.wal.RecoveredLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the state at start-up from the last checkpoint and the log. An intact directory needs no
+ * free space and no checkpoint. A new or damaged one gets a checkpoint first, and is then read
+ * again like an intact one.
+ */
+final class Recovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
+  private final StorageConfig config;
+  private final Disk disk;
+  private final StreamTable streams;
+  private final DurableState state;
+  private final Mutations mutations;
+  private final List<String> existingNames;
+  private final Map<String, List<ByteString>> stateEntriesByName = new TreeMap<>();
+
+  /** Descriptions of the damage whose extent is unknown. */
+  private final List<String> problems = new ArrayList<>();
+
+  /** Streams whose data file is too short. That is normal if the log then deletes them. */
+  private final List<StoredStream> truncatedStreams = new ArrayList<>();
+
+  private boolean diskFull;
+
+  /** The recovered state, all of it durable. */
+  record Result(
+      Manifest manifest,
+      boolean newDisk,
+      RecoveredLog log,
+      StreamTable streams,
+      DurableState state,
+      Map<String, List<ByteString>> stateEntriesByName) {}
+
+  private Recovery(StorageConfig config, Disk disk) throws IOException {
+    this.config = config;
+    this.disk = disk;
+    this.streams = new StreamTable(config, disk);
+    this.state = new DurableState(streams.getFlusher());
+    this.mutations = new Mutations(streams, state);
+    this.existingNames = disk.listFiles();
+    existingNames.forEach(name -> state.getFileNames().reserveNumber(FileNames.parseNumber(name)));
+  }
+
+  static Result recover(StorageConfig config, Disk disk, RandomGenerator random)
+      throws IOException {
+    Recovery first = new Recovery(config, disk);
+    Result result = first.readState(false);
+    if (first.isIntact()) {
+      first.deleteOrphanFiles();
+      return result;
+    }
+    boolean newDisk = !first.problems.isEmpty();
+    first.writeCheckpoint(newDisk ? first.resetIdentity(random) : advanceManifest(result));
+    Recovery second = new Recovery(config, disk);
+    result = second.readState(newDisk);
+    if (!second.isIntact()) {
+      throw new IOException("a new checkpoint cannot be read back: " + second.problems);
+    }
+    second.deleteOrphanFiles();
+    return result;
+  }
+
+  private boolean isIntact() {
+    return problems.isEmpty() && truncatedStreams.isEmpty();
+  }
+
+  private Result readState(boolean newDisk) throws IOException {
+    Manifest manifest = readManifest();
+    state.getFileNames().reserveNumber(manifest.getNextFileNumber() - 1);
+    for (StateFile file : manifest.getStateFilesList()) {
+      state.getStateFiles().replace(file.getName(), file.getExtent(), List.of());
+    }
+    readCatalog(manifest);
+    for (CatalogEntry entry : state.getCatalog().getEntries()) {
+      loadStream(entry);
+    }
+    RecoveredLog log =
+        RecoveredLog.scan(
+            config, disk, manifest.getLogSalt(), manifest.getGroupNumber(), manifest.getEpoch());
+    if (log.isDamaged()) {
+      problems.add("log group " + (log.getLastGroupNumber() + 1) + " is damaged");
+    }
+    log.replay(this::replayRecord);
+    truncatedStreams.removeIf(StoredStream::isDiscarded);
+    truncatedStreams.forEach(
+        stream -> LOGGER.error("{} is missing or too short", stream.getDataFileName()));
+    readStateLogs();
+    return new Result(manifest, newDisk, log, streams, state, stateEntriesByName);
+  }
+
+  private Manifest readManifest() throws IOException {
+    EntryFile.Contents contents = EntryFile.read(disk, FileNames.MANIFEST, EntryFile.WHOLE_FILE);
+    if (contents.intact() && contents.entries().size() == 1) {
+      return Messages.parse(Manifest.parser(), contents.entries().getFirst().toByteArray());
+    }
+    problems.add("the manifest is missing or damaged");
+    return Manifest.getDefaultInstance();
+  }
+
+  private void readCatalog(Manifest manifest) throws IOException {
+    if (problems.isEmpty()) {
+      FileExtent extent = manifest.getCatalog();
+      String name = FileNames.getCatalogName(extent.getFileNumber());
+      EntryFile.Contents contents = EntryFile.read(disk, name, extent.getSizeBytes());
+      state.getCatalog().load(contents.entries(), extent);
+      if (!contents.intact()) {
+        problems.add(name + " is damaged");
+      }
+      return;
+    }
+    // Without a manifest, any catalog still supplies stream metadata and saves scanning.
+    for (String name : listNamesByNumber()) {
+      if (FileNames.CATALOG.matcher(name).matches()) {
+        List<ByteString> entries = EntryFile.read(disk, name, EntryFile.WHOLE_FILE).entries();
+        state.getCatalog().load(entries, FileExtent.getDefaultInstance());
+      }
+    }
+  }
+
+  /** Checks the size before replay writes to the file, which would hide missing bytes. */
+  private void loadStream(CatalogEntry entry) throws IOException {
+    state.getFileNames().reserveNumber(entry.getFileNumber());
+    if (!streams.isFileComplete(streams.putStream(entry))) {
+      truncatedStreams.add(
+          streams.salvageStream(
+              entry.toBuilder()
+                  .clearSizeBytes()
+                  .clearLastPosition()
+                  .clearLastRecordPosition()
+                  .build()));
+      state.markChanged(truncatedStreams.getLast());
+    }
+  }
+
+  private void replayRecord(byte type, byte[] array, int offset, int length) throws IOException {
+    mutations.replayRecord(type, array, offset, length);
+    if (!diskFull && state.getFlusher().isFlushDue()) {
+      try {
+        state.getFlusher().flushNow();
+      } catch (DiskFullException e) {
+        // The blocks stay in the tail cache, as they were before the restart.
+        diskFull = true;
+      }
+    }
+  }
+
+  private void readStateLogs() throws IOException {
+    state
+        .getStateFiles()
+        .readLogs(disk)
+        .forEach(
+            (name, contents) -> {
+              stateEntriesByName.put(name, contents.entries());
+              if (!contents.intact()) {
+                problems.add("state log " + name + " is damaged");
+              }
+            });
+  }
+
+  /** Drops the state logs, marks all streams damaged, and returns a new identity. */
+  private Manifest resetIdentity(RandomGenerator random) throws IOException {
+    if (existingNames.contains(FileNames.MANIFEST) || !listNamesByNumber().isEmpty()) {
+      LOGGER.error("Taking a new disk ID and dropping all state logs, because {}", problems);
+    }
+    stateEntriesByName.keySet().forEach(state.getStateFiles()::delete);
+    state.getFlusher().flushNow();
+    for (String name : listNamesByNumber()) {
+      Matcher matcher = FileNames.STREAM_DATA.matcher(name);
+      if (matcher.matches()) {
+        adoptDataFile(HexFormat.fromHexDigitsToLong(matcher.group(1)), FileNames.parseNumber(name));
+      }
+    }
+    for (StoredStream stream : streams.listStreams()) {
+      state.markChanged(streams.salvageStream(stream.createCatalogEntry()));
+    }
+    state.getCatalog().load(List.of(), FileExtent.getDefaultInstance());
+    return Manifest.newBuilder()
+        .setDiskId(random.nextLong(1, Long.MAX_VALUE))
+        .setLogSalt(random.nextLong(1, Long.MAX_VALUE))
+        .build();
+  }
+
+  private void adoptDataFile(long streamId, long fileNumber) {
+    StoredStream known = streams.getStream(streamId);
+    if (known == null || known.getFileNumber() < fileNumber) {
+      streams.putStream(
+          CatalogEntry.newBuilder().setStreamId(streamId).setFileNumber(fileNumber).build());
+    }
+  }
+
+  private static Manifest advanceManifest(Result result) {
+    return result.manifest().toBuilder()
+        .setGroupNumber(result.log().getLastGroupNumber())
+        .setEpoch(result.log().getNextEpoch())
+        .build();
+  }
+
+  private void writeCheckpoint(Manifest header) throws IOException {
+    state.getFlusher().flushNow();
+    state.takeCheckpoint(header).write(disk, state.getCatalog(), state.getFileNames());
+  }
+
+  /** Deletes what interrupted checkpoints, replacements and deletions have left. */
+  private void deleteOrphanFiles() throws IOException {
+    Set<String> usedNames = new HashSet<>();
+    usedNames.add(FileNames.getCatalogName(state.getCatalog().getExtent().getFileNumber()));
+    for (StateFile file : state.getStateFiles().listFiles()) {
+      usedNames.add(FileNames.getStateFileName(file.getName(), file.getExtent().getFileNumber()));
+    }
+    for (StoredStream stream : streams.listStreams()) {
+      usedNames.add(stream.getDataFileName());
+      usedNames.add(stream.getIndexFileName());
+    }
+    for (String name : existingNames) {
+      if (!usedNames.contains(name) && FileNames.parseNumber(name) > 0) {
+        disk.delete(name);
+      }
+    }
+  }
+
+  private List<String> listNamesByNumber() throws IOException {
+    return disk.listFiles().stream()
+        .filter(name -> FileNames.parseNumber(name) > 0)
+        .sorted(Comparator.comparingLong(FileNames::parseNumber))
+        .toList();
+  }
+}

@@ -1,0 +1,105 @@
+package io.rangelog.storage;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.runtime.Disk;
+import io.rangelog.storage.proto.FileExtent;
+import io.rangelog.storage.proto.StateFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The durable contents of the state logs: per log, a file extent and then the entries that are so
+ * far only in the write-ahead log. The checkpointer's lock guards it.
+ */
+final class StateFiles {
+  private final FileNames fileNames;
+  private final Map<String, DurableLog> logs = new TreeMap<>();
+  private final List<String> obsoleteFileNames = new ArrayList<>();
+  private long unwrittenBytes;
+
+  private record DurableLog(FileExtent extent, List<ByteString> unwrittenEntries) {}
+
+  StateFiles(FileNames fileNames) {
+    this.fileNames = fileNames;
+  }
+
+  /** Returns an upper bound of the memory that the next checkpoint frees. */
+  long getUnwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  void append(String name, ByteString entry) {
+    logs.computeIfAbsent(
+            name, key -> new DurableLog(FileExtent.getDefaultInstance(), new ArrayList<>()))
+        .unwrittenEntries()
+        .add(entry);
+    unwrittenBytes += entry.size();
+  }
+
+  void replace(String name, FileExtent extent, List<ByteString> entries) {
+    delete(name);
+    logs.put(name, new DurableLog(extent, new ArrayList<>()));
+    entries.forEach(entry -> append(name, entry));
+  }
+
+  void delete(String name) {
+    DurableLog log = logs.remove(name);
+    if (log != null && log.extent().getSizeBytes() > 0) {
+      obsoleteFileNames.add(FileNames.getStateFileName(name, log.extent().getFileNumber()));
+    }
+  }
+
+  List<StateFile> listFiles() {
+    List<StateFile> files = new ArrayList<>();
+    logs.forEach(
+        (name, log) ->
+            files.add(StateFile.newBuilder().setName(name).setExtent(log.extent()).build()));
+    return files;
+  }
+
+  /** Extends the extents by the unwritten entries, and returns the writes that they now need. */
+  List<EntryFile.Append> takeAppends() {
+    List<EntryFile.Append> appends = new ArrayList<>();
+    for (Map.Entry<String, DurableLog> entry : logs.entrySet()) {
+      DurableLog log = entry.getValue();
+      if (!log.unwrittenEntries().isEmpty()) {
+        long sizeBytes = log.extent().getSizeBytes();
+        long number = sizeBytes > 0 ? log.extent().getFileNumber() : fileNames.allocateNumber();
+        String fileName = FileNames.getStateFileName(entry.getKey(), number);
+        appends.add(new EntryFile.Append(fileName, sizeBytes, log.unwrittenEntries()));
+        FileExtent extent =
+            FileExtent.newBuilder()
+                .setFileNumber(number)
+                .setSizeBytes(appends.getLast().getEndOffset())
+                .build();
+        entry.setValue(new DurableLog(extent, new ArrayList<>()));
+      }
+    }
+    unwrittenBytes = 0;
+    return appends;
+  }
+
+  /** Returns the files that the next manifest no longer names. */
+  List<String> takeObsoleteFileNames() {
+    List<String> names = List.copyOf(obsoleteFileNames);
+    obsoleteFileNames.clear();
+    return names;
+  }
+
+  /** Reads the entries of every log, by log name. */
+  Map<String, EntryFile.Contents> readLogs(Disk disk) throws IOException {
+    Map<String, EntryFile.Contents> contentsByName = new TreeMap<>();
+    for (Map.Entry<String, DurableLog> entry : logs.entrySet()) {
+      FileExtent extent = entry.getValue().extent();
+      String fileName = FileNames.getStateFileName(entry.getKey(), extent.getFileNumber());
+      EntryFile.Contents written = EntryFile.read(disk, fileName, extent.getSizeBytes());
+      List<ByteString> entries = new ArrayList<>(written.entries());
+      entries.addAll(entry.getValue().unwrittenEntries());
+      contentsByName.put(entry.getKey(), new EntryFile.Contents(entries, written.intact()));
+    }
+    return contentsByName;
+  }
+}

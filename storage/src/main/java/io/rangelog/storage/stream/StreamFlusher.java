@@ -1,0 +1,120 @@
+package io.rangelog.storage.stream;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskQueue;
+import io.rangelog.storage.StorageConfig;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides when durable blocks go to their data files, and deletes those files. Thread-safe. */
+public final class StreamFlusher {
+  /** A flush starts when this fraction of the tail cache is durable and unwritten. */
+  private static final int FLUSH_THRESHOLD_DIVISOR = 8;
+
+  private final StorageConfig config;
+  private final Disk disk;
+  private final TailCache cache;
+  private final StreamFileWriter writer;
+  private final DiskQueue flushQueue;
+
+  // Separate, because a flush that waits for space must not block the deletion that frees it.
+  private final DiskQueue deleteQueue;
+
+  private final Set<StoredStream> unwrittenStreams = new LinkedHashSet<>();
+  private long durableAddress;
+  private int runningFlushCount;
+
+  private record Batch(List<StoredStream> streams, long endAddress) {}
+
+  StreamFlusher(StorageConfig config, Disk disk, TailCache cache) {
+    this.config = config;
+    this.disk = disk;
+    this.cache = cache;
+    this.writer = new StreamFileWriter(config, disk, cache);
+    this.flushQueue = disk.createQueue("flush");
+    this.deleteQueue = disk.createQueue("delete");
+  }
+
+  /** Records that {@code block}, cached at {@code address}, and all before it are durable. */
+  public synchronized void addDurableBlock(StoredStream stream, Block block, long address) {
+    stream.addDurableBlock(block);
+    unwrittenStreams.add(stream);
+    durableAddress = address + block.getSizeBytes();
+  }
+
+  /** Returns whether enough is unwritten for large writes, and no flush is running. */
+  public synchronized boolean isFlushDue() {
+    return runningFlushCount == 0
+        && getUnwrittenBytes() >= config.tailCacheBytes() / FLUSH_THRESHOLD_DIVISOR;
+  }
+
+  /** Returns whether unwritten blocks fill the tail cache, so that commits must wait. */
+  public synchronized boolean isBacklogged() {
+    return getUnwrittenBytes() >= config.tailCacheBytes();
+  }
+
+  /** Writes all blocks that are durable now, and then runs {@code onComplete} on a disk thread. */
+  public synchronized void startFlush(Runnable onComplete) {
+    Batch batch = createBatch();
+    runningFlushCount++;
+    flushQueue.submit(
+        () -> writeBatch(batch),
+        () -> {
+          synchronized (this) {
+            runningFlushCount--;
+            finishBatch(batch);
+          }
+          onComplete.run();
+        });
+  }
+
+  /** Writes all durable blocks on the calling thread, during recovery. */
+  public synchronized void flushNow() throws IOException {
+    Batch batch = createBatch();
+    writeBatch(batch);
+    finishBatch(batch);
+  }
+
+  /** Deletes the stream's files in the background. */
+  public void discardFiles(StoredStream stream) {
+    stream.discarded = true;
+    deleteQueue.submit(() -> deleteFiles(stream), () -> {});
+  }
+
+  private long getUnwrittenBytes() {
+    return durableAddress - cache.getWrittenAddress();
+  }
+
+  private Batch createBatch() {
+    return new Batch(List.copyOf(unwrittenStreams), durableAddress);
+  }
+
+  private void writeBatch(Batch batch) throws IOException {
+    for (StoredStream stream : batch.streams()) {
+      try {
+        if (!stream.discarded) {
+          writer.writeDurableBlocks(stream);
+        }
+      } finally {
+        // A write that raced with the deletion may have created the files again.
+        if (stream.discarded) {
+          deleteFiles(stream);
+        }
+      }
+    }
+  }
+
+  private void finishBatch(Batch batch) {
+    unwrittenStreams.removeIf(
+        stream -> stream.discarded || stream.writtenPosition == stream.durablePosition);
+    cache.setWrittenAddress(batch.endAddress());
+  }
+
+  private void deleteFiles(StoredStream stream) throws IOException {
+    disk.delete(stream.getDataFileName());
+    disk.delete(stream.getIndexFileName());
+  }
+}

@@ -1,0 +1,167 @@
+package io.rangelog.storage.stream;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskQueue;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.proto.CatalogEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The streams as appended, durable or not. The data loop changes them; any thread reads them. */
+public final class StreamTable {
+  private static final int MAX_CACHED_READ_BYTES = 1 << 30;
+
+  private final Map<Long, StoredStream> streams = new ConcurrentHashMap<>();
+  private final Set<StoredStream> cachedStreams = new LinkedHashSet<>();
+  private final TailCache cache;
+  private final StreamFlusher flusher;
+  private final StreamFileReader reader;
+  private final List<DiskQueue> readQueues = new ArrayList<>();
+  private final AtomicInteger diskReadCount = new AtomicInteger();
+  private long sweptAddress;
+
+  public StreamTable(StorageConfig config, Disk disk) {
+    this.cache = new TailCache(config, disk);
+    this.flusher = new StreamFlusher(config, disk, cache);
+    this.reader = new StreamFileReader(config, disk);
+    for (int i = 0; i < config.readThreadCount(); i++) {
+      readQueues.add(disk.createQueue("read-" + i));
+    }
+  }
+
+  public StreamFlusher getFlusher() {
+    return flusher;
+  }
+
+  public @Nullable StoredStream getStream(long streamId) {
+    return streams.get(streamId);
+  }
+
+  /** Returns all streams in stream ID order. */
+  public List<StoredStream> listStreams() {
+    return streams.values().stream()
+        .sorted(Comparator.comparingLong(StoredStream::getStreamId))
+        .toList();
+  }
+
+  /** Adds or replaces a stream whose data file holds the blocks that {@code entry} counts. */
+  public StoredStream putStream(CatalogEntry entry) {
+    StoredStream stream = new StoredStream(entry);
+    streams.put(entry.getStreamId(), stream);
+    return stream;
+  }
+
+  public @Nullable StoredStream removeStream(long streamId) {
+    StoredStream stream = streams.remove(streamId);
+    cachedStreams.remove(stream);
+    return stream;
+  }
+
+  /** Returns whether the data file is long enough for the stream. It reads no block. */
+  public boolean isFileComplete(StoredStream stream) throws IOException {
+    return reader.isFileComplete(stream);
+  }
+
+  /** Adds or replaces a damaged stream: {@code start} and the intact blocks that follow it. */
+  public StoredStream salvageStream(CatalogEntry start) throws IOException {
+    return putStream(reader.salvageBlocks(start));
+  }
+
+  /** Makes {@code block} readable, and returns its address in the cache. */
+  public long appendBlock(StoredStream stream, Block block) {
+    long address = cache.add(block.getArray(), block.getOffset(), block.getSizeBytes());
+    CachedBlocks blocks = stream.cachedBlocks;
+    if (blocks.isFull()) {
+      blocks = blocks.trim(cache.getStartAddress(), true);
+      stream.cachedBlocks = blocks;
+      cachedStreams.add(stream);
+    }
+    blocks.add(block.getLastPosition(), address, block.getSizeBytes());
+    return address;
+  }
+
+  /** Frees the spare capacity of the stream's cache index. */
+  public void releaseStream(StoredStream stream) {
+    stream.cachedBlocks = stream.cachedBlocks.trim(cache.getStartAddress(), false);
+  }
+
+  /** Frees the cache indexes of the streams whose blocks have all been evicted. */
+  public void releaseEvictedStreams() {
+    if (sweptAddress < cache.getStartAddress()) {
+      sweptAddress = cache.getStartAddress();
+      List<StoredStream> evicted = cachedStreams.stream().filter(this::isEvicted).toList();
+      evicted.forEach(this::releaseStream);
+      evicted.forEach(cachedStreams::remove);
+    }
+  }
+
+  /** Implements {@code Storage.readCached}. */
+  public @Nullable List<Block> readCached(
+      long streamId, long afterPosition, long throughPosition, int maxBytes) {
+    StoredStream stream = streams.get(streamId);
+    return stream == null ? null : readCached(stream, afterPosition, throughPosition, maxBytes);
+  }
+
+  /** Implements {@code Storage.read}. */
+  public void read(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      EventLoop loop,
+      Consumer<List<Block>> callback) {
+    StoredStream stream = streams.get(streamId);
+    if (stream == null || afterPosition >= stream.getLastPosition()) {
+      loop.execute(() -> callback.accept(List.of()));
+      return;
+    }
+    List<Block> cached = readCached(stream, afterPosition, throughPosition, maxBytes);
+    if (cached != null) {
+      loop.execute(() -> callback.accept(cached));
+      return;
+    }
+    List<Block> blocks = new ArrayList<>();
+    readQueues
+        .get(Math.floorMod(diskReadCount.getAndIncrement(), readQueues.size()))
+        .submit(
+            () -> blocks.addAll(reader.read(stream, afterPosition, throughPosition, maxBytes)),
+            () -> loop.execute(() -> callback.accept(blocks)));
+  }
+
+  private @Nullable List<Block> readCached(
+      StoredStream stream, long afterPosition, long throughPosition, int maxBytes) {
+    CachedBlocks blocks = stream.cachedBlocks;
+    CachedBlocks.Selection selection =
+        blocks.select(afterPosition, throughPosition, Math.min(maxBytes, MAX_CACHED_READ_BYTES));
+    if (selection == null || blocks.getAddress(selection.start()) < cache.getStartAddress()) {
+      return null;
+    }
+    byte[] array = new byte[selection.sizeBytes()];
+    ByteBuffer target = ByteBuffer.wrap(array);
+    List<Block> result = new ArrayList<>(selection.end() - selection.start());
+    for (int i = selection.start(); i < selection.end(); i++) {
+      result.add(Block.wrap(array, target.position()));
+      if (!cache.copy(blocks.getAddress(i), blocks.getSizeBytes(i), target)) {
+        return null;
+      }
+    }
+    return result;
+  }
+
+  private boolean isEvicted(StoredStream stream) {
+    CachedBlocks blocks = stream.cachedBlocks;
+    return blocks.getCount() == 0 || blocks.getAddress(blocks.getCount() - 1) < sweptAddress;
+  }
+}

@@ -1,0 +1,130 @@
+package io.rangelog.storage.stream;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.storage.StorageConfig;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/**
+ * The most recent bytes of the blocks of all streams, in append order, so a quiet stream costs only
+ * its bytes. An address is an offset in that sequence.
+ *
+ * <p>One thread adds. Readers take no lock: they copy, and then check that the bytes were not
+ * evicted meanwhile. While unwritten blocks exceed the budget, the excess is held on the heap.
+ */
+final class TailCache {
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final int chunkBytes;
+  private final int chunkShift;
+  private final long budgetChunkCount;
+  private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+  private int pooledBufferCount;
+  private long endAddress;
+  private volatile Chunk[] chunkRing = new Chunk[4];
+  private volatile long startAddress;
+  private volatile long writtenAddress;
+
+  private record Chunk(long number, ByteBuffer buffer, boolean pooled) {}
+
+  TailCache(StorageConfig config, Disk disk) {
+    this.disk = disk;
+    this.chunkBytes = Math.min(config.writeBufferBytes(), MAX_CHUNK_BYTES);
+    this.chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
+    this.budgetChunkCount = config.tailCacheBytes() / chunkBytes;
+  }
+
+  long getStartAddress() {
+    return startAddress;
+  }
+
+  long getWrittenAddress() {
+    return writtenAddress;
+  }
+
+  /** Allows the eviction of the bytes below {@code address}. */
+  void setWrittenAddress(long address) {
+    writtenAddress = address;
+  }
+
+  /** Adds bytes and returns the address of the first. */
+  long add(byte[] array, int offset, int length) {
+    long address = endAddress;
+    while (length > 0) {
+      int chunkOffset = (int) endAddress & (chunkBytes - 1);
+      long number = endAddress >>> chunkShift;
+      if (chunkOffset == 0) {
+        addChunk(number);
+      }
+      int count = Math.min(length, chunkBytes - chunkOffset);
+      Chunk[] ring = chunkRing;
+      ring[getRingIndex(ring, number)].buffer().put(chunkOffset, array, offset, count);
+      offset += count;
+      length -= count;
+      endAddress += count;
+    }
+    return address;
+  }
+
+  /** Appends cached bytes to {@code target}. Returns false if they are evicted, and so invalid. */
+  boolean copy(long address, int length, ByteBuffer target) {
+    Chunk[] ring = chunkRing;
+    for (long next = address; next < address + length; ) {
+      long number = next >>> chunkShift;
+      Chunk chunk = ring[getRingIndex(ring, number)];
+      if (chunk == null || chunk.number() != number) {
+        return false;
+      }
+      int chunkOffset = (int) next & (chunkBytes - 1);
+      int count = (int) Math.min(address + length - next, chunkBytes - chunkOffset);
+      target.put(target.position(), chunk.buffer(), chunkOffset, count);
+      target.position(target.position() + count);
+      next += count;
+    }
+    // Keeps the copy before the check; pairs with the fence in evictChunks.
+    VarHandle.acquireFence();
+    return address >= startAddress;
+  }
+
+  private void addChunk(long number) {
+    evictChunks(number);
+    Chunk[] ring = chunkRing;
+    if (number - (startAddress >>> chunkShift) >= ring.length) {
+      Chunk[] largerRing = new Chunk[ring.length * 2];
+      for (Chunk chunk : ring) {
+        largerRing[getRingIndex(largerRing, chunk.number())] = chunk;
+      }
+      ring = largerRing;
+    }
+    if (freeBuffers.isEmpty() && pooledBufferCount < budgetChunkCount) {
+      freeBuffers.add(disk.allocateBuffer(chunkBytes));
+      pooledBufferCount++;
+    }
+    boolean pooled = !freeBuffers.isEmpty();
+    ByteBuffer buffer = pooled ? freeBuffers.remove() : ByteBuffer.allocate(chunkBytes);
+    ring[getRingIndex(ring, number)] = new Chunk(number, buffer, pooled);
+    chunkRing = ring;
+  }
+
+  private void evictChunks(long nextNumber) {
+    Chunk[] ring = chunkRing;
+    long number = startAddress >>> chunkShift;
+    long writtenCount = writtenAddress >>> chunkShift;
+    for (; nextNumber - number >= budgetChunkCount && number < writtenCount; number++) {
+      int index = getRingIndex(ring, number);
+      if (ring[index].pooled()) {
+        freeBuffers.add(ring[index].buffer());
+      }
+      ring[index] = null;
+    }
+    startAddress = number << chunkShift;
+    // A reader that sees a recycled buffer's new bytes must also see the new start address.
+    VarHandle.storeStoreFence();
+  }
+
+  private static int getRingIndex(Chunk[] ring, long chunkNumber) {
+    return (int) chunkNumber & (ring.length - 1);
+  }
+}

@@ -1,0 +1,136 @@
+package io.rangelog.storage.wal;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.DiskQueue;
+import io.rangelog.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The pool of segment files. A segment is live from its first write until a checkpoint covers its
+ * last group, and free otherwise. Free segments are preallocated ahead of demand, because an fsync
+ * of a growing file also has to commit the file system's journal.
+ */
+final class LogSegments {
+  static final String NAME_PREFIX = "wal-";
+  private static final int MAX_SPARE_COUNT = 8;
+  private static final int MAX_ZERO_FILL_BYTES = 256 << 10;
+
+  private final StorageConfig config;
+  private final Disk disk;
+  private final DiskQueue queue;
+  private final ArrayDeque<String> freeNames = new ArrayDeque<>();
+  private final Map<String, Long> lastGroupByLiveName = new LinkedHashMap<>();
+  private final ByteBuffer zeros;
+  private String currentName = "";
+  private long nextNumber;
+  private boolean preallocating;
+  private int recentDemand;
+  private int minFreeCount;
+
+  /** A segment to write, whose name is not durable yet if it had to be {@code created}. */
+  record Segment(String name, boolean created) {}
+
+  LogSegments(StorageConfig config, Disk disk, RecoveredLog recovered) {
+    this.config = config;
+    this.disk = disk;
+    this.queue = disk.createQueue("preallocate");
+    this.zeros = disk.allocateBuffer(Math.min(config.writeBufferBytes(), MAX_ZERO_FILL_BYTES));
+    lastGroupByLiveName.putAll(recovered.getLastGroupBySegment());
+    for (String name : recovered.getSegmentNames()) {
+      nextNumber = Math.max(nextNumber, Long.parseLong(name.substring(NAME_PREFIX.length())) + 1);
+      if (!lastGroupByLiveName.containsKey(name)) {
+        freeNames.add(name);
+      }
+    }
+  }
+
+  /** Ends the current segment at {@code groupNumber}, and returns the next one. Never waits. */
+  synchronized Segment advance(long groupNumber) {
+    lastGroupByLiveName.replace(currentName, groupNumber);
+    boolean created = freeNames.isEmpty();
+    currentName = created ? NAME_PREFIX + nextNumber++ : freeNames.remove();
+    lastGroupByLiveName.put(currentName, Long.MAX_VALUE);
+    minFreeCount = Math.min(minFreeCount, freeNames.size());
+    recentDemand++;
+    preallocateSpares();
+    return new Segment(currentName, created);
+  }
+
+  /** Frees the segments that hold no group above {@code groupNumber}. */
+  synchronized void release(long groupNumber) {
+    lastGroupByLiveName.forEach(
+        (name, lastGroup) -> {
+          if (lastGroup <= groupNumber) {
+            freeNames.add(name);
+          }
+        });
+    lastGroupByLiveName.values().removeIf(lastGroup -> lastGroup <= groupNumber);
+  }
+
+  /** Returns the size of the live segments other than the current one. */
+  synchronized long getFilledBytes() {
+    int filledCount = lastGroupByLiveName.size() - (currentName.isEmpty() ? 0 : 1);
+    return (long) filledCount * config.logSegmentBytes();
+  }
+
+  synchronized void decayDemand() {
+    recentDemand /= 2;
+  }
+
+  /** Deletes all but one of the segments that have stayed free since the previous call. */
+  synchronized void deleteUnusedSegments() {
+    for (; minFreeCount > 1; minFreeCount--) {
+      String name = freeNames.removeLast();
+      queue.submit(() -> disk.delete(name), () -> {});
+    }
+    minFreeCount = freeNames.size();
+  }
+
+  private void preallocateSpares() {
+    int missingCount = Math.min(recentDemand, MAX_SPARE_COUNT) - freeNames.size();
+    if (!preallocating && missingCount > 0) {
+      preallocating = true;
+      List<String> names = new ArrayList<>();
+      while (names.size() < missingCount) {
+        names.add(NAME_PREFIX + nextNumber++);
+      }
+      queue.submit(() -> createSegments(names), () -> addSpares(names));
+    }
+  }
+
+  /** Gives up on a full disk, and empties {@code names}: a spare must not take the last space. */
+  private void createSegments(List<String> names) throws IOException {
+    List<DiskFile> files = new ArrayList<>();
+    try {
+      for (String name : names) {
+        files.add(disk.open(name, Disk.OpenMode.CREATE_DIRECT));
+        for (int offset = 0; offset < config.logSegmentBytes(); offset += zeros.capacity()) {
+          files.getLast().write(zeros.clear(), offset);
+        }
+      }
+      disk.syncFiles(files);
+      disk.syncDirectory();
+    } catch (DiskFullException e) {
+      while (!names.isEmpty()) {
+        disk.delete(names.removeLast());
+      }
+    } finally {
+      for (DiskFile file : files) {
+        file.close();
+      }
+    }
+  }
+
+  private synchronized void addSpares(List<String> names) {
+    preallocating = false;
+    freeNames.addAll(names);
+  }
+}

@@ -1,0 +1,193 @@
+package io.rangelog.storage.wal;
+
+import io.rangelog.protocol.WireReader;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** The groups after a checkpoint, found by a scan of all segments at start-up. */
+public final class RecoveredLog {
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile(LogSegments.NAME_PREFIX + "\\d{1,18}");
+
+  private final Disk disk;
+  private final long salt;
+  private final ByteBuffer readBuffer;
+  private final List<String> segmentNames = new ArrayList<>();
+  private final List<List<Frame>> groups = new ArrayList<>();
+  private final Map<String, Long> lastGroupBySegment = new TreeMap<>();
+  private long lastGroupNumber;
+  private long provenGroupNumber;
+  private int maxEpoch;
+  private String loadedName = "";
+  private ByteBuffer loadedSegment = ByteBuffer.allocate(0);
+
+  /** Receives the records of the log, in order. The array is not reused. */
+  public interface RecordHandler {
+    void handleRecord(byte type, byte[] array, int offset, int length) throws IOException;
+  }
+
+  private record Frame(FrameHeader header, String segmentName, int offset) {}
+
+  private RecoveredLog(StorageConfig config, Disk disk, long salt) {
+    this.disk = disk;
+    this.salt = salt;
+    this.readBuffer = disk.allocateBuffer(config.writeBufferBytes());
+  }
+
+  /** Finds the intact groups after {@code checkpointGroupNumber}, and makes them durable. */
+  public static RecoveredLog scan(
+      StorageConfig config, Disk disk, long salt, long checkpointGroupNumber, int checkpointEpoch)
+      throws IOException {
+    RecoveredLog log = new RecoveredLog(config, disk, salt);
+    log.lastGroupNumber = checkpointGroupNumber;
+    log.maxEpoch = checkpointEpoch;
+    Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch = new TreeMap<>();
+    for (String name : disk.listFiles()) {
+      if (SEGMENT_NAME.matcher(name).matches()) {
+        log.segmentNames.add(name);
+        log.scanSegment(name, framesByGroupAndEpoch);
+      }
+    }
+    log.selectGroups(framesByGroupAndEpoch, checkpointEpoch);
+    log.syncLiveSegments();
+    return log;
+  }
+
+  public long getLastGroupNumber() {
+    return lastGroupNumber;
+  }
+
+  /** Returns whether a later frame proves that a group which is not intact was once durable. */
+  public boolean isDamaged() {
+    return provenGroupNumber > lastGroupNumber;
+  }
+
+  /** Returns the epoch with which this process writes. */
+  public int getNextEpoch() {
+    return maxEpoch + 1;
+  }
+
+  /** Passes on the records of the intact groups. Only the first call finds any. */
+  public void replay(RecordHandler handler) throws IOException {
+    for (List<Frame> frames : groups) {
+      ByteBuffer payload =
+          ByteBuffer.allocate(
+              frames.stream().mapToInt(frame -> frame.header().payloadBytes()).sum());
+      for (Frame frame : frames) {
+        ByteBuffer segment = loadSegment(frame.segmentName());
+        if (!frame.header().matchesPayload(segment, frame.offset())) {
+          throw new IOException(frame.segmentName() + " changed at offset " + frame.offset());
+        }
+        int payloadOffset = frame.offset() + FrameHeader.SIZE_BYTES;
+        payload.put(segment.slice(payloadOffset, frame.header().payloadBytes()));
+      }
+      WireReader reader = new WireReader(payload.array());
+      while (reader.hasRemaining()) {
+        int length = reader.readInt();
+        byte type = reader.readByte();
+        handler.handleRecord(type, reader.getArray(), reader.skip(length), length);
+      }
+    }
+    groups.clear();
+  }
+
+  long getSalt() {
+    return salt;
+  }
+
+  List<String> getSegmentNames() {
+    return segmentNames;
+  }
+
+  Map<String, Long> getLastGroupBySegment() {
+    return lastGroupBySegment;
+  }
+
+  /** Examines every sector, so that a damaged frame does not hide the frames after it. */
+  private void scanSegment(
+      String name, Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch)
+      throws IOException {
+    ByteBuffer segment = loadSegment(name);
+    for (int offset = 0; offset < segment.limit(); offset += disk.getAlignmentBytes()) {
+      FrameHeader header = FrameHeader.read(segment, offset, salt);
+      if (header == null) {
+        continue;
+      }
+      maxEpoch = Math.max(maxEpoch, header.epoch());
+      provenGroupNumber = Math.max(provenGroupNumber, header.durableGroupNumber());
+      if (header.groupNumber() > lastGroupNumber && header.matchesPayload(segment, offset)) {
+        framesByGroupAndEpoch
+            .computeIfAbsent(header.groupNumber(), number -> new TreeMap<>())
+            .computeIfAbsent(header.epoch(), epoch -> new ArrayList<>())
+            .add(new Frame(header, name, offset));
+      }
+    }
+  }
+
+  private void selectGroups(
+      Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch, int minEpoch) {
+    for (NavigableMap<Integer, List<Frame>> framesByEpoch : framesByGroupAndEpoch.values()) {
+      // A process writes a group number again only if it found the earlier attempt invalid.
+      List<Frame> frames = framesByEpoch.lastEntry().getValue();
+      frames.sort(Comparator.comparingInt(frame -> frame.header().frameIndex()));
+      FrameHeader lastHeader = frames.getLast().header();
+      if (lastHeader.groupNumber() != lastGroupNumber + 1
+          || lastHeader.epoch() < minEpoch
+          || !lastHeader.last()
+          || lastHeader.frameIndex() != frames.size() - 1) {
+        return;
+      }
+      minEpoch = lastHeader.epoch();
+      lastGroupNumber++;
+      groups.add(frames);
+      frames.forEach(frame -> lastGroupBySegment.put(frame.segmentName(), lastGroupNumber));
+    }
+  }
+
+  /** After a process crash, intact groups and file names may exist only in the page cache. */
+  private void syncLiveSegments() throws IOException {
+    List<DiskFile> files = new ArrayList<>();
+    try {
+      for (String name : lastGroupBySegment.keySet()) {
+        files.add(disk.open(name, Disk.OpenMode.EXISTING));
+      }
+      disk.syncFiles(files);
+    } finally {
+      for (DiskFile file : files) {
+        file.close();
+      }
+    }
+    disk.syncDirectory();
+  }
+
+  /** Reads past the page cache, which after a failed fsync may hold what the device lacks. */
+  private ByteBuffer loadSegment(String name) throws IOException {
+    if (!name.equals(loadedName)) {
+      try (DiskFile file = disk.open(name, Disk.OpenMode.CREATE_DIRECT)) {
+        int sizeBytes = Math.toIntExact(file.getSizeBytes());
+        if (loadedSegment.capacity() < sizeBytes) {
+          loadedSegment = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+        }
+        loadedSegment.clear();
+        for (int offset = 0; offset < sizeBytes; offset += readBuffer.capacity()) {
+          file.read(readBuffer.clear(), offset);
+          loadedSegment.put(readBuffer.flip());
+        }
+      }
+      loadedSegment.flip();
+      loadedName = name;
+    }
+    return loadedSegment;
+  }
+}

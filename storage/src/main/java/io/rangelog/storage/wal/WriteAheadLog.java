@@ -1,0 +1,239 @@
+package io.rangelog.storage.wal;
+
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskQueue;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.StorageConfig;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit. Any thread may call any method; no I/O happens under the lock.
+ *
+ * <p>A committer takes all pending records as one group, writes it and syncs it. On a slow disk a
+ * second committer starts half an fsync after the first, so a record waits for 1.5 fsyncs at most
+ * instead of 2. Groups are written one at a time, and become durable in order.
+ */
+public final class WriteAheadLog {
+  private static final int COMMITTER_COUNT = 2;
+  private static final long MIN_OVERLAP_DELAY_NANOS = 500_000;
+  private static final int MAX_GROUP_SEGMENT_COUNT = 4;
+  private static final long NOT_WAITING = Long.MIN_VALUE;
+
+  private final StorageConfig config;
+  private final Disk disk;
+  private final Listener listener;
+  private final LogSegments segments;
+  private final LogWriter writer;
+  private final ArrayDeque<LogRecord> pendingRecords = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Committer> idleCommitters = new ArrayDeque<>();
+  private final ArrayDeque<Committer> busyCommitters = new ArrayDeque<>();
+  private boolean writing;
+  private long lastGroupNumber;
+  private long lastCommitNanos;
+
+  // Offsets in the sequence of this process's record bytes.
+  private long appendedOffset;
+  private long requestedOffset;
+  private long groupedOffset;
+  private long durableOffset;
+
+  private volatile long durableGroupNumber;
+  private volatile long unsyncedBytes;
+  private volatile long oldestRequestNanos = NOT_WAITING;
+
+  /** Is called under the log's lock, so it must not block. */
+  public interface Listener {
+    /** Receives each group, in order. */
+    void onGroupDurable(long groupNumber, List<LogRecord> records);
+
+    /** Returns whether commits must wait until {@link #resumeCommits} is called. */
+    boolean isBacklogged();
+  }
+
+  private record Waiter(long offset, long requestNanos, @Nullable Runnable notification) {}
+
+  public WriteAheadLog(StorageConfig config, Disk disk, RecoveredLog recovered, Listener listener) {
+    this.config = config;
+    this.disk = disk;
+    this.listener = listener;
+    this.segments = new LogSegments(config, disk, recovered);
+    this.writer =
+        new LogWriter(config, disk, segments, recovered.getSalt(), recovered.getNextEpoch());
+    this.lastGroupNumber = recovered.getLastGroupNumber();
+    this.durableGroupNumber = lastGroupNumber;
+    for (int i = 0; i < COMMITTER_COUNT; i++) {
+      idleCommitters.add(new Committer(disk.createQueue("commit-" + i)));
+    }
+  }
+
+  public long getDurableGroupNumber() {
+    return durableGroupNumber;
+  }
+
+  public long getUnsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  /** Returns the age of the oldest commit request that is not durable, or 0. */
+  public long getWriteDelayNanos() {
+    long requestNanos = oldestRequestNanos;
+    return requestNanos == NOT_WAITING ? 0 : disk.getMonotonicNanos() - requestNanos;
+  }
+
+  /** Returns the size of the filled segments that no checkpoint has released. */
+  public long getFilledBytes() {
+    return segments.getFilledBytes();
+  }
+
+  /** Queues {@code record}. It wakes no thread unless a write buffer's worth is waiting. */
+  public synchronized void append(LogRecord record) {
+    pendingRecords.add(record);
+    appendedOffset += record.getSizeBytes();
+    unsyncedBytes = appendedOffset - durableOffset;
+    if (appendedOffset - requestedOffset >= config.writeBufferBytes()) {
+      requestCommit();
+    }
+  }
+
+  /** Starts to make the appended records durable. */
+  public synchronized void requestCommit() {
+    if (appendedOffset > requestedOffset) {
+      addWaiter(null);
+    }
+  }
+
+  /** Runs {@code callback} on {@code loop} once the appended records are durable. */
+  public synchronized void sync(EventLoop loop, Runnable callback) {
+    if (appendedOffset == durableOffset) {
+      loop.execute(callback);
+    } else {
+      addWaiter(() -> loop.execute(callback));
+    }
+  }
+
+  /** Recycles the segments that a durable checkpoint of {@code groupNumber} has made obsolete. */
+  public void releaseSegments(long groupNumber) {
+    segments.release(groupNumber);
+    resumeCommits();
+  }
+
+  /** Lowers the count of segments that are preallocated ahead. Call it about once a second. */
+  public void decaySegmentDemand() {
+    segments.decayDemand();
+  }
+
+  /** Deletes the spare segments that were not needed since the previous call. */
+  public void deleteUnusedSegments() {
+    segments.deleteUnusedSegments();
+  }
+
+  /** Starts the next group, if one is requested and may start. */
+  public synchronized void resumeCommits() {
+    if (requestedOffset > groupedOffset
+        && !writing
+        && !idleCommitters.isEmpty()
+        && (busyCommitters.isEmpty() || isOverlapDue())
+        && segments.getFilledBytes() < config.maxLogBytes()
+        && !listener.isBacklogged()) {
+      writing = true;
+      // The most recently used thread has warm caches and an open segment.
+      busyCommitters.add(idleCommitters.removeLast());
+      busyCommitters.getLast().start();
+    }
+  }
+
+  private boolean isOverlapDue() {
+    return disk.getMonotonicNanos() - busyCommitters.getLast().startNanos
+        >= Math.max(MIN_OVERLAP_DELAY_NANOS, lastCommitNanos / COMMITTER_COUNT);
+  }
+
+  private void addWaiter(@Nullable Runnable notification) {
+    requestedOffset = appendedOffset;
+    waiters.add(new Waiter(appendedOffset, disk.getMonotonicNanos(), notification));
+    oldestRequestNanos = waiters.getFirst().requestNanos();
+    resumeCommits();
+  }
+
+  /** Runs on the committer's thread, so the group includes what arrived while that woke up. */
+  private synchronized void takeGroup(Committer committer) {
+    long limit = groupedOffset + (long) MAX_GROUP_SEGMENT_COUNT * config.logSegmentBytes();
+    while (!pendingRecords.isEmpty() && groupedOffset < limit) {
+      LogRecord record = pendingRecords.remove();
+      committer.records.add(record);
+      groupedOffset += record.getSizeBytes();
+    }
+    requestedOffset = Math.max(requestedOffset, groupedOffset);
+    committer.groupNumber = ++lastGroupNumber;
+    committer.endOffset = groupedOffset;
+    writer.startGroup(lastGroupNumber, durableGroupNumber, committer.records);
+  }
+
+  private synchronized void finishWrite() {
+    writing = false;
+    resumeCommits();
+  }
+
+  private synchronized void finishSync(Committer committer) {
+    committer.synced = true;
+    lastCommitNanos = disk.getMonotonicNanos() - committer.startNanos;
+    while (!busyCommitters.isEmpty() && busyCommitters.getFirst().synced) {
+      Committer oldest = busyCommitters.remove();
+      durableGroupNumber = oldest.groupNumber;
+      durableOffset = oldest.endOffset;
+      unsyncedBytes = appendedOffset - durableOffset;
+      notifyWaiters();
+      listener.onGroupDurable(oldest.groupNumber, oldest.records);
+      oldest.records.clear();
+      idleCommitters.add(oldest);
+    }
+    resumeCommits();
+  }
+
+  private void notifyWaiters() {
+    while (!waiters.isEmpty() && waiters.getFirst().offset() <= durableOffset) {
+      Runnable notification = waiters.remove().notification();
+      oldestRequestNanos = waiters.isEmpty() ? NOT_WAITING : waiters.getFirst().requestNanos();
+      if (notification != null) {
+        notification.run();
+      }
+    }
+  }
+
+  /** A disk thread and the group that it commits. */
+  private final class Committer {
+    private final DiskQueue queue;
+    private final LogWriter.WrittenFiles files = writer.new WrittenFiles();
+    private final List<LogRecord> records = new ArrayList<>();
+    private long groupNumber;
+    private long endOffset;
+    private long startNanos;
+    private boolean synced;
+
+    Committer(DiskQueue queue) {
+      this.queue = queue;
+    }
+
+    void start() {
+      synced = false;
+      startNanos = disk.getMonotonicNanos();
+      queue.submit(this::writeGroup, this::syncGroup);
+    }
+
+    private void writeGroup() throws IOException {
+      if (!writer.hasUnwrittenFrames()) {
+        takeGroup(this);
+      }
+      writer.writeFrames(files);
+    }
+
+    private void syncGroup() {
+      queue.submit(files::sync, () -> finishSync(this));
+      finishWrite();
+    }
+  }
+}
