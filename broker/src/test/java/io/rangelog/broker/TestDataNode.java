@@ -1,0 +1,100 @@
+package io.rangelog.broker;
+
+import io.rangelog.broker.cluster.ControlPlane;
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.Storage;
+import io.rangelog.storage.StorageConfig;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+
+/** One production data plane on a simulated host. It records the reports for the coordinator. */
+final class TestDataNode implements ControlPlane {
+  final String host;
+  final SimulatedDisk disk;
+  final List<LeaderStatus> leaderStatuses = new ArrayList<>();
+  final List<ReplicaStatus> replicaStatuses = new ArrayList<>();
+  BrokerIdentity identity;
+  SimulatedProcess process;
+  private final DataPlaneFixture fixture;
+  private final int brokerId;
+  private EventLoop loop;
+  private DataNode node;
+  private long incarnation;
+
+  TestDataNode(DataPlaneFixture fixture, int brokerId) {
+    this.fixture = fixture;
+    this.brokerId = brokerId;
+    this.host = "broker" + brokerId;
+    this.disk = new SimulatedDisk(fixture.scheduler.splitRandom());
+    start();
+  }
+
+  void start() {
+    process = fixture.scheduler.createProcess(host);
+    loop = process.createLoop("data");
+    Network network = fixture.network.attach(process);
+    Storage storage =
+        LogStorage.open(
+            StorageConfig.createForSimulation(4), disk.mount(loop, Assertions::fail), loop);
+    identity =
+        BrokerIdentity.newBuilder()
+            .setBrokerId(brokerId)
+            .setDiskId(storage.getDiskId())
+            .setIncarnation(++incarnation)
+            .build();
+    DataPlaneConfig config = DataPlaneFixture.createConfig();
+    DeliveryService delivery =
+        new DeliveryService(config, List.of(process.createLoop("delivery")), storage);
+    node =
+        new DataNode(new DataContext(config, loop, network, storage, 1, identity, this), delivery);
+    node.start();
+    network.listen(
+        getEndpoint().getAddress(),
+        hello ->
+            hello.getKind() == ConnectionKind.CLIENT_CONSUME
+                ? delivery.admitConsumer()
+                : new Network.Accept(loop, connection -> node.acceptConnection(hello, connection)));
+  }
+
+  void losePower() {
+    process.losePower();
+    disk.losePower();
+  }
+
+  void restart() {
+    losePower();
+    start();
+  }
+
+  BrokerEndpoint getEndpoint() {
+    return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(host + ":7400").build();
+  }
+
+  void sendCommand(StreamCommand.Builder command) {
+    loop.execute(() -> node.onCommand(command.build()));
+  }
+
+  @Override
+  public void sendReports(int shard, StreamReports reports) {
+    leaderStatuses.addAll(reports.getLeaderStatusesList());
+    replicaStatuses.addAll(reports.getReplicaStatusesList());
+  }
+
+  @Override
+  public void observeSyncCounter(BrokerIdentity peer, long syncCounter) {}
+}

@@ -1,0 +1,103 @@
+package io.rangelog.broker.producerstate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ProducerStateTest {
+  private static final int PRODUCER_COUNT = 20_000;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final EventLoop loop = scheduler.createProcess("broker").createLoop("data");
+  private final ProducerState source = createState();
+  private final ProducerState target = createState();
+
+  @Test
+  void coverageNeverTravelsAheadOfItsEntries() {
+    for (int i = 0; i < PRODUCER_COUNT; i++) {
+      addSequence(source, i, 1);
+    }
+    source.addCoverage(HashInterval.ALL, 0, 100);
+
+    // A crash or a lost connection may keep any prefix of the pages.
+    ProducerStatePage page = ProducerStatePage.getDefaultInstance();
+    int pageCount = 0;
+    while (!page.getIsLast()) {
+      assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+      page = source.exportPage(page.getTableId(), page.getThroughVersion());
+      target.importPage(page);
+      addSequence(source, pageCount++, 2);
+    }
+
+    assertThat(pageCount).isGreaterThan(2);
+    assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(100);
+    assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
+    assertThat(target.getTable().get(new ProducerId(0, 0)).isStored(2)).isTrue();
+  }
+
+  @Test
+  void laterPageHoldsOnlyChangedEntries() {
+    addSequence(source, 0, 1);
+    addSequence(source, 1, 1);
+    ProducerStatePage first = source.exportPage(0, 0);
+    addSequence(source, 0, 2);
+
+    target.importPage(source.exportPage(first.getTableId(), first.getThroughVersion()));
+
+    assertThat(target.getTable().get(new ProducerId(0, 0)).isStored(2)).isTrue();
+    assertThat(target.getTable().get(new ProducerId(0, 1))).isNull();
+  }
+
+  @Test
+  void coverageIsSpansAndNotAHighWaterMark() {
+    source.addCoverage(HashInterval.ALL, 50, 100);
+    assertThat(source.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+
+    source.addCoverage(HashInterval.ALL.getLowerHalf(), 0, 50);
+
+    assertThat(source.getCoveredThrough(HashInterval.ALL.getLowerHalf(), 0)).isEqualTo(100);
+    assertThat(source.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+  }
+
+  @Test
+  void idleProducerLastsSevenDaysAndTheRetention() {
+    addSequence(source, 0, 1);
+    target.extendRetention(TimeUnit.DAYS.toMillis(10));
+    scheduler.runFor(TimeUnit.DAYS.toNanos(7));
+    target.importPage(source.exportPage(0, 0));
+
+    assertProducerCounts(1, 1);
+    scheduler.runFor(TimeUnit.DAYS.toNanos(3));
+    assertProducerCounts(0, 1);
+    scheduler.runFor(TimeUnit.DAYS.toNanos(1));
+    assertProducerCounts(0, 0);
+  }
+
+  private void assertProducerCounts(int sourceCount, int targetCount) {
+    source.removeIdleProducers();
+    target.removeIdleProducers();
+    assertThat(source.getTable().getProducerCount()).isEqualTo(sourceCount);
+    assertThat(target.getTable().getProducerCount()).isEqualTo(targetCount);
+  }
+
+  private ProducerState createState() {
+    return new ProducerState(DataPlaneConfig.createDefault(), loop, () -> {});
+  }
+
+  private static void addSequence(ProducerState state, int producerIndex, long sequence) {
+    SpanSet sequences = new SpanSet();
+    sequences.add(sequence);
+    state
+        .getTable()
+        .addSummary(new ProducerSummary(new ProducerId(0, producerIndex), 0, sequences), 0);
+  }
+}
