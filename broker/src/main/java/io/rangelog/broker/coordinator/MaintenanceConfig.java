@@ -1,0 +1,39 @@
+package io.rangelog.broker.coordinator;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The pacing of a coordinator's background work.
+ *
+ * @param intervalNanos between evaluations of scaling, placement, rolling, repair and retention
+ * @param rollSizeBytes the size at which a stream is replaced
+ * @param rollAgeNanos the age at which a stream with records is replaced, or a quarter of the
+ *     topic's retention if that is less
+ * @param replacementDelayNanos how long an open stream keeps a replica set that could be improved
+ * @param maxReplacementsPerInterval bounds those replacements per shard
+ * @param repairDelayNanos how long a broker is dead before its closed streams are copied elsewhere
+ * @param maxConcurrentRepairs bounds the closed streams being copied per shard
+ * @param clockCommitIntervalNanos the most elapsed time that a coordinator change can lose
+ */
+public record MaintenanceConfig(
+    long intervalNanos,
+    long rollSizeBytes,
+    long rollAgeNanos,
+    long replacementDelayNanos,
+    int maxReplacementsPerInterval,
+    long repairDelayNanos,
+    int maxConcurrentRepairs,
+    long clockCommitIntervalNanos) {
+  public static MaintenanceConfig createDefault() {
+    return new MaintenanceConfig(
+        SECONDS.toNanos(1),
+        1L << 30,
+        HOURS.toNanos(1),
+        SECONDS.toNanos(5),
+        8,
+        SECONDS.toNanos(60),
+        8,
+        SECONDS.toNanos(10));
+  }
+}

@@ -1,0 +1,31 @@
+package io.rangelog.broker.policy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The settings of leader and follower placement.
+ *
+ * @param recordsPerSecondPerLeader the load per leader at which a topic takes another broker
+ * @param createdRangesPerLeader a topic has at least one leader per this many created ranges
+ * @param imbalanceTolerance the fraction by which a leader's load may exceed the mean
+ * @param layoutIntervalNanos the least time between two load-driven layouts of one topic
+ * @param balanceIntervalNanos between a topic's comparisons of broker loads; must exceed the time
+ *     that gossip takes to reflect a move
+ * @param followerChoiceCount the brokers per rack from which one leader draws followers; a value of
+ *     at least the rack size gives an independent choice per stream
+ * @param slowWriteDelayNanos the write delay below which no broker counts as an outlier
+ */
+public record PlacementConfig(
+    double recordsPerSecondPerLeader,
+    int createdRangesPerLeader,
+    double imbalanceTolerance,
+    long layoutIntervalNanos,
+    long balanceIntervalNanos,
+    int followerChoiceCount,
+    long slowWriteDelayNanos) {
+  public static PlacementConfig createDefault() {
+    return new PlacementConfig(
+        5_000, 16, 0.25, SECONDS.toNanos(3), SECONDS.toNanos(10), 2, MILLISECONDS.toNanos(40));
+  }
+}
