@@ -35,6 +35,7 @@ final class DurableState {
   private long snapshotSizeBytes;
   private boolean writeInFlight;
   private long writeStartNanos;
+  private long lastWriteNanos;
 
   DurableState(
       RaftConfig config,
@@ -96,6 +97,11 @@ final class DurableState {
   /** Returns whether the term, the vote and all entries that preceded them are durable. */
   boolean isVoteDurable() {
     return durableVoteVersion == voteVersion;
+  }
+
+  /** Returns the duration of the latest completed write, at most the write timeout. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   boolean isWriteStalled() {
@@ -168,6 +174,7 @@ final class DurableState {
 
   private void completeWrite() {
     writeInFlight = false;
+    lastWriteNanos = Math.min(clock.getNanos() - writeStartNanos, config.writeTimeoutNanos());
     durableVoteVersion = writtenVoteVersion;
     log.markDurable();
     onDurable.run();

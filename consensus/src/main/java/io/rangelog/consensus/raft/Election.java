@@ -21,6 +21,10 @@ final class Election {
     Ballot(VoteRequest request) {
       this.request = request;
     }
+
+    boolean hasSentRequests() {
+      return retryIntervalNanos > 0;
+    }
   }
 
   private final MemberContext context;
@@ -67,6 +71,10 @@ final class Election {
   }
 
   boolean isTimedOut() {
+    // The timer of an election starts when its messages leave, however long the write takes.
+    if (grantPending || (voteBallot != null && !voteBallot.hasSentRequests())) {
+      return false;
+    }
     boolean soleVoter = log.getMembership().voters().equals(List.of(context.self()));
     return context.getNanos() >= deadlineNanos || (soleVoter && voteBallot == null);
   }
@@ -161,8 +169,11 @@ final class Election {
     if (ballot == null || context.getNanos() < ballot.nextRequestNanos) {
       return;
     }
-    if (ballot.retryIntervalNanos == 0) {
+    if (!ballot.hasSentRequests() && !ballot.request.getPreVote()) {
       resetTimer();
+      // Rivals hear of a candidate only after its write. Unless their timeouts are spread over
+      // several such writes, every term ends in a split vote.
+      deadlineNanos += random.nextLong(4 * durableState.getLastWriteNanos() + 1);
     }
     ballot.retryIntervalNanos =
         Math.clamp(

@@ -276,6 +276,9 @@ public final class RaftNode<R> {
   }
 
   private void advanceElection() {
+    if (isRemoved()) {
+      election.cancelCandidacy();
+    }
     if (election.isTimedOut() && !election.hasWonVote()) {
       follower = null;
       if (canCampaign()) {

@@ -75,6 +75,10 @@ final class MemberTable {
     return unknownRecords;
   }
 
+  boolean isAwaitingRefutation(int brokerId) {
+    return suspectedRecords.contains(records.get(brokerId));
+  }
+
   Overlay getOverlay() {
     if (overlay == null) {
       overlay = Overlay.compute(records, self.brokerId);

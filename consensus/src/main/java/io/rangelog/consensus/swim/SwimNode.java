@@ -104,7 +104,14 @@ public final class SwimNode {
     int senderId = message.getSenderId();
     boolean urgent = false;
     for (MemberUpdate update : message.getUpdatesList()) {
-      urgent |= table.merge(update, message.hasAck());
+      if (table.merge(update, message.hasAck())) {
+        urgent = true;
+        // A verdict from across a healed partition stops spreading at members that already hold
+        // it, and might not reach its subject in time for a refutation.
+        if (update.getDead() && table.isAwaitingRefutation(update.getBrokerId())) {
+          detector.sendPing(update.getBrokerId(), FailureDetector.NO_PROBE);
+        }
+      }
     }
     switch (message.getBodyCase()) {
       case PING ->

@@ -1,0 +1,57 @@
+package io.rangelog.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the seeds from -Draft.firstSeed on, -Draft.seedCount of them. */
+class RaftSimulationTest {
+  @Test
+  void keepsSafetyAndConvergesUnderFaultsAndMembershipChurn() {
+    long firstSeed = Long.getLong("raft.firstSeed", 0);
+    long seedCount = Long.getLong("raft.seedCount", 500);
+    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+    Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
+
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                new RaftSimulation(seed)
+                    .run()
+                    .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+              } catch (AssertionError | RuntimeException e) {
+                failures.put(seed, e);
+              }
+            });
+
+    System.out.println("Raft simulation of " + seedCount + " seeds: " + eventCounts);
+    if (!failures.isEmpty()) {
+      Map.Entry<Long, Throwable> first = failures.entrySet().iterator().next();
+      throw new AssertionError(
+          ("%d of %d seeds failed; replay with: mvn -pl consensus test -Dtest=RaftSimulationTest"
+                  + " -Draft.seedCount=1 -Draft.firstSeed=%d")
+              .formatted(failures.size(), seedCount, first.getKey()),
+          first.getValue());
+    }
+    if (seedCount >= 100) {
+      assertThat(eventCounts)
+          .containsKeys(
+              "durable entries truncated",
+              "removal of the leader",
+              "unsynced write lost",
+              "REMOVAL_NOTICE",
+              "SNAPSHOT_CHUNK",
+              "TIMEOUT_NOW");
+    }
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    assertThat(new RaftSimulation(7).run()).isEqualTo(new RaftSimulation(7).run());
+  }
+}
