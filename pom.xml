@@ -33,6 +33,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <output.directory>target</output.directory>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.*</errorprone.options>
   </properties>
@@ -168,8 +169,13 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
+        </plugin>
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
@@ -224,6 +230,18 @@
   </build>
 
   <profiles>
+    <!-- The build of bin/rangelog. Its classes are not linted, so they stay out of other builds. -->
+    <profile>
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>launcher.jars</name>
+        </property>
+      </activation>
+      <properties>
+        <output.directory>target/launcher</output.directory>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on main sources. -DskipLint turns both off. -->
     <profile>
       <id>lint</id>

@@ -1,0 +1,106 @@
+package io.rangelog.bench.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes a broker's configuration file and builds its command line. */
+final class BrokerLauncher {
+  private static final String MAIN_CLASS = "io.rangelog.cli.Main";
+
+  /** Clusters above this size get smaller heaps, so that they fit on one machine. */
+  private static final int MAX_BROKERS_WITH_DEFAULT_HEAP = 16;
+
+  private BrokerLauncher() {}
+
+  /** Returns the argument that identifies the process of the broker in {@code directory}. */
+  static String getMarkerArgument(Path directory) {
+    return "-Drangelog.broker.directory=" + directory;
+  }
+
+  static ProcessBuilder prepareProcess(ClusterDefinition cluster, int brokerId, Path directory)
+      throws IOException {
+    LocalClusterSettings settings = cluster.settings();
+    Path configFile = directory.resolve("broker.properties");
+    writeConfigFile(cluster, brokerId, configFile);
+
+    // Each prefix command replaces itself with the next, so the PID is that of the JVM.
+    List<String> command = new ArrayList<>();
+    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    if (settings.coresPerBroker() > 0) {
+      command.addAll(List.of("taskset", "-c", selectCores(brokerId, settings.coresPerBroker())));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getMarkerArgument(directory));
+    command.addAll(readDefaultJvmOptions());
+    if (cluster.addresses().size() > MAX_BROKERS_WITH_DEFAULT_HEAP) {
+      command.add("-Xmx256m");
+    }
+    command.addAll(settings.jvmOptions());
+    command.addAll(List.of(MAIN_CLASS, "broker", "run", "--config", configFile.toString()));
+
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    // ProcessHandle reports no arguments for a command line that is long enough to hold this.
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return builder;
+  }
+
+  private static void writeConfigFile(ClusterDefinition cluster, int brokerId, Path file)
+      throws IOException {
+    Properties properties = new Properties();
+    properties.putAll(cluster.settings().brokerProperties());
+    properties.setProperty("id", Integer.toString(brokerId));
+    properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());
+    properties.setProperty("listen", cluster.addresses().get(brokerId));
+    properties.setProperty(
+        "seeds", String.join(",", cluster.addresses().subList(0, cluster.seedCount())));
+    properties.setProperty("data-dir", file.resolveSibling("data").toString());
+    properties.setProperty("fsync-delay", cluster.settings().fsyncDelay().toNanos() / 1000 + "us");
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      properties.store(writer, "Generated from cluster.json each time the broker starts");
+    }
+  }
+
+  private static List<String> readDefaultJvmOptions() throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(BrokerLauncher.class.getResourceAsStream("broker-jvm.options"))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    }
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static String selectCores(int brokerId, int coreCount) throws IOException {
+    String allowedList =
+        ProcessStatus.readField(ProcessHandle.current(), "Cpus_allowed_list")
+            .orElseThrow(() -> new IOException("pinning brokers to cores requires Linux"));
+    int[] allowedCores =
+        Stream.of(allowedList.split(",", -1))
+            .map(range -> Arrays.stream(range.split("-", -1)).mapToInt(Integer::parseInt).toArray())
+            .flatMapToInt(bounds -> IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]))
+            .toArray();
+    return IntStream.range(brokerId * coreCount, (brokerId + 1) * coreCount)
+        .mapToObj(index -> Integer.toString(allowedCores[index % allowedCores.length]))
+        .collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,198 @@
+package io.rangelog.bench.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One broker of a {@link LocalCluster}, across its restarts. Thread-safe. */
+public final class LocalBroker {
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int LOG_TAIL_BYTES = 4096;
+
+  private final int id;
+  private final Path directory;
+  private final Supplier<ClusterDefinition> definition;
+
+  /** The latest process that this object started. Unlike a PID, it cannot name another process. */
+  private @Nullable ProcessHandle startedProcess;
+
+  private Duration endedProcessesCpuTime = Duration.ZERO;
+  private long peakResidentBytes;
+
+  LocalBroker(int id, Path directory, Supplier<ClusterDefinition> definition) {
+    this.id = id;
+    this.directory = directory;
+    this.definition = definition;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public String getAddress() {
+    return definition.get().addresses().get(id);
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("broker.log");
+  }
+
+  /** Returns true also for a paused broker. */
+  public synchronized boolean isRunning() throws IOException {
+    return findProcess().isPresent();
+  }
+
+  /** Starts the process unless it is running, and does not wait for it to serve. */
+  public synchronized void start() throws IOException {
+    if (isRunning()) {
+      return;
+    }
+    Files.createDirectories(getDataDirectory());
+    Process process =
+        BrokerLauncher.prepareProcess(definition.get(), id, directory)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .redirectErrorStream(true)
+            .start();
+    startedProcess = process.toHandle();
+    Files.writeString(getPidFile(), process.pid() + "\n");
+  }
+
+  /** Sends SIGKILL, and returns when the process has ended. */
+  public synchronized void kill() throws IOException, InterruptedException {
+    Optional<ProcessHandle> process = findProcess();
+    if (process.isPresent()) {
+      recordFinalUsage(process.get());
+      killProcess(process.get());
+    }
+    Files.deleteIfExists(getPidFile());
+  }
+
+  /** Sends SIGTERM, then SIGKILL after 30 s, and returns when the process has ended. */
+  public synchronized void stop() throws IOException, InterruptedException {
+    Optional<ProcessHandle> process = findProcess();
+    if (process.isPresent()) {
+      recordFinalUsage(process.get());
+      // A paused process would not handle SIGTERM.
+      resume();
+      process.get().destroy();
+      if (!waitUntilExited(process.get())) {
+        killProcess(process.get());
+      }
+    }
+    Files.deleteIfExists(getPidFile());
+  }
+
+  /** Sends SIGSTOP. */
+  public synchronized void pause() throws IOException, InterruptedException {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public synchronized void resume() throws IOException, InterruptedException {
+    sendSignal("CONT");
+  }
+
+  /** Returns the CPU time of the current process and of those that this object ended. */
+  public synchronized double getCpuSeconds() throws IOException {
+    Duration currentCpuTime = findProcess().map(LocalBroker::readCpuTime).orElse(Duration.ZERO);
+    return endedProcessesCpuTime.plus(currentCpuTime).toNanos() / 1e9;
+  }
+
+  /** Returns the highest resident set size of the same processes, or 0 if this is not Linux. */
+  public synchronized long getPeakResidentBytes() throws IOException {
+    return Math.max(
+        peakResidentBytes, findProcess().map(ProcessStatus::readPeakResidentBytes).orElse(0L));
+  }
+
+  /** Returns the last whole lines of the log. */
+  public String readLogTail() throws IOException {
+    long skippedBytes = Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES);
+    try (InputStream input = Files.newInputStream(getLogFile())) {
+      input.skipNBytes(skippedBytes);
+      String tail = new String(input.readNBytes(LOG_TAIL_BYTES), StandardCharsets.UTF_8);
+      return (skippedBytes == 0 ? tail : tail.substring(tail.indexOf('\n') + 1)).strip();
+    }
+  }
+
+  /** Returns true if the process ended other than through {@link #kill} or {@link #stop}. */
+  public synchronized boolean hasExitedUnexpectedly() throws IOException {
+    return Files.exists(getPidFile()) && !isRunning();
+  }
+
+  private Path getPidFile() {
+    return directory.resolve("pid");
+  }
+
+  private Optional<ProcessHandle> findProcess() throws IOException {
+    if (startedProcess != null && !ProcessStatus.hasExited(startedProcess)) {
+      return Optional.of(startedProcess);
+    }
+    long pid;
+    try {
+      pid = Long.parseLong(Files.readString(getPidFile()).strip());
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    }
+    return ProcessHandle.of(pid).filter(this::isBrokerProcess);
+  }
+
+  private boolean isBrokerProcess(ProcessHandle process) {
+    List<String> arguments = process.info().arguments().map(Arrays::asList).orElse(List.of());
+    return arguments.contains(BrokerLauncher.getMarkerArgument(directory));
+  }
+
+  private void sendSignal(String signalName) throws IOException, InterruptedException {
+    Optional<ProcessHandle> process = findProcess();
+    if (process.isEmpty()) {
+      return;
+    }
+    // The JDK sends only SIGTERM and SIGKILL, and not every system has a kill executable.
+    String command = "kill -s " + signalName + " " + process.get().pid();
+    int exitCode = new ProcessBuilder("sh", "-c", command).start().waitFor();
+    if (exitCode != 0 && isRunning()) {
+      throw new IOException("'" + command + "' exited with code " + exitCode);
+    }
+  }
+
+  private void recordFinalUsage(ProcessHandle process) {
+    endedProcessesCpuTime = endedProcessesCpuTime.plus(readCpuTime(process));
+    peakResidentBytes = Math.max(peakResidentBytes, ProcessStatus.readPeakResidentBytes(process));
+  }
+
+  private static Duration readCpuTime(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  private void killProcess(ProcessHandle process) throws IOException, InterruptedException {
+    process.destroyForcibly();
+    if (!waitUntilExited(process)) {
+      throw new IOException("broker " + id + " (PID " + process.pid() + ") ignores SIGKILL");
+    }
+  }
+
+  private static boolean waitUntilExited(ProcessHandle process) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!ProcessStatus.hasExited(process)) {
+      if (System.nanoTime() - startNanos > EXIT_TIMEOUT.toNanos()) {
+        return false;
+      }
+      Thread.sleep(5);
+    }
+    return true;
+  }
+}

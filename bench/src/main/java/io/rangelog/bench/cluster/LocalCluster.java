@@ -1,0 +1,219 @@
+package io.rangelog.bench.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * The brokers of one cluster directory. They run as detached processes on the current class path,
+ * and outlive this JVM unless {@link #stopBrokers} or {@link #close} is called. Thread-safe.
+ *
+ * <pre>{@code
+ * try (LocalCluster cluster = LocalCluster.open(directory, LocalClusterSettings.createDefault())) {
+ *   cluster.startBrokers(3);
+ *   cluster.waitUntilReady();
+ *   cluster.getBroker(0).kill();
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String DEFINITION_FILE_NAME = "cluster.json";
+  private static final Duration BASE_READY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration READY_TIMEOUT_PER_BROKER = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final Path directory;
+  private final List<LocalBroker> brokers = new CopyOnWriteArrayList<>();
+  private volatile ClusterDefinition definition;
+
+  private LocalCluster(Path directory, ClusterDefinition definition) throws IOException {
+    this.directory = directory.toRealPath();
+    this.definition = definition;
+    createBrokerObjects();
+  }
+
+  public static boolean containsCluster(Path directory) {
+    return Files.exists(directory.resolve(DEFINITION_FILE_NAME));
+  }
+
+  /** Opens an existing cluster with the settings that it was last started with. */
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!containsCluster(directory)) {
+      throw new IllegalArgumentException("directory " + directory + " contains no cluster");
+    }
+    return new LocalCluster(
+        directory, ClusterDefinition.readFile(directory.resolve(DEFINITION_FILE_NAME)));
+  }
+
+  /** Opens or creates a cluster. {@code settings} apply to the brokers that start from now on. */
+  public static LocalCluster open(Path directory, LocalClusterSettings settings)
+      throws IOException {
+    Files.createDirectories(directory);
+    return new LocalCluster(
+        directory,
+        containsCluster(directory)
+            ? open(directory).definition.withSettings(settings)
+            : ClusterDefinition.createEmpty(settings));
+  }
+
+  public LocalClusterSettings getSettings() {
+    return definition.settings();
+  }
+
+  /** Returns the comma-separated addresses of all brokers. */
+  public String getBootstrap() {
+    return String.join(",", definition.addresses());
+  }
+
+  public List<LocalBroker> getBrokers() {
+    return List.copyOf(brokers);
+  }
+
+  public LocalBroker getBroker(int brokerId) {
+    return brokers.get(brokerId);
+  }
+
+  /**
+   * Grows the cluster to at least {@code brokerCount} brokers and starts all that are not running.
+   * Does not wait for them to serve.
+   */
+  public synchronized void startBrokers(int brokerCount) throws IOException {
+    defineAndStartBrokers(brokerCount, 0);
+  }
+
+  /** Adds and starts one broker, and leaves stopped brokers stopped. Does not wait for it. */
+  public synchronized LocalBroker addBroker() throws IOException {
+    defineAndStartBrokers(brokers.size() + 1, brokers.size());
+    return brokers.getLast();
+  }
+
+  /**
+   * Waits until each running broker reports that all running brokers are alive and that every shard
+   * has one of them as its coordinator.
+   *
+   * @throws IOException with the end of its log, if a broker exits or is not ready in time
+   */
+  public void waitUntilReady() throws IOException, InterruptedException {
+    Duration timeout =
+        BASE_READY_TIMEOUT.plus(READY_TIMEOUT_PER_BROKER.multipliedBy(brokers.size()));
+    long startNanos = System.nanoTime();
+    List<Integer> runningBrokerIds = listRunningBrokerIds();
+    try (ReadinessProbe probe = new ReadinessProbe()) {
+      for (int brokerId : runningBrokerIds) {
+        LocalBroker broker = brokers.get(brokerId);
+        while (true) {
+          Optional<String> problem = probe.findProblem(broker.getAddress(), runningBrokerIds);
+          if (problem.isEmpty()) {
+            break;
+          }
+          requireNoUnexpectedExit();
+          if (System.nanoTime() - startNanos > timeout.toNanos()) {
+            throw createFailure(
+                broker, "is not ready after " + timeout.toSeconds() + " s: " + problem.get());
+          }
+          Thread.sleep(POLL_INTERVAL);
+        }
+      }
+    }
+    requireNoUnexpectedExit();
+  }
+
+  /** Throws, with the end of its log, if a broker ended without having been killed or stopped. */
+  public void requireNoUnexpectedExit() throws IOException {
+    for (LocalBroker broker : brokers) {
+      if (broker.hasExitedUnexpectedly()) {
+        throw createFailure(broker, "exited");
+      }
+    }
+  }
+
+  /** Stops all brokers gracefully, and keeps their data. */
+  public void stopBrokers() throws IOException {
+    applyToAllBrokers(LocalBroker::stop);
+  }
+
+  /** Kills all brokers, paused ones included, and keeps their data. */
+  @Override
+  public void close() throws IOException {
+    applyToAllBrokers(LocalBroker::kill);
+  }
+
+  private void defineAndStartBrokers(int brokerCount, int firstStartedId) throws IOException {
+    if (brokerCount < 1) {
+      throw new IllegalArgumentException("the broker count must be at least 1, not " + brokerCount);
+    }
+    // Two launchers at once would start a broker twice and record the PID of the one that fails.
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve("cluster.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      definition = open(directory, getSettings()).definition.withBrokerCount(brokerCount);
+      definition.writeFile(directory.resolve(DEFINITION_FILE_NAME));
+      Files.writeString(directory.resolve("bootstrap"), getBootstrap() + "\n");
+      createBrokerObjects();
+      for (LocalBroker broker : brokers.subList(firstStartedId, brokers.size())) {
+        broker.start();
+      }
+    }
+  }
+
+  private void createBrokerObjects() {
+    for (int id = brokers.size(); id < definition.addresses().size(); id++) {
+      brokers.add(new LocalBroker(id, directory.resolve("broker-" + id), () -> definition));
+    }
+  }
+
+  private List<Integer> listRunningBrokerIds() throws IOException {
+    List<Integer> brokerIds = new ArrayList<>();
+    for (LocalBroker broker : brokers) {
+      if (broker.isRunning()) {
+        brokerIds.add(broker.getId());
+      }
+    }
+    return brokerIds;
+  }
+
+  /** Runs {@code action} concurrently, and on every broker even if one fails or on an interrupt. */
+  private void applyToAllBrokers(BrokerAction action) throws IOException {
+    List<Future<?>> results = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (LocalBroker broker : brokers) {
+        Callable<LocalBroker> task =
+            () -> {
+              action.apply(broker);
+              return broker;
+            };
+        results.add(executor.submit(task));
+      }
+    }
+    for (Future<?> result : results) {
+      if (result.state() == Future.State.FAILED) {
+        throw new IOException(result.exceptionNow().getMessage(), result.exceptionNow());
+      }
+    }
+  }
+
+  private static IOException createFailure(LocalBroker broker, String problem) throws IOException {
+    return new IOException(
+        String.format(
+            "broker %d %s. The end of %s:%n%s",
+            broker.getId(), problem, broker.getLogFile(), broker.readLogTail()));
+  }
+
+  private interface BrokerAction {
+    void apply(LocalBroker broker) throws IOException, InterruptedException;
+  }
+}

@@ -1,0 +1,38 @@
+package io.rangelog.bench.cluster;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Reads what Linux reports about a process in {@code /proc/<pid>/status}. */
+final class ProcessStatus {
+  private ProcessStatus() {}
+
+  /** Returns nothing on other systems, and for a process that no longer exists. */
+  static Optional<String> readField(ProcessHandle process, String name) {
+    Path file = Path.of("/proc", Long.toString(process.pid()), "status");
+    try {
+      return Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+          .filter(line -> line.startsWith(name + ":"))
+          .map(line -> line.substring(name.length() + 1).strip())
+          .findFirst();
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** A zombie counts once its last thread has ended; in a container, nothing may ever reap it. */
+  static boolean hasExited(ProcessHandle process) {
+    return !process.isAlive()
+        || (readField(process, "State").orElse("").startsWith("Z")
+            && readField(process, "Threads").orElse("").equals("1"));
+  }
+
+  static long readPeakResidentBytes(ProcessHandle process) {
+    return readField(process, "VmHWM")
+        .map(text -> Long.parseLong(text.replace(" kB", "")) << 10)
+        .orElse(0L);
+  }
+}

@@ -1,0 +1,99 @@
+package io.rangelog.bench.cluster;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.GetClusterStatus;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.netty.NettyRuntime;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks one specific broker for its view of the cluster. The client cannot do that: it fails over to
+ * other brokers, whose view may predate a restart.
+ */
+final class ReadinessProbe implements AutoCloseable {
+  private static final long RESPONSE_TIMEOUT_SECONDS = 2;
+  private static final Hello HELLO =
+      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+  private static final ControlRequest REQUEST =
+      ControlRequest.newBuilder()
+          .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
+          .build();
+
+  private final NettyRuntime runtime =
+      new NettyRuntime(
+          "readiness",
+          error -> LoggerFactory.getLogger(ReadinessProbe.class).error("Probe failed", error));
+  private final EventLoop loop = runtime.createLoop("probe");
+
+  /** Returns why the broker at {@code address} is not ready, or nothing if it is. */
+  Optional<String> findProblem(String address, List<Integer> expectedBrokerIds) {
+    ControlResponse response = requestStatus(address);
+    if (!response.hasClusterStatus()) {
+      return Optional.of(response.getFailure().getMessage());
+    }
+    ClusterStatus status = response.getClusterStatus();
+    List<Integer> aliveBrokerIds =
+        status.getBrokersList().stream()
+            .filter(ClusterStatus.Broker::getAlive)
+            .map(broker -> broker.getEndpoint().getBrokerId())
+            .toList();
+    if (!aliveBrokerIds.containsAll(expectedBrokerIds) || status.getShardsCount() == 0) {
+      return Optional.of(
+          "it knows " + status.getShardsCount() + " shards and live brokers " + aliveBrokerIds);
+    }
+    return status.getShardsList().stream()
+        .filter(
+            shard ->
+                !shard.hasCoordinatorBrokerId()
+                    || !expectedBrokerIds.contains(shard.getCoordinatorBrokerId()))
+        .map(shard -> "shard " + shard.getShard() + " has no coordinator")
+        .findFirst();
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  private ControlResponse requestStatus(String address) {
+    CompletableFuture<ControlResponse> response = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onFrame(FrameType type, byte[] payload) {
+            if (type == FrameType.CONTROL_RESPONSE) {
+              response.complete(Messages.parse(ControlResponse.parser(), payload));
+            }
+          }
+
+          @Override
+          public void onClose(Failure failure) {
+            response.complete(ControlResponse.newBuilder().setFailure(failure).build());
+          }
+        };
+    loop.execute(
+        () -> {
+          Connection connection = runtime.getNetwork().connect(loop, address, HELLO, handler);
+          connection.send(FrameType.CONTROL_REQUEST, REQUEST);
+          var _ = response.thenRunAsync(connection::close, loop::execute);
+        });
+    ControlResponse timeout =
+        ControlResponse.newBuilder()
+            .setFailure(Failure.newBuilder().setMessage("it does not respond"))
+            .build();
+    return response.completeOnTimeout(timeout, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+}
