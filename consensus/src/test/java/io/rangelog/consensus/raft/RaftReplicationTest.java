@@ -67,6 +67,28 @@ class RaftReplicationTest {
   }
 
   @Test
+  void entryOfEarlierTermDoesNotCommitByItsReplicaCount() {
+    RaftCluster cluster = RaftCluster.createWithLeader(3);
+    SimulatedMember leader = cluster.getMember(0);
+    cluster.dropFilter = createPartitionFilter(0);
+    // This size keeps the command out of the message with the next term's first entry.
+    leader.propose(CONFIG.maxMessageBytes());
+    cluster.runForMillis(10);
+    cluster.members.forEach(SimulatedMember::restart);
+    cluster.dropFilter =
+        message ->
+            message.getAppendRequest().getEntriesList().stream()
+                .anyMatch(entry -> entry.getTerm() == 2);
+    leader.node.campaign();
+    cluster.runForMillis(400);
+
+    assertThat(leader.node.getFollowerStatuses())
+        .extracting(FollowerStatus::matchIndex)
+        .containsExactly(3L, 3L);
+    assertThat(cluster.checker.getAppliedCount()).isZero();
+  }
+
+  @Test
   void deposedLeaderCompletesNoRead() {
     RaftCluster cluster = RaftCluster.createWithLeader(3);
     SimulatedMember staleLeader = cluster.getMember(0);
