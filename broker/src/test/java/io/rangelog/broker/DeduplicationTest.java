@@ -128,6 +128,7 @@ class DeduplicationTest extends DataPlaneFixture {
     waitUntil(() -> target.findCompletion(open).isPresent());
     List.of(a, b, c, d).forEach(TestDataNode::losePower);
     e.restart();
+    network.resetConnections(info -> info.involvesHost(f.host));
     releaseFrames();
     TestClient retrier = recoverOnto(target, open, e, f);
     assertThat(retrier.sendAndWait(LOWER_KEY, 0)).isEqualTo(DUPLICATE);
