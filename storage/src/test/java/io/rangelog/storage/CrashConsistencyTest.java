@@ -1,0 +1,167 @@
+package io.rangelog.storage;
+
+import static io.rangelog.storage.StorageFixture.MILLISECOND_NANOS;
+import static io.rangelog.storage.StorageFixture.SECOND_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Block;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Seeded runs against {@link StorageModel}. Select seeds with -DfirstSeed and -DseedCount. */
+final class CrashConsistencyTest {
+  private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("seedCount", 300);
+
+  @Test
+  void recoversEveryDurableWriteAfterAnyFault() {
+    runSeeds(CrashConsistencyTest::runFaults);
+  }
+
+  @Test
+  void neverAcceptsFlippedBitSilently() {
+    runSeeds(CrashConsistencyTest::runBitFlip);
+  }
+
+  private static void runSeeds(LongConsumer scenario) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      try {
+        scenario.accept(seed);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("replay with -DfirstSeed=" + seed + " -DseedCount=1: " + e, e);
+      }
+    }
+  }
+
+  private static void runFaults(long seed) {
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageModel model = new StorageModel(fixture);
+    restartThroughFailures(fixture);
+    long diskId = fixture.storage.getDiskId();
+    for (int round = 0; round < 8; round++) {
+      fixture.disk.setSyncDelayNanos(fixture.random.nextInt(3) * 2 * MILLISECOND_NANOS);
+      runOperations(fixture, model);
+      injectFault(fixture, model);
+      if (fixture.random.nextInt(3) > 0) {
+        fixture.disk.losePower();
+      }
+      restartThroughFailures(fixture);
+      assertThat(fixture.storage.getDiskId()).isEqualTo(diskId);
+      assertThat(fixture.storage.isNewDisk()).isFalse();
+      model.checkRecoveredState();
+      if (fixture.random.nextBoolean()) {
+        model.checkAllBlocks();
+      }
+      fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+    }
+    model.waitUntilDurable();
+    model.checkAllBlocks();
+    assertThat(fixture.storage.getUnsyncedBytes()).isZero();
+    assertThat(fixture.storage.getWriteDelayNanos()).isZero();
+    model.getStreams().keySet().forEach(fixture.storage::deleteStream);
+    fixture.waitForCheckpoint();
+    assertThat(fixture.listFiles("stream-.*")).isEmpty();
+    assertThat(fixture.listFiles("(state|catalog)-.*")).hasSizeLessThanOrEqualTo(4);
+  }
+
+  private static void runOperations(StorageFixture fixture, StorageModel model) {
+    RandomGenerator random = fixture.random;
+    long maxGapNanos = 10_000L << random.nextInt(9);
+    for (int count = random.nextInt(1 << random.nextInt(1, 10)); count > 0; count--) {
+      model.applyRandomOperation();
+      fixture.scheduler.runFor(random.nextLong(maxGapNanos));
+    }
+  }
+
+  private static void injectFault(StorageFixture fixture, StorageModel model) {
+    RandomGenerator random = fixture.random;
+    switch (random.nextInt(8)) {
+      case 0 -> fixture.disk.failWriteAfter(random.nextInt(20));
+      case 1 -> fixture.disk.failSyncAfter(random.nextInt(10));
+      case 2 -> fixture.disk.setHung(true);
+      case 3 -> fixture.waitForCheckpoint();
+      case 4 -> {
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + random.nextInt(5000));
+        runOperations(fixture, model);
+        model.allowEarlyDeletion();
+        fixture.scheduler.runFor(random.nextLong(10 * SECOND_NANOS));
+        if (random.nextBoolean()) {
+          fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+          model.waitUntilDurable();
+        }
+      }
+      default -> {}
+    }
+    runOperations(fixture, model);
+    fixture.disk.setHung(false);
+  }
+
+  /** Restarts with a random configuration. Recovery itself may fail and lose power. */
+  private static void restartThroughFailures(StorageFixture fixture) {
+    RandomGenerator random = fixture.random;
+    while (true) {
+      fixture.config = StorageConfig.createForSimulation(1 << random.nextInt(3));
+      fixture.disk.failWriteAfter(random.nextInt(4) == 0 ? random.nextInt(10) : -1);
+      fixture.disk.failSyncAfter(random.nextInt(4) == 0 ? random.nextInt(6) : -1);
+      try {
+        fixture.restart();
+        fixture.disk.failWriteAfter(-1);
+        fixture.disk.failSyncAfter(-1);
+        return;
+      } catch (UncheckedIOException e) {
+        assertThat(e.getMessage()).containsAnyOf("injected", "no space");
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        if (random.nextBoolean()) {
+          fixture.disk.losePower();
+        }
+      }
+    }
+  }
+
+  private static void runBitFlip(long seed) {
+    StorageFixture fixture = new StorageFixture(seed);
+    StorageModel model = new StorageModel(fixture);
+    long diskId = fixture.restart().getDiskId();
+    runOperations(fixture, model);
+    runOperations(fixture, model);
+    model.waitUntilDurable();
+    fixture.disk.losePower();
+    String flippedName = fixture.disk.flipRandomBit();
+    restartThroughFailures(fixture);
+    Storage storage = fixture.storage;
+    if (storage.getDiskId() != diskId) {
+      assertThat(flippedName).doesNotStartWith("stream-");
+      checkSalvagedState(fixture, model);
+    } else if (storage.getSyncCounter() < model.getObservedSyncCounter()) {
+      // Indistinguishable from a torn write, so the peers' copy of the counter has to catch it.
+      assertThat(flippedName).startsWith("wal-");
+    } else {
+      model.checkRecoveredState();
+      if (flippedName.endsWith(".data")) {
+        model.getStreams().forEach((id, stream) -> checkPrefix(fixture, id, stream.blocks()));
+      } else {
+        model.checkAllBlocks();
+      }
+    }
+  }
+
+  private static void checkSalvagedState(StorageFixture fixture, StorageModel model) {
+    assertThat(fixture.storage.getRecoveredStateLogNames()).isEmpty();
+    for (RecoveredStream stream : fixture.storage.getRecoveredStreams()) {
+      assertThat(stream.damaged()).isTrue();
+      List<Block> blocks = fixture.readStream(stream.streamId());
+      assertThat(blocks.isEmpty() ? 0 : blocks.getLast().getLastPosition())
+          .isEqualTo(stream.lastPosition());
+      assertThat(model.isPrefixOfSomeState(stream.streamId(), blocks)).isTrue();
+    }
+  }
+
+  private static void checkPrefix(StorageFixture fixture, long streamId, List<Block> expected) {
+    List<ByteString> actual = TestBlocks.copyBytes(fixture.readStream(streamId));
+    assertThat(actual).isEqualTo(TestBlocks.copyBytes(expected.subList(0, actual.size())));
+  }
+}
