@@ -21,7 +21,7 @@ final class DurableState {
   private final StreamCatalog catalog;
   private final FileNames fileNames = new FileNames();
   private final Set<StoredStream> changedStreams = new LinkedHashSet<>();
-  private final List<Long> deletedStreamIds = new ArrayList<>();
+  private final List<StoredStream> deletedStreams = new ArrayList<>();
 
   DurableState(StreamFlusher flusher) {
     this.flusher = flusher;
@@ -45,6 +45,10 @@ final class DurableState {
     return fileNames;
   }
 
+  List<StoredStream> getDeletedStreams() {
+    return deletedStreams;
+  }
+
   int getChangedStreamCount() {
     return changedStreams.size();
   }
@@ -66,7 +70,7 @@ final class DurableState {
 
   void deleteStream(StoredStream stream) {
     changedStreams.remove(stream);
-    deletedStreamIds.add(stream.getStreamId());
+    deletedStreams.add(stream);
     flusher.discardFiles(stream);
   }
 
@@ -77,14 +81,15 @@ final class DurableState {
    */
   Checkpoint takeCheckpoint(Manifest header) {
     List<CatalogEntry> deletions =
-        deletedStreamIds.stream()
+        deletedStreams.stream()
+            .map(StoredStream::getStreamId)
             .map(id -> CatalogEntry.newBuilder().setStreamId(id).setDeleted(true).build())
             .toList();
     List<Checkpoint.StreamChange> changes =
         changedStreams.stream()
             .map(stream -> new Checkpoint.StreamChange(stream, stream.createCatalogEntry()))
             .toList();
-    deletedStreamIds.clear();
+    deletedStreams.clear();
     changedStreams.clear();
     List<EntryFile.Append> stateAppends = stateFiles.takeAppends();
     Manifest manifest =

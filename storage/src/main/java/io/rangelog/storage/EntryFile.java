@@ -26,7 +26,7 @@ final class EntryFile {
   /** Bounds the native buffer that the JDK allocates for a read or write of heap memory. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
-  /** The entries before the first damaged or missing one, and whether those are all. */
+  /** The intact entries that could be found, and whether those are all. */
   record Contents(List<ByteString> entries, boolean intact) {}
 
   /** Entries to write at {@code offset} of a file. Writing them again has the same result. */
@@ -79,18 +79,21 @@ final class EntryFile {
       return new Contents(List.of(), false);
     }
     List<ByteString> entries = new ArrayList<>();
+    boolean intact = true;
     WireReader reader = new WireReader(bytes);
     while (reader.getRemaining() >= HEADER_BYTES) {
       int start = reader.getOffset();
       int checksum = reader.readInt();
       int length = reader.readInt();
       byte version = reader.readByte();
-      if (length < 0
-          || length > reader.getRemaining()
-          || checksum != computeChecksum(bytes, start, length)) {
+      if (length < 0 || length > reader.getRemaining()) {
         return new Contents(entries, false);
       }
-      if (version != VERSION) {
+      int bodyOffset = reader.skip(length);
+      if (checksum != computeChecksum(bytes, start, length)) {
+        // The size is probably intact, so later entries may still be salvaged.
+        intact = false;
+      } else if (version != VERSION) {
         throw new IOException(
             fileName
                 + " has format version "
@@ -98,10 +101,11 @@ final class EntryFile {
                 + ", but only "
                 + VERSION
                 + " is supported");
+      } else {
+        entries.add(ByteString.copyFrom(bytes, bodyOffset, length));
       }
-      entries.add(ByteString.copyFrom(bytes, reader.skip(length), length));
     }
-    return new Contents(entries, !reader.hasRemaining());
+    return new Contents(entries, intact && !reader.hasRemaining());
   }
 
   private static void encodeEntry(ByteString entry, WireWriter writer) {

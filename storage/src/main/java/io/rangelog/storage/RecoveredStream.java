@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 /**
  * A stream found on disk at start-up.
  *
+ * @param metadata of a damaged stream, this may be outdated, or empty if it was lost
  * @param lastPosition of the last intact block, or 0
  * @param lastRecordPosition as in the header of that block, or 0
  * @param damaged whether blocks that were once durable may be missing

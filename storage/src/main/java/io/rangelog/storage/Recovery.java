@@ -191,6 +191,10 @@ final class Recovery {
     }
     stateEntriesByName.keySet().forEach(state.getStateFiles()::delete);
     state.getFlusher().flushNow();
+    // Their deletion is still queued, and would otherwise remove a file after its adoption.
+    for (StoredStream stream : state.getDeletedStreams()) {
+      disk.delete(stream.getDataFileName());
+    }
     for (String name : listNamesByNumber()) {
       Matcher matcher = FileNames.STREAM_DATA.matcher(name);
       if (matcher.matches()) {

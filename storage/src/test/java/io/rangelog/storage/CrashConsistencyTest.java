@@ -43,7 +43,7 @@ final class CrashConsistencyTest {
     restartThroughFailures(fixture);
     long diskId = fixture.storage.getDiskId();
     for (int round = 0; round < 8; round++) {
-      fixture.disk.setSyncDelayNanos(fixture.random.nextInt(3) * 2 * MILLISECOND_NANOS);
+      fixture.disk.setSyncDelayNanos(fixture.random.nextInt(3) * 2L * MILLISECOND_NANOS);
       runOperations(fixture, model);
       injectFault(fixture, model);
       if (fixture.random.nextInt(3) > 0) {

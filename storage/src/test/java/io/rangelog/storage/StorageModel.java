@@ -21,7 +21,7 @@ final class StorageModel {
 
   private final StorageFixture fixture;
   private final RandomGenerator random;
-  private final History<TreeMap<Long, ModelStream>> streams = new History<>(new TreeMap<>());
+  private final History<Map<Long, ModelStream>> streams = new History<>(new TreeMap<>());
   private final Map<String, History<Optional<List<ByteString>>>> logs = new TreeMap<>();
   private final Map<String, Integer> largeReplaceCounts = new HashMap<>();
   private final Map<String, Long> lastCallbackNumbers = new HashMap<>();
@@ -141,7 +141,7 @@ final class StorageModel {
     getStreams().forEach((id, stream) -> fixture.assertStreamEquals(id, stream.blocks()));
   }
 
-  private boolean matchesRecoveredStreams(TreeMap<Long, ModelStream> expected) {
+  private boolean matchesRecoveredStreams(Map<Long, ModelStream> expected) {
     List<RecoveredStream> recovered = fixture.storage.getRecoveredStreams();
     return recovered.stream()
             .map(RecoveredStream::streamId)

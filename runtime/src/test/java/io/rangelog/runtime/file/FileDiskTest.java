@@ -1,0 +1,103 @@
+package io.rangelog.runtime.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.runtime.Disk.OpenMode;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.DiskQueue;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class FileDiskTest {
+  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  @TempDir private Path parentDirectory;
+  private FileDisk disk;
+
+  @BeforeEach
+  void openDisk() throws IOException {
+    disk =
+        new FileDisk(parentDirectory.resolve("broker/data"), Duration.ZERO, fatalError::complete);
+  }
+
+  @AfterEach
+  void closeDisk() throws IOException {
+    disk.close();
+  }
+
+  @Test
+  void directoryIsLockedUntilClose() throws IOException {
+    assertThatThrownBy(this::openDisk).hasMessageContaining("in use by another broker");
+    disk.close();
+    openDisk();
+    assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void directReadStopsAtUnalignedEndOfFile() throws IOException {
+    try (DiskFile buffered = disk.open("first", OpenMode.CREATE);
+        DiskFile direct = disk.open("first", OpenMode.CREATE_DIRECT)) {
+      direct.write(disk.allocateBuffer(4096).put(0, (byte) 1), 0);
+      buffered.write(ByteBuffer.wrap(new byte[] {2}), 4096);
+      disk.syncFiles(List.of(buffered, direct));
+      ByteBuffer target = disk.allocateBuffer(16_384);
+      direct.read(target, 0);
+      assertThat(target.position()).isEqualTo(4097);
+      assertThat(new byte[] {target.get(0), target.get(4096)}).containsExactly(1, 2);
+    }
+    disk.rename("first", "second");
+    assertThat(disk.listFiles()).containsExactly("second");
+    assertThatThrownBy(() -> disk.open("first", OpenMode.EXISTING))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void workRunsAgainAfterFullDisk() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    CompletableFuture<Integer> completion = new CompletableFuture<>();
+    disk.createQueue("test")
+        .submit(
+            () -> {
+              if (attemptCount.incrementAndGet() == 1) {
+                throw ChannelFile.classifyFailure(
+                    parentDirectory.resolve("file"), new IOException("No space left on device"));
+              }
+            },
+            () -> completion.complete(attemptCount.get()));
+    assertThat(completion.join()).isEqualTo(2);
+    assertThat(fatalError).isNotDone();
+  }
+
+  @Test
+  void failureStopsAllQueues() throws IOException {
+    IOException failure =
+        ChannelFile.classifyFailure(
+            parentDirectory.resolve("file"), new IOException("Input/output error"));
+    assertThat(failure).isNotInstanceOf(DiskFullException.class);
+    AtomicInteger runCount = new AtomicInteger();
+    DiskQueue otherQueue = disk.createQueue("other");
+    disk.createQueue("failing")
+        .submit(
+            () -> {
+              throw failure;
+            },
+            runCount::incrementAndGet);
+    assertThat(fatalError.join()).isSameAs(failure);
+    otherQueue.submit(runCount::incrementAndGet, runCount::incrementAndGet);
+    disk.close();
+    assertThat(runCount).hasValue(0);
+  }
+}

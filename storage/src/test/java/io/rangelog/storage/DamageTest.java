@@ -1,0 +1,141 @@
+package io.rangelog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each kind of damage turns into. */
+final class DamageTest {
+  private static final String FIRST_DATA_FILE = "stream-0+1-.*data";
+
+  private final StorageFixture fixture = new StorageFixture(1);
+  private long diskId;
+
+  @BeforeEach
+  void openStorage() {
+    diskId = fixture.restart().getDiskId();
+  }
+
+  @Test
+  void damagedLastGroupIsTruncatedAndLowersSyncCounter() {
+    List<Block> blocks = fixture.writeStream(1, 3, 1000);
+    Storage storage = flipBitAndRestart("wal-0", 3000);
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertThat(storage.getSyncCounter()).isEqualTo(2);
+    fixture.assertStreamEquals(1, blocks.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1230, 1600})
+  void damageInMiddleOfLogGivesNewDiskId(int byteOffset) {
+    fixture.storage.putStreamMetadata(1, new byte[] {1});
+    appendStateEntry();
+    fixture.writeStream(1, 3, 800);
+    Storage storage = flipBitAndRestart("wal-0", byteOffset);
+    assertThat(storage.getDiskId()).isNotEqualTo(diskId);
+    assertThat(storage.isNewDisk()).isTrue();
+    assertThat(storage.getRecoveredStateLogNames()).isEmpty();
+    assertThat(storage.getRecoveredStreams()).singleElement().matches(RecoveredStream::damaged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "catalog-.*", "state-.*"})
+  void damageOfUnknownExtentKeepsStreamFilesUnderNewDiskId(String filePattern) {
+    List<Block> first = fixture.writeStream(1, 5, 100);
+    List<Block> second = fixture.writeStream(2, 5, 100);
+    appendStateEntry();
+    fixture.waitForCheckpoint();
+    long newDiskId = flipBitAndRestart(filePattern, 12).getDiskId();
+    Storage storage = fixture.restartAfterPowerLoss();
+    assertThat(storage.getDiskId()).isEqualTo(newDiskId).isNotEqualTo(diskId);
+    assertThat(storage.getRecoveredStateLogNames()).isEmpty();
+    assertThat(storage.getRecoveredStreams()).hasSize(2).allMatch(RecoveredStream::damaged);
+    assertThat(storage.getRecoveredStreams().getLast().metadata().toByteArray()).containsExactly(2);
+    fixture.assertStreamEquals(1, first);
+    fixture.assertStreamEquals(2, second);
+  }
+
+  @Test
+  void damagedBlockIsUnreadableAndRestartDoesNotScanForIt() {
+    List<Block> blocks = fixture.writeStream(1, 10, 100);
+    fixture.waitForCheckpoint();
+    Storage storage = flipBitAndRestart(FIRST_DATA_FILE, 4 * blocks.getFirst().getSizeBytes() + 80);
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertThat(storage.getRecoveredStreams()).noneMatch(RecoveredStream::damaged);
+    fixture.assertStreamEquals(1, blocks.subList(0, 4));
+    assertThat(fixture.readBlocks(1, blocks.get(4).getLastPosition(), Long.MAX_VALUE, 4096))
+        .hasSize(5);
+  }
+
+  @Test
+  void damagedIndexLosesNothing() {
+    List<Block> blocks = fixture.writeStream(1, 50, 100);
+    fixture.waitForCheckpoint();
+    fixture.disk.truncateFile(fixture.listFiles(".*index").getFirst(), 100);
+    flipBitAndRestart(".*index", 45);
+    for (Block block : blocks) {
+      assertThat(TestBlocks.copyBytes(fixture.readBlocks(1, block.getPreviousPosition(), 0, 1)))
+          .isEqualTo(TestBlocks.copyBytes(List.of(block)));
+    }
+  }
+
+  @Test
+  void truncatedDataFileDamagesOnlyItsStreamWhichCanBeRepaired() {
+    List<Block> blocks = fixture.writeStream(1, 10, 100);
+    fixture.writeStream(2, 1, 100);
+    fixture.waitForCheckpoint();
+    fixture.appendBlock(1, blocks, 100);
+    fixture.syncWrites();
+    long syncCounter = fixture.storage.getSyncCounter();
+    fixture.disk.truncateFile(
+        fixture.listFiles(FIRST_DATA_FILE).getFirst(), 4 * blocks.getFirst().getSizeBytes() + 80);
+    Storage storage = fixture.restart();
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertThat(storage.getSyncCounter()).isEqualTo(syncCounter);
+    assertThat(storage.getRecoveredStreams())
+        .extracting(RecoveredStream::damaged)
+        .containsExactly(true, false);
+    fixture.assertStreamEquals(1, blocks.subList(0, 4));
+    blocks.subList(4, blocks.size()).forEach(storage::append);
+    fixture.syncWrites();
+    fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
+  void unsupportedFormatVersionIsRefusedInsteadOfReset() throws IOException {
+    byte[] content = new WireWriter().writeInt(0).writeByte(2).toByteArray();
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    byte[] entry =
+        new WireWriter().writeInt((int) checksum.getValue()).writeBytes(content).toByteArray();
+    Disk disk = fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add);
+    try (DiskFile file = disk.open(FileNames.MANIFEST, Disk.OpenMode.EXISTING)) {
+      file.write(ByteBuffer.wrap(entry), 0);
+    }
+    assertThatThrownBy(fixture::restart).hasMessageContaining("manifest has format version 2");
+  }
+
+  private void appendStateEntry() {
+    StateLog log = fixture.storage.openStateLog("raft-1", fixture.controlLoop);
+    fixture.waitForCallback(onDurable -> log.append(new byte[10], onDurable));
+  }
+
+  private Storage flipBitAndRestart(String filePattern, int byteOffset) {
+    fixture.disk.losePower();
+    fixture.disk.flipBit(fixture.listFiles(filePattern).getFirst(), (long) byteOffset * Byte.SIZE);
+    return fixture.restart();
+  }
+}
