@@ -31,7 +31,8 @@ public interface Consumer extends AutoCloseable {
   /**
    * Runs {@code callback} once, on an I/O thread and never inline, when {@link #pollNow} would
    * return records, throw a permanent error, or leave the consumer at its end. That may already be
-   * the case. It replaces a callback that has not run yet; {@link #close} discards it.
+   * the case, and near the end the poll may still be empty. It replaces a callback that has not run
+   * yet; {@link #close} discards it.
    */
   void notifyWhenReady(Runnable callback);
 

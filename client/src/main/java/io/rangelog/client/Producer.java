@@ -32,7 +32,8 @@ public interface Producer extends AutoCloseable {
   /**
    * Blocks until every earlier send of this producer has completed.
    *
-   * @throws SendException the first failure since the previous flush, if there was one
+   * @throws SendException the first failure since the previous flush, other than a full buffer in
+   *     {@link #trySend}
    */
   void flush();
 

@@ -19,7 +19,7 @@ public interface RangelogClient extends AutoCloseable {
 
   /** Starts the I/O threads. Brokers are first contacted by the first call that needs them. */
   static RangelogClient connect(ClientConfig config) {
-    return java.util.Optional.<RangelogClient>empty().orElseThrow(); // Implementation follows.
+    return DefaultClient.createWithThreads(config);
   }
 
   /**
@@ -35,7 +35,7 @@ public interface RangelogClient extends AutoCloseable {
    * ClientConfig#ioThreadCount} is ignored.
    */
   static RangelogClient create(ClientConfig config, List<EventLoop> loops, Network network) {
-    return java.util.Optional.<RangelogClient>empty().orElseThrow(); // Implementation follows.
+    return new DefaultClient(config, loops, network, () -> {});
   }
 
   /** Creates a producer with a random ID and automatic sequences, for an existing topic. */

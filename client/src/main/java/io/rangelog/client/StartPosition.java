@@ -1,6 +1,7 @@
 package io.rangelog.client;
 
 import java.time.Instant;
+import java.util.Objects;
 
 /**
  * Where a consumer starts. {@link RangelogClient#resolveCursor} turns it into a cursor, which can
@@ -37,8 +38,16 @@ public sealed interface StartPosition {
   record Latest() implements StartPosition {}
 
   /** See {@link #at}. */
-  record AtTime(Instant time) implements StartPosition {}
+  record AtTime(Instant time) implements StartPosition {
+    public AtTime {
+      Objects.requireNonNull(time, "time");
+    }
+  }
 
   /** See {@link #after}. */
-  record AfterCursor(Cursor cursor) implements StartPosition {}
+  record AfterCursor(Cursor cursor) implements StartPosition {
+    public AfterCursor {
+      Objects.requireNonNull(cursor, "cursor");
+    }
+  }
 }

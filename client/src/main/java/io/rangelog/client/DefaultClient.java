@@ -1,0 +1,206 @@
+package io.rangelog.client;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.PendingCalls;
+import io.rangelog.client.consume.ConsumerHandle;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.client.consume.StartResolver;
+import io.rangelog.client.control.AdminClient;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.produce.Sender;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.runtime.netty.NettyRuntime;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles a client and owns its lifecycle. The first loop runs producers, admin calls and the
+ * creation of consumers; consumers then fetch on all loops.
+ */
+final class DefaultClient implements RangelogClient {
+  private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
+
+  private record IoLoop(LoopContext context, ControlClient control) {}
+
+  private final List<IoLoop> ioLoops = new ArrayList<>();
+  private final IoLoop firstLoop;
+  private final PendingCalls calls;
+  private final Sender sender;
+  private final Admin admin;
+  private final Runnable stopThreads;
+  private final Set<ConsumerHandle> consumers = new LinkedHashSet<>();
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private final CompletableFuture<Void> closeFuture = new CompletableFuture<>();
+  private int nextLoopIndex;
+  private boolean stopped;
+
+  DefaultClient(ClientConfig config, List<EventLoop> loops, Network network, Runnable stopThreads) {
+    if (loops.isEmpty()) {
+      throw new IllegalArgumentException("loops must not be empty");
+    }
+    for (EventLoop loop : loops) {
+      LoopContext context = LoopContext.create(config, loop, network);
+      ioLoops.add(new IoLoop(context, new ControlClient(context)));
+    }
+    this.firstLoop = ioLoops.get(0);
+    this.calls = new PendingCalls(loops.get(0));
+    this.sender = new Sender(firstLoop.context(), firstLoop.control(), calls);
+    this.admin =
+        new AdminClient(
+            firstLoop.context(), firstLoop.control(), calls, sender::invalidateTopicName);
+    this.stopThreads = stopThreads;
+    loops.get(0).execute(sender::start);
+  }
+
+  static DefaultClient createWithThreads(ClientConfig config) {
+    CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    NettyRuntime runtime = new NettyRuntime("rangelog-client", fatalError::complete);
+    List<EventLoop> loops = new ArrayList<>();
+    for (int i = 0; i < config.ioThreadCount(); i++) {
+      loops.add(runtime.createLoop("io-" + i));
+    }
+    DefaultClient client = new DefaultClient(config, loops, runtime.getNetwork(), runtime::close);
+    var unused = fatalError.thenAccept(client::abortAfterFatalError);
+    return client;
+  }
+
+  @Override
+  public CompletableFuture<Producer> createProducerAsync(String topic) {
+    return sender.submitProducerCreation(Objects.requireNonNull(topic, "topic"));
+  }
+
+  @Override
+  public CompletableFuture<SequencedProducer> createProducerAsync(String topic, String producerId) {
+    if (producerId.isEmpty()) {
+      throw new IllegalArgumentException("producerId must not be empty");
+    }
+    return sender.submitProducerCreation(
+        Objects.requireNonNull(topic, "topic"), ProducerId.fromName(producerId));
+  }
+
+  @Override
+  public CompletableFuture<Consumer> createConsumerAsync(
+      String topic, StartPosition start, ConsumerOptions options) {
+    return submitResolution(
+        topic,
+        start,
+        options.stopAtEnd(),
+        (resolved, future) -> startConsumer(resolved, options, future));
+  }
+
+  @Override
+  public CompletableFuture<Cursor> resolveCursorAsync(String topic, StartPosition start) {
+    return submitResolution(
+        topic,
+        start,
+        /* stopAtEnd= */ false,
+        (resolved, future) -> future.complete(resolved.toCursor()));
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return admin;
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    if (!closing.getAndSet(true)) {
+      String detail = "the client is closed";
+      calls.refuseCalls(new RangelogException(ErrorCode.CLOSED, detail));
+      sender.submitDrain(() -> stopStateMachines(ErrorCode.CLOSED, detail));
+    }
+    return closeFuture.copy();
+  }
+
+  @Override
+  public void close() {
+    Futures.awaitResult(closeAsync());
+    stopThreads.run();
+  }
+
+  private <T> CompletableFuture<T> submitResolution(
+      String topic,
+      StartPosition start,
+      boolean stopAtEnd,
+      BiConsumer<ResolvedStart, CompletableFuture<T>> onResolved) {
+    Objects.requireNonNull(topic, "topic");
+    Objects.requireNonNull(start, "start");
+    return calls.submitCall(
+        future ->
+            new StartResolver(
+                    firstLoop.control(),
+                    sender.getBarrierRequester(),
+                    topic,
+                    start,
+                    stopAtEnd,
+                    resolved -> onResolved.accept(resolved, future),
+                    future::completeExceptionally)
+                .resolveStart());
+  }
+
+  private void startConsumer(
+      ResolvedStart start, ConsumerOptions options, CompletableFuture<Consumer> future) {
+    // The first loop comes last, because it also runs the producers.
+    nextLoopIndex = (nextLoopIndex + 1) % ioLoops.size();
+    IoLoop ioLoop = ioLoops.get(nextLoopIndex);
+    ConsumerHandle consumer =
+        new ConsumerHandle(
+            ioLoop.context(), ioLoop.control(), start, options, this::removeConsumer);
+    synchronized (consumers) {
+      consumers.add(consumer);
+    }
+    consumer.startFetching();
+    if (!future.complete(consumer)) {
+      consumer.close();
+    }
+  }
+
+  private void removeConsumer(ConsumerHandle consumer) {
+    synchronized (consumers) {
+      consumers.remove(consumer);
+    }
+  }
+
+  /** After a broken invariant no answer can be trusted, so every operation fails. */
+  private void abortAfterFatalError(Throwable error) {
+    LOG.error("The client stops because of an unexpected exception on an I/O thread", error);
+    closing.set(true);
+    firstLoop
+        .context()
+        .loop()
+        .execute(() -> stopStateMachines(ErrorCode.INTERNAL, "the client stopped after " + error));
+  }
+
+  private void stopStateMachines(ErrorCode code, String detail) {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    RangelogException reason = new RangelogException(code, detail);
+    List<ConsumerHandle> openConsumers;
+    synchronized (consumers) {
+      openConsumers = List.copyOf(consumers);
+    }
+    try {
+      calls.failCalls(reason);
+      openConsumers.forEach(consumer -> consumer.abort(reason));
+      firstLoop.control().close();
+      for (IoLoop ioLoop : ioLoops.subList(1, ioLoops.size())) {
+        ioLoop.context().loop().execute(ioLoop.control()::close);
+      }
+      sender.close(code, detail);
+    } finally {
+      closeFuture.complete(null);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.rangelog.client.common;
+
+import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The known broker addresses, and which of them failed recently. All of it is a hint. */
+public final class BrokerDirectory {
+  private static final long SUSPICION_NANOS = 3_000_000_000L;
+  private static final int MAX_ADDRESS_COUNT = 4096;
+
+  private final EventLoop loop;
+  private final Set<String> addresses;
+  private final Map<String, Long> failureNanosByAddress = new LinkedHashMap<>();
+
+  BrokerDirectory(EventLoop loop, List<String> bootstrapAddresses) {
+    this.loop = loop;
+    this.addresses = new LinkedHashSet<>(bootstrapAddresses);
+  }
+
+  public void addAddress(String address) {
+    if (!address.isEmpty() && addresses.size() < MAX_ADDRESS_COUNT) {
+      addresses.add(address);
+    }
+  }
+
+  public void markSuspected(String address) {
+    long nowNanos = loop.getMonotonicNanos();
+    failureNanosByAddress.values().removeIf(nanos -> nowNanos - nanos > SUSPICION_NANOS);
+    failureNanosByAddress.put(address, nowNanos);
+  }
+
+  public void markReachable(String address) {
+    failureNanosByAddress.remove(address);
+  }
+
+  public boolean isSuspected(String address) {
+    Long failureNanos = failureNanosByAddress.get(address);
+    return failureNanos != null && loop.getMonotonicNanos() - failureNanos <= SUSPICION_NANOS;
+  }
+
+  /** Returns a random address; if possible, one that is neither suspected nor avoided. */
+  public String selectAddress(String avoidedAddress) {
+    List<String> candidates = addresses.stream().filter(address -> !isSuspected(address)).toList();
+    if (candidates.isEmpty()) {
+      candidates = List.copyOf(addresses);
+    }
+    if (candidates.size() > 1) {
+      candidates = candidates.stream().filter(address -> !address.equals(avoidedAddress)).toList();
+    }
+    return candidates.get(loop.getRandom().nextInt(candidates.size()));
+  }
+}

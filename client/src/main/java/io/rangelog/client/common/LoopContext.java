@@ -1,0 +1,26 @@
+package io.rangelog.client.common;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+
+/** What the state machines of one client on one event loop share. */
+public record LoopContext(
+    ClientConfig config, EventLoop loop, Network network, Ticker ticker, BrokerDirectory brokers) {
+  public static LoopContext create(ClientConfig config, EventLoop loop, Network network) {
+    return new LoopContext(
+        config,
+        loop,
+        network,
+        new Ticker(loop),
+        new BrokerDirectory(loop, config.bootstrapAddresses()));
+  }
+
+  /**
+   * Returns whether a connection that received nothing for {@code silentTickCount} ticks has timed
+   * out. Counting ticks instead of time ignores silence that this process's own pause caused.
+   */
+  public boolean exceedsSilenceTimeout(int silentTickCount) {
+    return silentTickCount * Ticker.INTERVAL_NANOS > config.silenceTimeout().toNanos();
+  }
+}

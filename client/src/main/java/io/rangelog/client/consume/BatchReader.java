@@ -1,0 +1,136 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.client.consume.PrefetchQueue.Advance;
+import io.rangelog.client.consume.PrefetchQueue.Item;
+import io.rangelog.client.consume.PrefetchQueue.Records;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.TopicCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns prefetched items into batches, and owns the application's cursor. Thread-safe. Records are
+ * decoded on the polling thread, outside the lock that the loop uses.
+ */
+final class BatchReader {
+  private final PrefetchQueue queue;
+  private final @Nullable IntervalMap<Long> endLine;
+  private ArrayDeque<Item> takenItems = new ArrayDeque<>();
+
+  /** The records already read from the first taken item. */
+  private int readRecordCount;
+
+  private CursorHistory cursor;
+  private @Nullable RangelogException failure;
+
+  BatchReader(PrefetchQueue queue, TopicCursor start, @Nullable IntervalMap<Long> endLine) {
+    this.queue = queue;
+    this.endLine = endLine;
+    this.cursor = new CursorHistory(start, endLine);
+  }
+
+  synchronized RecordBatch readBatch(int maxRecordCount) {
+    if (failure != null) {
+      throw failure;
+    }
+    CursorHistory cursorBefore = cursor;
+    try {
+      return decodeBatch(maxRecordCount);
+    } catch (MalformedDataException e) {
+      cursor = cursorBefore;
+      failure =
+          new RangelogException(ErrorCode.INTERNAL, "malformed delivery: " + e.getMessage(), e);
+      throw failure;
+    }
+  }
+
+  synchronized Cursor getCursor() {
+    return cursor.computeCursor();
+  }
+
+  synchronized boolean isAtEnd() {
+    return takenItems.isEmpty() && queue.isExhausted();
+  }
+
+  synchronized void close(RangelogException reason) {
+    failure = reason;
+    takenItems.clear();
+  }
+
+  private RecordBatch decodeBatch(int maxRecordCount) {
+    Object batchToken = new Object();
+    ArrayList<ConsumerRecord> records = new ArrayList<>();
+    long releasedBytes = 0;
+    while (true) {
+      if (takenItems.isEmpty()) {
+        takenItems = queue.swapItems(takenItems);
+      }
+      Item item = takenItems.peekFirst();
+      if (item instanceof Advance advance) {
+        for (IntervalMap.Entry<Long> entry : advance.positions().getEntries()) {
+          cursor = cursor.advanceIntervals(IntervalSet.of(entry.interval()), entry.value());
+        }
+      } else if (item instanceof Records next
+          && decodeRecords(next, batchToken, records, maxRecordCount)) {
+        releasedBytes += next.sizeBytes();
+      } else {
+        break;
+      }
+      takenItems.removeFirst();
+    }
+    if (releasedBytes > 0) {
+      queue.releaseBytes(releasedBytes);
+    }
+    if (records.isEmpty()) {
+      queue.checkFailure();
+    }
+    return new PolledBatch(batchToken, records, cursor);
+  }
+
+  /** Adds records of {@code item} until the batch is full, and returns whether none remains. */
+  private boolean decodeRecords(
+      Records item, Object batchToken, List<ConsumerRecord> records, int maxRecordCount) {
+    if (records.size() == maxRecordCount) {
+      return false;
+    }
+    Delivery delivery = item.delivery();
+    PolledRecord.Origin origin =
+        new PolledRecord.Origin(batchToken, cursor, delivery.getIntervals());
+    while (readRecordCount < delivery.getRecordCount() && records.size() < maxRecordCount) {
+      if (!delivery.readRecord()) {
+        throw new MalformedDataException(
+            "expected " + delivery.getRecordCount() + " records, found " + readRecordCount);
+      }
+      readRecordCount++;
+      if (!item.crossesEnd() || !isAboveEnd(delivery)) {
+        records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
+      }
+    }
+    if (readRecordCount < delivery.getRecordCount()) {
+      cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getPosition());
+      return false;
+    }
+    if (delivery.readRecord()) {
+      throw new MalformedDataException(
+          "found more than the expected " + readRecordCount + " records");
+    }
+    readRecordCount = 0;
+    cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getThroughPosition());
+    return true;
+  }
+
+  private boolean isAboveEnd(Delivery delivery) {
+    Long end = endLine == null ? null : endLine.get(delivery.getRecord().computeKeyHash());
+    return end != null && delivery.getPosition() > end;
+  }
+}

@@ -1,0 +1,99 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** The part of a consumer that runs on application threads. Thread-safe. */
+public final class ConsumerHandle implements Consumer {
+  private final EventLoop loop;
+  private final PrefetchQueue queue;
+  private final BatchReader reader;
+  private final Fetcher fetcher;
+  private final java.util.function.Consumer<ConsumerHandle> onClose;
+  private volatile boolean closed;
+
+  public ConsumerHandle(
+      LoopContext context,
+      ControlClient control,
+      ResolvedStart start,
+      ConsumerOptions options,
+      java.util.function.Consumer<ConsumerHandle> onClose) {
+    // Half of the limit is for fetched deliveries, and half for credit that brokers may still use.
+    long halfBytes = Math.max(1, options.prefetchBytes() / 2);
+    this.loop = context.loop();
+    this.queue = new PrefetchQueue(loop, halfBytes);
+    this.reader = new BatchReader(queue, start.cursor(), start.endLine());
+    this.fetcher = new Fetcher(context, control, start, queue, halfBytes);
+    this.onClose = onClose;
+  }
+
+  public void startFetching() {
+    loop.execute(fetcher::start);
+  }
+
+  @Override
+  public RecordBatch poll(Duration timeout, int maxRecordCount) {
+    long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    while (true) {
+      RecordBatch batch = pollNow(maxRecordCount);
+      if (!batch.isEmpty() || remainingNanos <= 0 || isAtEnd()) {
+        return batch;
+      }
+      remainingNanos = queue.awaitReadiness(remainingNanos);
+    }
+  }
+
+  @Override
+  public RecordBatch pollNow(int maxRecordCount) {
+    if (maxRecordCount < 1) {
+      throw new IllegalArgumentException(
+          "maxRecordCount must be positive, but is " + maxRecordCount);
+    }
+    return reader.readBatch(maxRecordCount);
+  }
+
+  @Override
+  public void notifyWhenReady(Runnable callback) {
+    queue.notifyWhenReady(
+        () -> {
+          if (!closed) {
+            callback.run();
+          }
+        });
+  }
+
+  @Override
+  public Cursor getCursor() {
+    return reader.getCursor();
+  }
+
+  @Override
+  public boolean isAtEnd() {
+    return reader.isAtEnd();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    abort(new RangelogException(ErrorCode.CLOSED, "the consumer is closed"));
+  }
+
+  /**
+   * Stops the consumer, wakes its poll or readiness callback, and makes polls throw {@code reason}.
+   */
+  public void abort(RangelogException reason) {
+    reader.close(reason);
+    queue.close(reason);
+    loop.execute(fetcher::stop);
+    onClose.accept(this);
+  }
+}

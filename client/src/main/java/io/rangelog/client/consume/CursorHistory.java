@@ -1,0 +1,78 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.Cursor;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable cursor, held as a base and a bounded chain of advances. An advance takes amortized
+ * constant time, so batches can offer a cursor after every record without computing any.
+ */
+final class CursorHistory {
+  private static final int MAX_CHAIN_LENGTH = 256;
+
+  private final TopicCursor base;
+  private final @Nullable IntervalMap<Long> endLine;
+  private final @Nullable CursorHistory previous;
+  private final IntervalSet intervals;
+  private final long position;
+  private final int chainLength;
+
+  /** {@code endLine}, if present, is at or above {@code base} and caps every advance. */
+  CursorHistory(TopicCursor base, @Nullable IntervalMap<Long> endLine) {
+    this.base = base;
+    this.endLine = endLine;
+    this.previous = null;
+    this.intervals = IntervalSet.EMPTY;
+    this.position = 0;
+    this.chainLength = 0;
+  }
+
+  private CursorHistory(CursorHistory previous, IntervalSet intervals, long position) {
+    this.base = previous.base;
+    this.endLine = previous.endLine;
+    this.previous = previous;
+    this.intervals = intervals;
+    this.position = position;
+    this.chainLength = previous.chainLength + 1;
+  }
+
+  static Cursor toCursor(TopicCursor cursor) {
+    return Cursor.parse(CursorCodec.encode(cursor));
+  }
+
+  /** Raises the positions of {@code intervals} to at least {@code position}. */
+  static void raisePositions(IntervalMap<Long> positions, IntervalSet intervals, long position) {
+    for (HashInterval interval : intervals) {
+      positions.update(interval, position, current -> Math.max(current, position));
+    }
+  }
+
+  CursorHistory advanceIntervals(IntervalSet advancedIntervals, long newPosition) {
+    CursorHistory start =
+        chainLength < MAX_CHAIN_LENGTH ? this : new CursorHistory(computeTopicCursor(), endLine);
+    return new CursorHistory(start, advancedIntervals, newPosition);
+  }
+
+  Cursor computeCursor() {
+    return toCursor(computeTopicCursor());
+  }
+
+  private TopicCursor computeTopicCursor() {
+    IntervalMap<Long> positions = new IntervalMap<>(base.positions());
+    for (CursorHistory step = this; step != null; step = step.previous) {
+      raisePositions(positions, step.intervals, step.position);
+    }
+    if (endLine != null) {
+      // Records above the end were dropped, so the cursor must not cover them.
+      for (IntervalMap.Entry<Long> end : endLine.getEntries()) {
+        positions.update(end.interval(), 0L, current -> Math.min(current, end.value()));
+      }
+    }
+    return base.withPositions(positions);
+  }
+}

@@ -1,0 +1,96 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.IntervalPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The fetch positions of one consumer. Each advance is also put into the prefetch queue. */
+final class FetchProgress {
+  private final PrefetchQueue queue;
+  private final IntervalMap<Long> positions;
+  private final @Nullable IntervalMap<Long> endLine;
+
+  /** The keys that have not reached their end. */
+  private IntervalSet unfinishedIntervals;
+
+  private boolean hasFetchedRecords;
+
+  FetchProgress(ResolvedStart start, PrefetchQueue queue) {
+    this.queue = queue;
+    this.positions = new IntervalMap<>(start.cursor().positions());
+    this.endLine = start.endLine();
+    this.unfinishedIntervals = start.cursor().getIntervals();
+    for (IntervalMap.Entry<Long> entry : positions.getEntries()) {
+      removeFinishedIntervals(IntervalSet.of(entry.interval()), entry.value());
+    }
+  }
+
+  static List<IntervalPosition> toProto(IntervalMap<Long> line) {
+    return line.getEntries().stream()
+        .map(
+            entry ->
+                IntervalPosition.newBuilder()
+                    .setInterval(entry.interval().toProto())
+                    .setPosition(entry.value())
+                    .build())
+        .toList();
+  }
+
+  IntervalSet getUnfinishedIntervals() {
+    return unfinishedIntervals;
+  }
+
+  boolean hasFetchedRecords() {
+    return hasFetchedRecords;
+  }
+
+  IntervalMap<Long> getPositions(IntervalSet intervals) {
+    IntervalMap<Long> selected = new IntervalMap<>();
+    for (HashInterval interval : intervals) {
+      positions
+          .getEntries(interval)
+          .forEach(entry -> selected.put(entry.interval(), entry.value()));
+    }
+    return selected;
+  }
+
+  void addDelivery(Delivery delivery, int payloadBytes) {
+    IntervalSet intervals = delivery.getIntervals();
+    if (delivery.getRecordCount() == 0) {
+      advanceIntervals(intervals, delivery.getThroughPosition());
+    } else if (endLine == null || !unfinishedIntervals.intersect(intervals).isEmpty()) {
+      hasFetchedRecords = true;
+      CursorHistory.raisePositions(positions, intervals, delivery.getThroughPosition());
+      boolean reachesEnd = removeFinishedIntervals(intervals, delivery.getThroughPosition());
+      queue.addRecords(delivery, payloadBytes, reachesEnd);
+    }
+  }
+
+  /** Moves {@code intervals}, which have no record up to {@code position}, forward to it. */
+  void advanceIntervals(IntervalSet intervals, long position) {
+    CursorHistory.raisePositions(positions, intervals, position);
+    removeFinishedIntervals(intervals, position);
+    queue.addAdvance(intervals, position);
+  }
+
+  /** Returns whether the end of any of {@code intervals} is at or below {@code position}. */
+  private boolean removeFinishedIntervals(IntervalSet intervals, long position) {
+    if (endLine == null) {
+      return false;
+    }
+    boolean reachesEnd = false;
+    for (HashInterval interval : intervals) {
+      for (IntervalMap.Entry<Long> end : endLine.getEntries(interval)) {
+        if (end.value() <= position) {
+          reachesEnd = true;
+          unfinishedIntervals = unfinishedIntervals.subtract(IntervalSet.of(end.interval()));
+        }
+      }
+    }
+    return reachesEnd;
+  }
+}

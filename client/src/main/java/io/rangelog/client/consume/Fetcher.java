@@ -1,0 +1,268 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.Ticker;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.StreamRoute;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps each interval of one consumer subscribed at one replica. There is no unsubscribe message:
+ * an interval leaves an open connection only through a redirect or the connection's close.
+ */
+final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Locator.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+
+  /** Unused connections are closed this rarely, so that retries during a seal can reuse them. */
+  private static final int IDLE_CHECK_TICK_COUNT = 16;
+
+  /** Credit cannot be revoked, so the first connections leave some for later ones. */
+  private static final int MIN_CREDIT_SHARE_COUNT = 3;
+
+  /**
+   * Where an interval is read.
+   *
+   * @param connection null while the interval is being located; {@code route} is then the last one
+   * @param triedAddresses the replicas of {@code route} that were used, the current one included
+   */
+  private record Source(
+      @Nullable ConsumeConnection connection, StreamRoute route, List<String> triedAddresses) {}
+
+  private final LoopContext context;
+  private final PrefetchQueue queue;
+  private final long totalCreditBytes;
+  private final FetchProgress progress;
+  private final Locator locator;
+  private final Map<String, ConsumeConnection> connections = new LinkedHashMap<>();
+  private final ReplicaSelector selector;
+  private final IntervalMap<Source> sources = new IntervalMap<>();
+  private long tickCount;
+  private boolean stopped;
+
+  Fetcher(
+      LoopContext context,
+      ControlClient control,
+      ResolvedStart start,
+      PrefetchQueue queue,
+      long totalCreditBytes) {
+    this.context = context;
+    this.queue = queue;
+    this.totalCreditBytes = totalCreditBytes;
+    this.progress = new FetchProgress(start, queue);
+    this.selector = new ReplicaSelector(context, connections::containsKey);
+    this.locator = new Locator(context.loop(), control, start, progress, this);
+  }
+
+  void start() {
+    stopIfFinished();
+    if (!stopped) {
+      context.ticker().addListener(this);
+      locator.scheduleLocate();
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    locator.stop();
+    context.ticker().removeListener(this);
+    connections.values().forEach(ConsumeConnection::close);
+    connections.clear();
+  }
+
+  @Override
+  public void onTick() {
+    List.copyOf(connections.values()).forEach(ConsumeConnection::checkSilence);
+    locator.onTick();
+    if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
+      closeUnusedConnections();
+    }
+  }
+
+  @Override
+  public IntervalSet findUnassignedIntervals() {
+    return progress
+        .getUnfinishedIntervals()
+        .subtract(sources.findIntervals(source -> source.connection() != null));
+  }
+
+  @Override
+  public void onLocated(IntervalSet intervals, StreamRoute route) {
+    stopIfFinished();
+    assignSource(intervals, route, List.of());
+  }
+
+  @Override
+  public void onLocateStalled() {
+    // Reading continues without metadata if a replica of the last known stream is back.
+    groupSources(IntervalSet.ALL, source -> source.connection() == null)
+        .forEach((source, intervals) -> assignSource(intervals, source.route(), List.of()));
+  }
+
+  @Override
+  public void onFailure(RangelogException error) {
+    queue.markEnded(error);
+    stop();
+  }
+
+  @Override
+  public void onOpen(ConsumeConnection connection) {
+    context.brokers().markReachable(connection.getAddress());
+    groupSources(IntervalSet.ALL, source -> source.connection() == connection)
+        .forEach(
+            (source, intervals) ->
+                connection.sendSubscription(
+                    source.route().getStreamId(), progress.getPositions(intervals)));
+    grantCredit(connection);
+  }
+
+  @Override
+  public void onDelivery(ConsumeConnection connection, Delivery delivery, int payloadBytes) {
+    for (HashInterval interval : delivery.getIntervals()) {
+      checkSubscribed(connection, interval);
+    }
+    progress.addDelivery(delivery, payloadBytes);
+    grantCredit(connection);
+    stopIfFinished();
+  }
+
+  @Override
+  public void onRedirect(ConsumeConnection connection, Redirect redirect) {
+    groupSources(
+            IntervalSet.fromProto(redirect.getIntervalsList()),
+            source ->
+                source.connection() == connection
+                    && source.route().getStreamId() == redirect.getStreamId())
+        .forEach(
+            (source, intervals) -> {
+              if (redirect.hasSuccessor()) {
+                assignSource(intervals, redirect.getSuccessor(), List.of());
+              } else if (redirect.getOwnershipEnded()) {
+                unassignSource(intervals, source.route());
+              } else {
+                assignSource(intervals, source.route(), source.triedAddresses());
+              }
+            });
+  }
+
+  @Override
+  public void onSlowHandshake(ConsumeConnection connection) {
+    // No subscription was sent yet, so the intervals can move while the connection keeps trying.
+    moveToOtherReplicas(connection);
+  }
+
+  @Override
+  public void onClose(ConsumeConnection connection, String reason) {
+    LOG.debug("Consume connection to {} closed: {}", connection.getAddress(), reason);
+    connections.remove(connection.getAddress());
+    moveToOtherReplicas(connection);
+  }
+
+  private void moveToOtherReplicas(ConsumeConnection connection) {
+    context.brokers().markSuspected(connection.getAddress());
+    groupSources(IntervalSet.ALL, source -> source.connection() == connection)
+        .forEach(
+            (source, intervals) ->
+                assignSource(intervals, source.route(), source.triedAddresses()));
+  }
+
+  /** Subscribes at a replica of {@code route} that was not tried, or locates the intervals. */
+  private void assignSource(IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
+    sources.put(intervals, null);
+    IntervalSet unfinished = intervals.intersect(progress.getUnfinishedIntervals());
+    if (stopped || unfinished.isEmpty()) {
+      return;
+    }
+    Optional<String> selected = selector.selectAddress(route, triedAddresses);
+    if (selected.isEmpty()) {
+      unassignSource(unfinished, route);
+      return;
+    }
+    ConsumeConnection connection =
+        connections.computeIfAbsent(
+            selected.get(), address -> new ConsumeConnection(context, address, this));
+    List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
+    nowTriedAddresses.add(selected.get());
+    sources.put(unfinished, new Source(connection, route, nowTriedAddresses));
+    if (connection.isOpen()) {
+      connection.sendSubscription(route.getStreamId(), progress.getPositions(unfinished));
+    }
+  }
+
+  private void unassignSource(IntervalSet intervals, StreamRoute lastRoute) {
+    sources.put(intervals, new Source(null, lastRoute, List.of()));
+    locator.scheduleLocate();
+  }
+
+  private Map<Source, IntervalSet> groupSources(IntervalSet intervals, Predicate<Source> filter) {
+    Map<Source, IntervalSet> groups = new LinkedHashMap<>();
+    for (HashInterval interval : intervals) {
+      for (IntervalMap.Entry<Source> entry : sources.getEntries(interval)) {
+        if (filter.test(entry.value())) {
+          groups.merge(entry.value(), IntervalSet.of(entry.interval()), IntervalSet::union);
+        }
+      }
+    }
+    return groups;
+  }
+
+  /** Records from a second source would repeat or reorder records. */
+  private void checkSubscribed(ConsumeConnection connection, HashInterval interval) {
+    long hash = interval.first();
+    while (true) {
+      Source source = sources.get(hash);
+      if (source == null || source.connection() != connection) {
+        throw new MalformedDataException("delivery for " + interval + ", which is not subscribed");
+      }
+      HashInterval sourceInterval = sources.getIntervalAt(hash);
+      if (sourceInterval.contains(interval.last())) {
+        return;
+      }
+      hash = sourceInterval.last() + 1;
+    }
+  }
+
+  private void grantCredit(ConsumeConnection connection) {
+    long targetBytes =
+        Math.max(1, totalCreditBytes / Math.max(MIN_CREDIT_SHARE_COUNT, connections.size()));
+    if (connection.needsCredit(targetBytes)
+        && queue.checkSpace(() -> connections.values().forEach(this::grantCredit))) {
+      connection.raiseCredit(targetBytes);
+    }
+  }
+
+  private void closeUnusedConnections() {
+    Map<String, ConsumeConnection> unused = new LinkedHashMap<>(connections);
+    for (Source source : groupSources(progress.getUnfinishedIntervals(), source -> true).keySet()) {
+      if (source.connection() != null) {
+        unused.remove(source.connection().getAddress());
+      }
+    }
+    for (ConsumeConnection connection : unused.values()) {
+      connection.close();
+      connections.remove(connection.getAddress());
+      sources.put(sources.findIntervals(source -> source.connection() == connection), null);
+    }
+  }
+
+  private void stopIfFinished() {
+    if (progress.getUnfinishedIntervals().isEmpty()) {
+      queue.markEnded(null);
+      stop();
+    }
+  }
+}

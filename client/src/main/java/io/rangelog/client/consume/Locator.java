@@ -1,0 +1,189 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.Backoff;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.Locations;
+import io.rangelog.protocol.proto.StreamRoute;
+import io.rangelog.runtime.EventLoop;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Finds streams for the intervals of one consumer that have no source, one request at a time. */
+final class Locator {
+  static final long EARLIEST_POSITION = -1;
+  private static final long FALLBACK_NANOS = 1_000_000_000;
+
+  /** The consumer's subscriptions. */
+  interface Listener {
+    IntervalSet findUnassignedIntervals();
+
+    void onLocated(IntervalSet intervals, StreamRoute route);
+
+    /** Metadata has not answered for a while; called repeatedly while that lasts. */
+    void onLocateStalled();
+
+    void onFailure(RangelogException error);
+  }
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final ResolvedStart start;
+  private final FetchProgress progress;
+  private final Listener listener;
+  private final Backoff backoff;
+
+  /** The position for which each interval was last located. */
+  private final IntervalMap<Long> locatedPositions = new IntervalMap<>();
+
+  /** The intervals that expired before an earliest consumer fetched its first record. */
+  private IntervalSet restartedIntervals = IntervalSet.EMPTY;
+
+  private boolean locating;
+  private long locateStartNanos;
+  private boolean stopped;
+
+  Locator(
+      EventLoop loop,
+      ControlClient control,
+      ResolvedStart start,
+      FetchProgress progress,
+      Listener listener) {
+    this.loop = loop;
+    this.control = control;
+    this.start = start;
+    this.progress = progress;
+    this.listener = listener;
+    this.backoff = new Backoff(loop);
+  }
+
+  static ControlRequest.Builder createRequest(long topicId, IntervalMap<Long> positions) {
+    return ControlRequest.newBuilder()
+        .setTopicId(topicId)
+        .setLocate(Locate.newBuilder().addAllPositions(FetchProgress.toProto(positions)));
+  }
+
+  /** Starts a request unless one is pending. Only a repeat without progress backs off. */
+  void scheduleLocate() {
+    if (locating || stopped) {
+      return;
+    }
+    IntervalSet intervals = listener.findUnassignedIntervals();
+    if (!intervals.isEmpty()) {
+      locating = true;
+      locateStartNanos = loop.getMonotonicNanos();
+      loop.schedule(
+          hasAdvanced(intervals) ? 0 : backoff.computeNextDelayNanos(), this::sendRequest);
+    }
+  }
+
+  void onTick() {
+    if (locating && loop.getMonotonicNanos() - locateStartNanos > FALLBACK_NANOS) {
+      locateStartNanos = loop.getMonotonicNanos();
+      listener.onLocateStalled();
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private boolean hasAdvanced(IntervalSet intervals) {
+    for (IntervalMap.Entry<Long> entry : progress.getPositions(intervals).getEntries()) {
+      for (IntervalMap.Entry<Long> located : locatedPositions.getEntries(entry.interval())) {
+        if (located.value() >= entry.value()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void sendRequest() {
+    IntervalSet intervals = listener.findUnassignedIntervals();
+    if (stopped || intervals.isEmpty()) {
+      locating = false;
+      return;
+    }
+    IntervalMap<Long> requested = progress.getPositions(intervals);
+    requested.getEntries().forEach(entry -> locatedPositions.put(entry.interval(), entry.value()));
+    if (!progress.hasFetchedRecords()) {
+      requested.put(restartedIntervals.intersect(intervals), EARLIEST_POSITION);
+    }
+    restartedIntervals = IntervalSet.EMPTY;
+    control.sendRequest(
+        createRequest(start.cursor().topicId(), requested),
+        response -> {
+          if (!stopped) {
+            applyLocations(requested, response.getLocations());
+          }
+          locating = false;
+          scheduleLocate();
+        },
+        this::handleFailure);
+  }
+
+  private void applyLocations(IntervalMap<Long> requested, Locations locations) {
+    IntervalSet unassigned = listener.findUnassignedIntervals();
+    Map<Integer, IntervalSet> intervalsByStreamIndex = new TreeMap<>();
+    for (Locations.Location location : locations.getLocationsList()) {
+      IntervalSet intervals =
+          unassigned.intersect(IntervalSet.of(HashInterval.fromProto(location.getInterval())));
+      if (intervals.isEmpty() || !isCurrent(requested, intervals)) {
+        continue;
+      }
+      if (!location.getExpired()) {
+        progress.advanceIntervals(intervals, Math.max(0, location.getPosition()));
+        intervalsByStreamIndex.merge(location.getStreamIndex(), intervals, IntervalSet::union);
+      } else if (start.earliest() && !progress.hasFetchedRecords()) {
+        restartedIntervals = restartedIntervals.union(intervals);
+      } else {
+        listener.onFailure(
+            new RangelogException(
+                ErrorCode.CURSOR_EXPIRED,
+                "retention may have deleted records of topic '"
+                    + start.topicName()
+                    + "' after the cursor"));
+        return;
+      }
+    }
+    intervalsByStreamIndex.forEach(
+        (index, intervals) -> listener.onLocated(intervals, locations.getStreams(index)));
+  }
+
+  /** A fallback subscription may have advanced the intervals since the request was sent. */
+  private boolean isCurrent(IntervalMap<Long> requested, IntervalSet intervals) {
+    for (IntervalMap.Entry<Long> current : progress.getPositions(intervals).getEntries()) {
+      for (IntervalMap.Entry<Long> entry : requested.getEntries(current.interval())) {
+        boolean isRestart = entry.value() == EARLIEST_POSITION && !progress.hasFetchedRecords();
+        if (!isRestart && !entry.value().equals(current.value())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void handleFailure(RangelogException error) {
+    locating = false;
+    if (stopped) {
+      return;
+    }
+    if (error.getCode() == ErrorCode.TIMEOUT) {
+      listener.onLocateStalled();
+      scheduleLocate();
+    } else if (error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
+      listener.onFailure(
+          new RangelogException(
+              error.getCode(), "topic '" + start.topicName() + "' was deleted", error));
+    } else {
+      listener.onFailure(error);
+    }
+  }
+}

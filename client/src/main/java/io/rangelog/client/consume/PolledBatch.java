@@ -1,0 +1,61 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RecordBatch;
+import java.util.Iterator;
+import java.util.List;
+
+/** The records of one poll, and the cursor after them. */
+final class PolledBatch implements RecordBatch {
+  private final Object batchToken;
+  private final List<ConsumerRecord> records;
+  private final CursorHistory cursorAfter;
+
+  PolledBatch(Object batchToken, List<ConsumerRecord> records, CursorHistory cursorAfter) {
+    this.batchToken = batchToken;
+    this.records = records;
+    this.cursorAfter = cursorAfter;
+  }
+
+  @Override
+  public Iterator<ConsumerRecord> iterator() {
+    // An unmodifiable wrapper would add a call site that is megamorphic in most applications.
+    Iterator<ConsumerRecord> iterator = records.iterator();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return iterator.hasNext();
+      }
+
+      @Override
+      public ConsumerRecord next() {
+        return iterator.next();
+      }
+    };
+  }
+
+  @Override
+  public int getRecordCount() {
+    return records.size();
+  }
+
+  @Override
+  public Cursor getCursor() {
+    return cursorAfter.computeCursor();
+  }
+
+  @Override
+  public Cursor getCursorAfter(ConsumerRecord record) {
+    if (!(record instanceof PolledRecord polled
+        && polled.getOrigin().batchToken().equals(batchToken))) {
+      throw new IllegalArgumentException(
+          "the record appended at " + record.getAppendTime() + " is not from this batch");
+    }
+    PolledRecord.Origin origin = polled.getOrigin();
+    return origin
+        .cursorBefore()
+        .advanceIntervals(origin.intervals(), polled.getAppendTimeNanos())
+        .computeCursor();
+  }
+}

@@ -1,0 +1,19 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.Cursor;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.TopicCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fixed bounds of a consumer.
+ *
+ * @param endLine null to read forever; otherwise at or above the cursor, over the same keys
+ * @param earliest whether the cursor stands for the oldest retained records
+ */
+public record ResolvedStart(
+    String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine, boolean earliest) {
+  public Cursor toCursor() {
+    return CursorHistory.toCursor(cursor);
+  }
+}

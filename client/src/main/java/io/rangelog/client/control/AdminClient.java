@@ -1,0 +1,209 @@
+package io.rangelog.client.control;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.Backoff;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.PendingCalls;
+import io.rangelog.protocol.proto.AlterTopic;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.CreateTopic;
+import io.rangelog.protocol.proto.DeleteTopic;
+import io.rangelog.protocol.proto.DescribeTopic;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.GetClusterStatus;
+import io.rangelog.protocol.proto.ListSeals;
+import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.SealList;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Maps admin calls to control requests. Thread-safe. */
+public final class AdminClient implements Admin {
+  private final LoopContext context;
+  private final ControlClient control;
+  private final PendingCalls calls;
+  private final Consumer<String> onTopicIdChange;
+
+  /**
+   * Creates the admin of a client.
+   *
+   * @param onTopicIdChange receives, on the loop, the name of each created or deleted topic
+   */
+  public AdminClient(
+      LoopContext context,
+      ControlClient control,
+      PendingCalls calls,
+      Consumer<String> onTopicIdChange) {
+    this.context = context;
+    this.control = control;
+    this.calls = calls;
+    this.onTopicIdChange = onTopicIdChange;
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
+    return submitRequest(createStatusRequest(), ControlResponse::getClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listTopicsAsync() {
+    return calls.submitCall(
+        future ->
+            control.sendRequest(
+                createStatusRequest(),
+                response -> {
+                  List<ClusterStatus.Shard> shards = response.getClusterStatus().getShardsList();
+                  collectTopicNames(shards.iterator(), new TreeSet<>(), future);
+                },
+                future::completeExceptionally));
+  }
+
+  @Override
+  public CompletableFuture<TopicState> createTopicAsync(
+      String topic, int rangeCount, TopicSettings settings) {
+    CreateTopic.Builder body =
+        CreateTopic.newBuilder().setRangeCount(rangeCount).setSettings(settings);
+    return submitTopicIdChange(createRequest(topic).setCreateTopic(body));
+  }
+
+  @Override
+  public CompletableFuture<TopicState> alterTopicAsync(String topic, TopicSettings settings) {
+    return submitRequest(
+        createRequest(topic).setAlterTopic(AlterTopic.newBuilder().setSettings(settings)),
+        ControlResponse::getTopicState);
+  }
+
+  @Override
+  public CompletableFuture<TopicState> deleteTopicAsync(String topic) {
+    return submitTopicIdChange(
+        createRequest(topic).setDeleteTopic(DeleteTopic.getDefaultInstance()));
+  }
+
+  @Override
+  public CompletableFuture<TopicState> describeTopicAsync(String topic, boolean includeRanges) {
+    return submitRequest(
+        createDescribeRequest(topic, includeRanges), ControlResponse::getTopicState);
+  }
+
+  @Override
+  public CompletableFuture<TopicState> forceOperationsAsync(
+      String topic, ForceOperations operations) {
+    ControlRequest.Builder request = createRequest(topic).setForceOperations(operations);
+    return calls.submitCall(future -> new ForcedOperations(request, future).requestProgress());
+  }
+
+  @Override
+  public CompletableFuture<List<SealList.Seal>> listSealsAsync(String topic, long afterSealNumber) {
+    return submitRequest(
+        createRequest(topic)
+            .setListSeals(ListSeals.newBuilder().setAfterSealNumber(afterSealNumber)),
+        response -> response.getSealList().getSealsList());
+  }
+
+  private void collectTopicNames(
+      Iterator<ClusterStatus.Shard> shards,
+      SortedSet<String> names,
+      CompletableFuture<List<String>> future) {
+    if (!shards.hasNext()) {
+      future.complete(List.copyOf(names));
+      return;
+    }
+    control.sendRequest(
+        ControlRequest.newBuilder()
+            .setShard(shards.next().getShard())
+            .setListTopics(ListTopics.getDefaultInstance()),
+        response -> {
+          names.addAll(response.getTopicList().getNamesList());
+          collectTopicNames(shards, names, future);
+        },
+        future::completeExceptionally);
+  }
+
+  private CompletableFuture<TopicState> submitTopicIdChange(ControlRequest.Builder request) {
+    return submitRequest(
+        request,
+        response -> {
+          onTopicIdChange.accept(request.getTopicName());
+          return response.getTopicState();
+        });
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      ControlRequest.Builder request, Function<ControlResponse, T> getResult) {
+    return calls.submitCall(
+        future ->
+            control.sendRequest(
+                request,
+                response -> future.complete(getResult.apply(response)),
+                future::completeExceptionally));
+  }
+
+  private static ControlRequest.Builder createRequest(String topic) {
+    return ControlRequest.newBuilder().setTopicName(topic);
+  }
+
+  private static ControlRequest.Builder createStatusRequest() {
+    return ControlRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance());
+  }
+
+  private static ControlRequest.Builder createDescribeRequest(String topic, boolean includeRanges) {
+    return createRequest(topic)
+        .setDescribeTopic(DescribeTopic.newBuilder().setIncludeRanges(includeRanges));
+  }
+
+  /** Repeats one request, which keeps its idempotency key, until no operation remains. */
+  private final class ForcedOperations {
+    private final ControlRequest.Builder request;
+    private final CompletableFuture<TopicState> future;
+    private final Backoff backoff = new Backoff(context.loop());
+    private int remainingCount = Integer.MAX_VALUE;
+    private long lastProgressNanos = context.loop().getMonotonicNanos();
+
+    ForcedOperations(ControlRequest.Builder request, CompletableFuture<TopicState> future) {
+      this.request = request;
+      this.future = future;
+    }
+
+    void requestProgress() {
+      control.sendRequest(
+          request,
+          response -> handleProgress(response.getForcedProgress().getRemainingCount()),
+          future::completeExceptionally);
+    }
+
+    private void handleProgress(int newRemainingCount) {
+      long nowNanos = context.loop().getMonotonicNanos();
+      if (newRemainingCount < remainingCount) {
+        remainingCount = newRemainingCount;
+        lastProgressNanos = nowNanos;
+      }
+      if (remainingCount == 0) {
+        control.sendRequest(
+            createDescribeRequest(request.getTopicName(), false),
+            response -> future.complete(response.getTopicState()),
+            future::completeExceptionally);
+      } else if (nowNanos - lastProgressNanos > context.config().requestTimeout().toNanos()) {
+        String detail =
+            String.format(
+                "%d forced operations on topic '%s' remain, and none completed within %d ms",
+                remainingCount,
+                request.getTopicName(),
+                context.config().requestTimeout().toMillis());
+        future.completeExceptionally(new RangelogException(ErrorCode.TIMEOUT, detail));
+      } else {
+        context.loop().schedule(backoff.computeNextDelayNanos(), this::requestProgress);
+      }
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.rangelog.client.control;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.Backoff;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends control requests to one broker at a time, and retries them until the request timeout. It
+ * moves to another broker when its broker closes the connection, is silent or stays unavailable.
+ */
+public final class ControlClient {
+  private static final long LOOKUP_ATTEMPT_TIMEOUT_NANOS = 500_000_000;
+  private static final long ADMIN_ATTEMPT_TIMEOUT_NANOS = 2_000_000_000;
+
+  /** A replaced link stays open this long, so that a slow response still completes its call. */
+  private static final long LINK_LINGER_NANOS = 5_000_000_000L;
+
+  private static final int UNAVAILABLE_RESPONSES_PER_LINK = 4;
+  private static final Hello HELLO =
+      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+
+  private final LoopContext context;
+  private final EventLoop loop;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Set<Link> links = new LinkedHashSet<>();
+  private @Nullable Link currentLink;
+  private String previousAddress = "";
+  private long nextRequestId = 1;
+  private boolean closed;
+
+  public ControlClient(LoopContext context) {
+    this.context = context;
+    this.loop = context.loop();
+  }
+
+  /**
+   * Starts a call, and fills in its request ID and, if absent, its idempotency key. Exactly one
+   * callback runs later, unless this client is closed first.
+   */
+  public void sendRequest(
+      ControlRequest.Builder request,
+      Consumer<ControlResponse> onResponse,
+      Consumer<RangelogException> onFailure) {
+    if (closed) {
+      return;
+    }
+    request.setRequestId(nextRequestId++);
+    if (request.getIdempotencyKey() == 0) {
+      request.setIdempotencyKey(loop.getRandom().nextLong());
+    }
+    Call call = new Call(request.build(), onResponse, onFailure);
+    calls.put(request.getRequestId(), call);
+    call.startAttempt();
+  }
+
+  public void close() {
+    closed = true;
+    List.copyOf(calls.values()).forEach(Call::finish);
+    List.copyOf(links).forEach(Link::close);
+  }
+
+  private Link getOrOpenLink() {
+    if (currentLink == null) {
+      previousAddress = context.brokers().selectAddress(previousAddress);
+      currentLink = new Link(previousAddress);
+      links.add(currentLink);
+    }
+    return currentLink;
+  }
+
+  private static RangelogException toException(Failure failure) {
+    ErrorCode code =
+        switch (failure.getCode()) {
+          case TOPIC_NOT_FOUND -> ErrorCode.TOPIC_NOT_FOUND;
+          case TOPIC_ALREADY_EXISTS -> ErrorCode.TOPIC_ALREADY_EXISTS;
+          case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
+          case UNSUPPORTED_VERSION -> ErrorCode.UNSUPPORTED_VERSION;
+          default -> ErrorCode.INTERNAL;
+        };
+    return new RangelogException(code, failure.getMessage());
+  }
+
+  private final class Call {
+    private final ControlRequest request;
+    private final Consumer<ControlResponse> onResponse;
+    private final Consumer<RangelogException> onFailure;
+    private final Backoff backoff = new Backoff(loop);
+    private final EventLoop.Timer deadlineTimer;
+    private EventLoop.Timer attemptTimer = () -> {};
+
+    /** Carries the current attempt; null during backoff. */
+    private @Nullable Link link;
+
+    private int silentAttemptCount;
+    private String lastError = "no response";
+
+    Call(
+        ControlRequest request,
+        Consumer<ControlResponse> onResponse,
+        Consumer<RangelogException> onFailure) {
+      this.request = request;
+      this.onResponse = onResponse;
+      this.onFailure = onFailure;
+      this.deadlineTimer =
+          loop.schedule(context.config().requestTimeout().toNanos(), this::failWithTimeout);
+    }
+
+    void startAttempt() {
+      Link attemptLink = getOrOpenLink();
+      link = attemptLink;
+      attemptLink.connection.send(FrameType.CONTROL_REQUEST, request);
+      attemptTimer =
+          loop.schedule(
+              computeAttemptTimeoutNanos(),
+              () -> {
+                silentAttemptCount++;
+                lastError = "no response from " + attemptLink.address;
+                attemptLink.retire();
+                startAttempt();
+              });
+    }
+
+    void handleFailure(String address, Failure failure) {
+      if (failure.getCode() != StatusCode.UNAVAILABLE) {
+        finish();
+        onFailure.accept(toException(failure));
+        return;
+      }
+      lastError = address + ": " + failure.getMessage();
+      link = null;
+      attemptTimer.cancel();
+      attemptTimer = loop.schedule(backoff.computeNextDelayNanos(), this::startAttempt);
+    }
+
+    void finish() {
+      calls.remove(request.getRequestId());
+      link = null;
+      attemptTimer.cancel();
+      deadlineTimer.cancel();
+    }
+
+    /** The timeout grows, so that retries do not keep an overloaded coordinator overloaded. */
+    private long computeAttemptTimeoutNanos() {
+      boolean isLookup = request.hasGetRoutes() || request.hasLocate();
+      return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
+          * Math.min(3, 1 + silentAttemptCount / 4);
+    }
+
+    private void failWithTimeout() {
+      finish();
+      String detail =
+          String.format(
+              "%s request did not complete within %d ms; last error: %s",
+              request.getBodyCase().name().toLowerCase(Locale.ROOT),
+              context.config().requestTimeout().toMillis(),
+              lastError);
+      onFailure.accept(new RangelogException(ErrorCode.TIMEOUT, detail));
+    }
+  }
+
+  private final class Link implements ConnectionHandler {
+    private final String address;
+    private final Connection connection;
+    private boolean open;
+    private boolean retired;
+    private int unavailableCount;
+
+    Link(String address) {
+      this.address = address;
+      this.connection = context.network().connect(loop, address, HELLO, this);
+    }
+
+    @Override
+    public void onOpen() {
+      open = true;
+      context.brokers().markReachable(address);
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      switch (type) {
+        case HEARTBEAT -> {}
+        case CONTROL_RESPONSE -> handleResponse(Messages.parse(ControlResponse.parser(), payload));
+        default ->
+            throw new MalformedDataException("unexpected " + type + " on a control connection");
+      }
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      context.brokers().markSuspected(address);
+      links.remove(this);
+      stopNewAttempts();
+      // Only a version mismatch is about the cluster; any other cause may be local to this broker.
+      Failure callFailure =
+          failure.getCode() == StatusCode.UNSUPPORTED_VERSION
+              ? failure
+              : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
+      for (Call call : List.copyOf(calls.values())) {
+        if (call.link == this) {
+          call.handleFailure(address, callFailure);
+        }
+      }
+    }
+
+    void retire() {
+      if (!retired) {
+        if (!open) {
+          context.brokers().markSuspected(address);
+        }
+        stopNewAttempts();
+        loop.schedule(LINK_LINGER_NANOS, this::close);
+      }
+    }
+
+    void close() {
+      if (links.remove(this)) {
+        connection.close();
+      }
+    }
+
+    private void stopNewAttempts() {
+      retired = true;
+      if (currentLink == this) {
+        currentLink = null;
+      }
+    }
+
+    private void handleResponse(ControlResponse response) {
+      Call call = calls.get(response.getRequestId());
+      if (call == null) {
+        return;
+      }
+      if (!response.hasFailure()) {
+        ControlResponses.checkResponse(call.request, response);
+        ControlResponses.listAddresses(response).forEach(context.brokers()::addAddress);
+        unavailableCount = 0;
+        call.finish();
+        call.onResponse.accept(response);
+      } else if (call.link == this) {
+        if (response.getFailure().getCode() == StatusCode.UNAVAILABLE
+            && ++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK) {
+          retire();
+        }
+        call.handleFailure(address, response.getFailure());
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.rangelog.client.control;
+
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Locations;
+import io.rangelog.protocol.proto.Routes;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Inspects successful control responses before a state machine acts on them. */
+final class ControlResponses {
+  private ControlResponses() {}
+
+  /** Throws {@link MalformedDataException} unless {@code response} answers {@code request}. */
+  static void checkResponse(ControlRequest request, ControlResponse response) {
+    boolean valid =
+        switch (request.getBodyCase()) {
+          case GET_CLUSTER_STATUS -> response.hasClusterStatus();
+          case LIST_TOPICS -> response.hasTopicList();
+          case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, DESCRIBE_TOPIC -> response.hasTopicState();
+          case GET_ROUTES ->
+              toSet(response.getRoutes().getRunsList().stream().map(Routes.Run::getInterval))
+                  .equals(IntervalSet.ALL);
+          case LOCATE -> answersLocate(request, response.getLocations());
+          case FORCE_OPERATIONS -> response.hasForcedProgress();
+          case LIST_SEALS -> response.hasSealList();
+          default -> false;
+        };
+    if (!valid) {
+      throw new MalformedDataException(
+          response.getBodyCase() + " response is no valid answer to " + request.getBodyCase());
+    }
+  }
+
+  static List<String> listAddresses(ControlResponse response) {
+    Stream<BrokerEndpoint> endpoints =
+        Stream.concat(
+            response.getLocations().getStreamsList().stream()
+                .flatMap(route -> route.getReplicasList().stream()),
+            response.getClusterStatus().getBrokersList().stream()
+                .filter(ClusterStatus.Broker::getAlive)
+                .map(ClusterStatus.Broker::getEndpoint));
+    return Stream.concat(
+            endpoints.map(BrokerEndpoint::getAddress),
+            response.getRoutes().getRunsList().stream().map(Routes.Run::getLeaderAddress))
+        .toList();
+  }
+
+  private static boolean answersLocate(ControlRequest request, Locations locations) {
+    for (Locations.Location location : locations.getLocationsList()) {
+      int index = location.getStreamIndex();
+      if (!location.getExpired() && (index < 0 || index >= locations.getStreamsCount())) {
+        return false;
+      }
+    }
+    return toSet(locations.getLocationsList().stream().map(Locations.Location::getInterval))
+        .equals(
+            toSet(
+                request.getLocate().getPositionsList().stream()
+                    .map(IntervalPosition::getInterval)));
+  }
+
+  private static IntervalSet toSet(Stream<Interval> intervals) {
+    return IntervalSet.fromProto(intervals.toList());
+  }
+}

@@ -1,0 +1,158 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetRoutes;
+import io.rangelog.protocol.proto.Routes;
+import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds a line at or above every acknowledged record, by committing barriers through the leaders.
+ */
+public final class BarrierRequester {
+  private static final long MIN_RETRY_DELAY_NANOS = 50_000_000;
+  private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
+
+  private final LoopContext context;
+  private final ControlClient control;
+  private final ConnectionPool connections;
+  private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
+  private long nextRequestId = 1;
+
+  BarrierRequester(LoopContext context, ControlClient control, ConnectionPool connections) {
+    this.context = context;
+    this.control = control;
+    this.connections = connections;
+  }
+
+  /** Resolves the line for {@code intervals}, starting with the leaders of {@code routes}. */
+  public void resolveEndLine(
+      Routes routes,
+      IntervalSet intervals,
+      Consumer<IntervalMap<Long>> onResolved,
+      Consumer<RangelogException> onFailure) {
+    BarrierRequest request =
+        BarrierRequest.newBuilder()
+            .setRequestId(nextRequestId++)
+            .setTopicId(routes.getTopicId())
+            .build();
+    Barrier barrier = new Barrier(request, intervals, onResolved, onFailure);
+    barriers.put(request.getRequestId(), barrier);
+    barrier.sendRequests(routes);
+  }
+
+  void handleResponse(BarrierResponse response) {
+    if (response.getPosition() < 0) {
+      throw new MalformedDataException(
+          "barrier position " + response.getPosition() + " is negative");
+    }
+    Barrier barrier = barriers.get(response.getRequestId());
+    if (barrier != null) {
+      barrier.addAnswer(IntervalSet.fromProto(response.getIntervalsList()), response.getPosition());
+    }
+  }
+
+  void close() {
+    List.copyOf(barriers.values()).forEach(Barrier::finish);
+  }
+
+  /** All retries share one request ID: each was sent after the call, so any answer is valid. */
+  private final class Barrier {
+    private final BarrierRequest request;
+    private final Consumer<IntervalMap<Long>> onResolved;
+    private final Consumer<RangelogException> onFailure;
+    private final IntervalMap<Long> line = new IntervalMap<>();
+    private final EventLoop.Timer deadlineTimer;
+    private EventLoop.Timer retryTimer = () -> {};
+    private IntervalSet unanswered;
+    private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    private boolean finished;
+
+    Barrier(
+        BarrierRequest request,
+        IntervalSet intervals,
+        Consumer<IntervalMap<Long>> onResolved,
+        Consumer<RangelogException> onFailure) {
+      this.request = request;
+      this.unanswered = intervals;
+      this.onResolved = onResolved;
+      this.onFailure = onFailure;
+      this.deadlineTimer =
+          context
+              .loop()
+              .schedule(context.config().requestTimeout().toNanos(), this::failWithTimeout);
+    }
+
+    void sendRequests(Routes routes) {
+      if (finished) {
+        return;
+      }
+      Set<String> leaderAddresses = new LinkedHashSet<>();
+      for (Routes.Run run : routes.getRunsList()) {
+        IntervalSet runIntervals = IntervalSet.of(HashInterval.fromProto(run.getInterval()));
+        if (!run.getLeaderAddress().isEmpty() && !unanswered.intersect(runIntervals).isEmpty()) {
+          leaderAddresses.add(run.getLeaderAddress());
+        }
+      }
+      leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+      retryTimer = context.loop().schedule(retryDelayNanos, this::refreshRoutes);
+      retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 2 * retryDelayNanos);
+    }
+
+    void addAnswer(IntervalSet intervals, long position) {
+      line.put(unanswered.intersect(intervals), position);
+      unanswered = unanswered.subtract(intervals);
+      if (unanswered.isEmpty()) {
+        finish();
+        onResolved.accept(line);
+      }
+    }
+
+    void finish() {
+      finished = true;
+      barriers.remove(request.getRequestId());
+      retryTimer.cancel();
+      deadlineTimer.cancel();
+    }
+
+    private void refreshRoutes() {
+      control.sendRequest(
+          ControlRequest.newBuilder()
+              .setTopicId(request.getTopicId())
+              .setGetRoutes(GetRoutes.getDefaultInstance()),
+          response -> sendRequests(response.getRoutes()),
+          this::failBarrier);
+    }
+
+    private void failWithTimeout() {
+      failBarrier(
+          new RangelogException(
+              ErrorCode.TIMEOUT,
+              "the end of the topic was not determined within "
+                  + context.config().requestTimeout().toMillis()
+                  + " ms, because some keys are unavailable"));
+    }
+
+    private void failBarrier(RangelogException error) {
+      if (!finished) {
+        finish();
+        onFailure.accept(error);
+      }
+    }
+  }
+}

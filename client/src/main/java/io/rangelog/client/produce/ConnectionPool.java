@@ -1,0 +1,56 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Hello;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** At most one produce connection per broker, for all topics and producers of a client. */
+final class ConnectionPool {
+  private final LoopContext context;
+  private final ProduceConnection.Listener listener;
+  private final Map<String, ProduceConnection> connections = new LinkedHashMap<>();
+  private final WireWriter requestWriter = new WireWriter();
+  private long clientId;
+  private long connectionCount;
+
+  ConnectionPool(LoopContext context, ProduceConnection.Listener listener) {
+    this.context = context;
+    this.listener = listener;
+  }
+
+  ProduceConnection getOrConnect(String address) {
+    ProduceConnection connection = connections.get(address);
+    if (connection == null) {
+      if (connectionCount == 0) {
+        // The constructor may run off the loop, which owns the random generator.
+        clientId = context.loop().getRandom().nextLong();
+      }
+      Hello hello =
+          Hello.newBuilder()
+              .setKind(ConnectionKind.CLIENT_PRODUCE)
+              .setClientId(clientId)
+              .setConnectionNumber(++connectionCount)
+              .build();
+      connection = new ProduceConnection(context, address, hello, requestWriter, listener);
+      connections.put(address, connection);
+    }
+    return connection;
+  }
+
+  boolean isOpen(String address) {
+    ProduceConnection connection = connections.get(address);
+    return connection != null && connection.isOpen();
+  }
+
+  void removeConnection(ProduceConnection connection) {
+    connections.remove(connection.getAddress(), connection);
+  }
+
+  List<ProduceConnection> listConnections() {
+    return List.copyOf(connections.values());
+  }
+}

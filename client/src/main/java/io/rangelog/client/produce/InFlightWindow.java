@@ -1,0 +1,106 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.SpanSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The transmitted and unanswered records of one connection, by serial number. */
+final class InFlightWindow {
+  /** The records of one PRODUCE frame; an answered record leaves a null. */
+  private static final class Request {
+    final long firstSerial;
+    final @Nullable PendingRecord[] records;
+    int remainingCount;
+
+    Request(long firstSerial, List<PendingRecord> records) {
+      this.firstSerial = firstSerial;
+      this.records = records.toArray(new PendingRecord[0]);
+      this.remainingCount = records.size();
+    }
+
+    long getLastSerial() {
+      return firstSerial + records.length - 1;
+    }
+  }
+
+  private final TreeMap<Long, Request> requestsByLastSerial = new TreeMap<>();
+  private long nextSerial;
+  private long sizeBytes;
+
+  void addRequest(List<PendingRecord> records) {
+    Request request = new Request(nextSerial, records);
+    requestsByLastSerial.put(request.getLastSerial(), request);
+    nextSerial += records.size();
+    for (PendingRecord record : records) {
+      sizeBytes += record.encodedLength;
+    }
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Removes the records with the given serial numbers, ignoring those already removed. */
+  void removeSerials(SpanSet serials, Consumer<PendingRecord> action) {
+    if (!serials.isEmpty() && serials.getLast(serials.getSpanCount() - 1) >= nextSerial) {
+      throw new MalformedDataException(
+          "acknowledged serials " + serials + " exceed the " + nextSerial + " records sent");
+    }
+    Request request = null;
+    for (int span = 0; span < serials.getSpanCount(); span++) {
+      long serial = serials.getFirst(span);
+      while (serial <= serials.getLast(span)) {
+        if (request == null || serial > request.getLastSerial()) {
+          Map.Entry<Long, Request> entry = requestsByLastSerial.ceilingEntry(serial);
+          if (entry == null) {
+            return;
+          }
+          request = entry.getValue();
+        }
+        if (serial < request.firstSerial) {
+          serial = request.firstSerial;
+          continue;
+        }
+        int index = (int) (serial++ - request.firstSerial);
+        PendingRecord record = request.records[index];
+        if (record != null) {
+          clearSlot(request, index, record);
+          if (request.remainingCount == 0) {
+            requestsByLastSerial.remove(request.getLastSerial());
+          }
+          action.accept(record);
+        }
+      }
+    }
+  }
+
+  /** Removes the matching records, in transmission order. */
+  void removeRecords(Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
+    Iterator<Request> requests = requestsByLastSerial.values().iterator();
+    while (requests.hasNext()) {
+      Request request = requests.next();
+      for (int index = 0; index < request.records.length; index++) {
+        PendingRecord record = request.records[index];
+        if (record != null && filter.test(record)) {
+          clearSlot(request, index, record);
+          action.accept(record);
+        }
+      }
+      if (request.remainingCount == 0) {
+        requests.remove();
+      }
+    }
+  }
+
+  private void clearSlot(Request request, int index, PendingRecord record) {
+    request.records[index] = null;
+    request.remainingCount--;
+    sizeBytes -= record.encodedLength;
+  }
+}

@@ -1,0 +1,64 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.SendResult;
+import io.rangelog.protocol.HashInterval;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One send. The application's thread creates it, and after that only the loop uses it. It is a node
+ * of two linked lists, so that resolving it in any order takes constant time.
+ */
+final class PendingRecord {
+  /** The approximate size of this object and its future. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  private static final byte[] RELEASED = {};
+
+  final CompletableFuture<SendResult> future = new CompletableFuture<>();
+  final ProducerState producer;
+  final long keyHash;
+  final int encodedLength;
+  byte[] encoded;
+  long sequence;
+
+  /** The send order over all producers of the client. */
+  long sendIndex;
+
+  long sendNanos;
+  int transmissionCount;
+  boolean resolved;
+
+  /** The interval whose other records wait until this one is answered. */
+  @Nullable HashInterval probedInterval;
+
+  /** The producer has seen every sequence from this one up to {@code sequence - 1} acknowledged. */
+  long acknowledgedRunFirst;
+
+  /** Whether the producer had a higher unresolved sequence when this one was sent. */
+  boolean outOfOrder;
+
+  @Nullable PendingRecord previousInClient;
+  @Nullable PendingRecord nextInClient;
+  @Nullable PendingRecord previousInProducer;
+  @Nullable PendingRecord nextInProducer;
+
+  PendingRecord(
+      ProducerState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
+    this.producer = producer;
+    this.sequence = sequence;
+    this.keyHash = keyHash;
+    this.encoded = encoded;
+    this.encodedLength = encodedLength;
+  }
+
+  int getBufferBytes() {
+    return encodedLength + OVERHEAD_BYTES;
+  }
+
+  /** A failed record stays in its connection's window until it is answered, without its bytes. */
+  void markResolved() {
+    resolved = true;
+    encoded = RELEASED;
+  }
+}

@@ -1,0 +1,226 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The produce connection to one broker: its send queues, its window and its attempt number. */
+final class ProduceConnection implements ConnectionHandler {
+  /**
+   * With one more record of the maximum size and one summary of the maximum size, a request stays
+   * below {@link io.rangelog.protocol.Limits#MAX_PRODUCE_REQUEST_BYTES}.
+   */
+  private static final int TARGET_REQUEST_BYTES = 256 << 10;
+
+  private static final int MAX_SEQUENCE_BYTES = 9;
+
+  /** Receives the events that affect routes or records. */
+  interface Listener {
+    void onOpen(ProduceConnection connection);
+
+    void onOutcome(PendingRecord record, ProduceOutcome outcome);
+
+    void onRejection(
+        ProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
+
+    void onBarrierResponse(BarrierResponse response);
+
+    void onClose(ProduceConnection connection, String reason);
+  }
+
+  private final LoopContext context;
+  private final String address;
+  private final Listener listener;
+  private final WireWriter writer;
+  private final Connection connection;
+  private final CoalescedTask flushTask;
+  private final InFlightWindow window = new InFlightWindow();
+  private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
+  private long attempt;
+  private int silentTickCount;
+  private boolean open;
+
+  /** {@code writer} is scratch space, which all connections of the loop may share. */
+  ProduceConnection(
+      LoopContext context, String address, Hello hello, WireWriter writer, Listener listener) {
+    this.context = context;
+    this.address = address;
+    this.writer = writer;
+    this.listener = listener;
+    this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
+    this.connection = context.network().connect(context.loop(), address, hello, this);
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void enqueueRecord(PendingRecord record) {
+    unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
+    flushTask.request();
+  }
+
+  void sendBarrier(BarrierRequest request) {
+    connection.send(FrameType.BARRIER_REQUEST, request);
+  }
+
+  /** Removes the matching records, both transmitted and queued. */
+  void removeRecords(Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
+    window.removeRecords(filter, action);
+    removeUnsentRecords(filter, action);
+    flushTask.request();
+  }
+
+  /** Must follow the failure of queued records, before the next loop task. */
+  void removeFailedRecords() {
+    removeUnsentRecords(record -> record.resolved, record -> {});
+  }
+
+  void checkSilence() {
+    if (context.exceedsSilenceTimeout(++silentTickCount)) {
+      close();
+      listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
+    }
+  }
+
+  void close() {
+    open = false;
+    connection.close();
+  }
+
+  @Override
+  public void onOpen() {
+    open = true;
+    silentTickCount = 0;
+    listener.onOpen(this);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    silentTickCount = 0;
+    switch (type) {
+      case HEARTBEAT -> {}
+      case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
+      case PRODUCE_REJECTION -> {
+        ProduceRejection rejection = Messages.parse(ProduceRejection.parser(), payload);
+        IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
+        attempt++;
+        listener.onRejection(this, rejection.getTopicId(), intervals, rejection.getLeaderAddress());
+      }
+      case BARRIER_RESPONSE ->
+          listener.onBarrierResponse(Messages.parse(BarrierResponse.parser(), payload));
+      default ->
+          throw new MalformedDataException("unexpected " + type + " on a produce connection");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    open = false;
+    listener.onClose(this, failure.getMessage());
+  }
+
+  private void handleAcknowledgement(WireReader reader) {
+    ProduceOutcome outcome = ProduceOutcome.read(reader);
+    window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
+    if (!unsentRecords.isEmpty()) {
+      flushTask.request();
+    }
+  }
+
+  private void removeUnsentRecords(
+      Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
+    for (ArrayDeque<PendingRecord> queue : unsentRecords.values()) {
+      for (int remaining = queue.size(); remaining > 0; remaining--) {
+        PendingRecord record = queue.removeFirst();
+        if (filter.test(record)) {
+          action.accept(record);
+        } else {
+          queue.add(record);
+        }
+      }
+    }
+    unsentRecords.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  /** Topics take turns, so that a busy one cannot keep the window to itself. */
+  private void sendRequests() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    while (open && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0) {
+      Map.Entry<TopicSender, ArrayDeque<PendingRecord>> next =
+          unsentRecords.entrySet().iterator().next();
+      TopicSender topic = next.getKey();
+      ArrayDeque<PendingRecord> queue = next.getValue();
+      sendRequest(topic.getTopicId(), queue, nowNanos);
+      unsentRecords.remove(topic);
+      if (!queue.isEmpty()) {
+        unsentRecords.put(topic, queue);
+      }
+    }
+  }
+
+  private void sendRequest(long topicId, ArrayDeque<PendingRecord> queue, long nowNanos) {
+    writer.clear();
+    ProduceRequest.writeHeader(writer, topicId, attempt);
+    long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes());
+    List<PendingRecord> records = new ArrayList<>();
+    while (!queue.isEmpty() && writer.getSize() < limitBytes) {
+      ProducerState producer = queue.getFirst().producer;
+      int sectionStart = records.size();
+      long requestBytes = writer.getSize();
+      while (!queue.isEmpty()
+          && queue.getFirst().producer == producer
+          && requestBytes < limitBytes) {
+        PendingRecord record = queue.removeFirst();
+        records.add(record);
+        requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
+      }
+      int recordCount = records.size() - sectionStart;
+      ProduceRequest.writeSection(
+          writer, producer.createSummary(recordCount, nowNanos, context.loop()), recordCount);
+      for (int i = sectionStart; i < records.size(); i++) {
+        writeRecord(records.get(i));
+      }
+    }
+    window.addRequest(records);
+    connection.send(FrameType.PRODUCE, writer);
+  }
+
+  private void writeRecord(PendingRecord record) {
+    if (record.resolved) {
+      throw new IllegalStateException("resolved record " + record.sendIndex + " is still queued");
+    }
+    record.transmissionCount++;
+    ProduceRequest.writeRecord(writer, record.sequence, record.encoded, 0, record.encodedLength);
+  }
+
+  private long getFreeWindowBytes() {
+    return context.config().connectionWindowBytes() - window.getSizeBytes();
+  }
+}

@@ -1,0 +1,137 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Futures;
+import io.rangelog.client.Header;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.SendException;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.common.HeaderCodec;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The part of a producer that runs on application threads: it checks and encodes records. */
+abstract class ProducerHandle {
+  /** Lets {@link WireWriter} write three length varints without growing its array. */
+  private static final int LENGTH_PREFIX_CAPACITY_BYTES = 16;
+
+  private final Sender sender;
+  private final ProducerState state;
+  private volatile boolean closed;
+
+  private ProducerHandle(Sender sender, ProducerState state) {
+    this.sender = sender;
+    this.state = state;
+  }
+
+  public final void flush() {
+    Futures.awaitResult(flushAsync());
+  }
+
+  public final CompletableFuture<Void> flushAsync() {
+    return sender.submitFlush(state);
+  }
+
+  public final void close() {
+    closed = true;
+    try {
+      flush();
+    } catch (RangelogException e) {
+      // The future of each failed send has reported its failure.
+      if (e.getCode() == ErrorCode.INTERRUPTED) {
+        throw e;
+      }
+    }
+  }
+
+  final CompletableFuture<SendResult> submitRecord(
+      long sequence, byte[] key, byte[] value, List<Header> headers, boolean mayBlock) {
+    if (sequence < 0 || sequence > SpanSet.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "sequence must be from 0 to " + SpanSet.MAX_VALUE + ", but is " + sequence);
+    }
+    if (closed) {
+      return refuseRecord(ErrorCode.CLOSED, "the producer is closed");
+    }
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return refuseRecord(
+          ErrorCode.RECORD_TOO_LARGE,
+          "key of "
+              + key.length
+              + " bytes exceeds the limit of "
+              + Limits.MAX_KEY_BYTES
+              + " bytes");
+    }
+    byte[] encodedHeaders = HeaderCodec.encode(headers);
+    long contentBytes = (long) key.length + value.length + encodedHeaders.length;
+    if (contentBytes > Limits.MAX_RECORD_BYTES) {
+      return refuseRecord(
+          ErrorCode.RECORD_TOO_LARGE,
+          String.format(
+              "record of %d bytes exceeds the limit of %d bytes",
+              contentBytes, Limits.MAX_RECORD_BYTES));
+    }
+    WireWriter writer = new WireWriter((int) contentBytes + LENGTH_PREFIX_CAPACITY_BYTES);
+    RecordView.write(writer, key, value, encodedHeaders);
+    PendingRecord record =
+        new PendingRecord(
+            state, sequence, Hashes.hashKey(key), writer.getArray(), writer.getSize());
+    SendException failure = sender.submitRecord(record, mayBlock);
+    if (failure == null) {
+      return record.future;
+    }
+    // A caller of trySend handles a full buffer as backpressure, so a flush does not report it.
+    if (mayBlock || failure.getCode() != ErrorCode.BUFFER_FULL) {
+      state.recordFailure(failure);
+    }
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<SendResult> refuseRecord(ErrorCode code, String detail) {
+    SendException failure = new SendException(code, SendException.Outcome.NOT_STORED, detail);
+    state.recordFailure(failure);
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  /** The loop assigns the sequences, in the order in which records enter the send buffer. */
+  static final class Automatic extends ProducerHandle implements Producer {
+    Automatic(Sender sender, ProducerState state) {
+      super(sender, state);
+    }
+
+    @Override
+    public CompletableFuture<SendResult> send(byte[] key, byte[] value, List<Header> headers) {
+      return submitRecord(0, key, value, headers, /* mayBlock= */ true);
+    }
+
+    @Override
+    public CompletableFuture<SendResult> trySend(byte[] key, byte[] value, List<Header> headers) {
+      return submitRecord(0, key, value, headers, /* mayBlock= */ false);
+    }
+  }
+
+  static final class Sequenced extends ProducerHandle implements SequencedProducer {
+    Sequenced(Sender sender, ProducerState state) {
+      super(sender, state);
+    }
+
+    @Override
+    public CompletableFuture<SendResult> send(
+        long sequence, byte[] key, byte[] value, List<Header> headers) {
+      return submitRecord(sequence, key, value, headers, /* mayBlock= */ true);
+    }
+
+    @Override
+    public CompletableFuture<SendResult> trySend(
+        long sequence, byte[] key, byte[] value, List<Header> headers) {
+      return submitRecord(sequence, key, value, headers, /* mayBlock= */ false);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.SendException;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
+final class ProducerState {
+  private static final long STALL_NANOS = 250_000_000;
+
+  /**
+   * During a stall, each broker receives all spans about once per this many records per unresolved
+   * record. That bounds both its set, to a multiple of the unresolved records, and the bytes sent.
+   */
+  private static final int RECORDS_PER_REPORTED_SPAN = 4;
+
+  private record Flush(long endSendIndex, CompletableFuture<Void> future) {}
+
+  final TopicSender topic;
+  final boolean automatic;
+  private final ProducerId id;
+  private final SequenceTracker sequences = new SequenceTracker();
+  private long nextAutomaticSequence;
+  private @Nullable ArrayDeque<Flush> flushes;
+  private @Nullable SendException unreportedFailure;
+
+  ProducerState(TopicSender topic, ProducerId id, boolean automatic) {
+    this.topic = topic;
+    this.id = id;
+    this.automatic = automatic;
+  }
+
+  void addRecord(PendingRecord record) {
+    if (automatic) {
+      record.sequence = nextAutomaticSequence++;
+    }
+    sequences.addRecord(record);
+  }
+
+  void removeRecord(PendingRecord record, boolean acknowledged) {
+    sequences.removeRecord(record, acknowledged);
+  }
+
+  /** Returns the summary for a section of {@code sectionRecordCount} unresolved records. */
+  ProducerSummary createSummary(int sectionRecordCount, long nowNanos, EventLoop loop) {
+    PendingRecord oldest = sequences.getOldestRecord();
+    // A random draw replaces a counter per pair of producer and connection.
+    boolean includeAll =
+        oldest != null
+            && nowNanos - oldest.sendNanos > STALL_NANOS
+            && loop.getRandom()
+                    .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
+                < sectionRecordCount;
+    return new ProducerSummary(
+        id, sequences.getLowestSequence(), sequences.collectSpans(includeAll));
+  }
+
+  /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */
+  void addFlush(long endSendIndex, CompletableFuture<Void> future) {
+    if (flushes == null) {
+      flushes = new ArrayDeque<>(1);
+    }
+    flushes.add(new Flush(endSendIndex, future));
+    completeFlushes();
+  }
+
+  void completeFlushes() {
+    PendingRecord oldest = sequences.getOldestRecord();
+    while (flushes != null
+        && (oldest == null || oldest.sendIndex >= flushes.getFirst().endSendIndex())) {
+      CompletableFuture<Void> future = flushes.removeFirst().future();
+      if (flushes.isEmpty()) {
+        flushes = null;
+      }
+      SendException failure = takeFailure();
+      if (failure == null) {
+        future.complete(null);
+      } else {
+        future.completeExceptionally(failure);
+      }
+    }
+  }
+
+  /** Keeps the first failure for the next flush. Thread-safe. */
+  synchronized void recordFailure(SendException failure) {
+    if (unreportedFailure == null) {
+      unreportedFailure = failure;
+    }
+  }
+
+  private synchronized @Nullable SendException takeFailure() {
+    SendException failure = unreportedFailure;
+    unreportedFailure = null;
+    return failure;
+  }
+}

@@ -1,0 +1,183 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Routes;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Where each key of one topic is sent. The address of an interval changes only in the phases in
+ * which none of its records is on a connection.
+ *
+ * <pre>
+ * SUSPENDED -- fresh routes, or none for a second --> READY
+ * READY     -- connection is open -------------------> BOUND, or PROBING after repeated failures
+ * PROBING   -- the probe is resolved or taken back --> BOUND
+ * BOUND, PROBING -- first rejection, with a hint ----> READY
+ * any       -- other rejection, connection closed ---> SUSPENDED
+ * </pre>
+ */
+final class RouteTable {
+  /** From this many consecutive failures, one record probes the route before the rest follow. */
+  private static final int PROBE_FAILURE_COUNT = 3;
+
+  private static final long FAILURE_MEMORY_NANOS = 2_000_000_000L;
+
+  /** Longer than a failover, which the application must see only as backpressure. */
+  private static final long UNAVAILABLE_AFTER_NANOS = 3_000_000_000L;
+
+  enum Phase {
+    SUSPENDED,
+    READY,
+    PROBING,
+    BOUND
+  }
+
+  /** Consecutive rejections and closed connections. */
+  record Failures(int count, long firstNanos, long lastNanos) {
+    static final Failures NONE = new Failures(0, 0, 0);
+
+    Failures addFailure(long nowNanos) {
+      return new Failures(count + 1, count == 0 ? nowNanos : firstNanos, nowNanos);
+    }
+  }
+
+  /** {@code address} is empty while no leader was ever known. */
+  record Route(String address, Phase phase, Failures failures) {
+    Route withPhase(Phase newPhase) {
+      return new Route(address, newPhase, failures);
+    }
+
+    boolean usesConnection() {
+      return phase == Phase.BOUND || phase == Phase.PROBING;
+    }
+
+    boolean isUnavailable(long nowNanos) {
+      return phase != Phase.BOUND
+          && failures.count() > 0
+          && nowNanos - failures.firstNanos() > UNAVAILABLE_AFTER_NANOS;
+    }
+  }
+
+  private static final Route UNKNOWN = new Route("", Phase.SUSPENDED, Failures.NONE);
+
+  private final IntervalMap<Route> routes = new IntervalMap<>();
+  private boolean hasFailures;
+
+  RouteTable() {
+    routes.put(HashInterval.ALL, UNKNOWN);
+  }
+
+  Route getRoute(long keyHash) {
+    return Objects.requireNonNull(routes.get(keyHash));
+  }
+
+  IntervalSet findUnavailableIntervals(long nowNanos) {
+    return routes.findIntervals(route -> route.isUnavailable(nowNanos));
+  }
+
+  void applyRoutes(Routes freshRoutes) {
+    for (Routes.Run run : freshRoutes.getRunsList()) {
+      if (!run.getLeaderAddress().isEmpty()) {
+        updateRoutes(
+            HashInterval.fromProto(run.getInterval()),
+            route -> !route.usesConnection(),
+            route -> moveRoute(route, run.getLeaderAddress()));
+      }
+    }
+  }
+
+  /** Lets suspended intervals try their last leader, so that sends continue without metadata. */
+  void retryLastLeaders() {
+    updateRoutes(
+        HashInterval.ALL,
+        route -> route.phase() == Phase.SUSPENDED && !route.address().isEmpty(),
+        route -> route.withPhase(Phase.READY));
+  }
+
+  void applyRejection(String address, IntervalSet intervals, String leaderHint, long nowNanos) {
+    hasFailures = true;
+    for (HashInterval interval : intervals) {
+      updateRoutes(
+          interval,
+          route -> route.usesConnection() && route.address().equals(address),
+          route ->
+              route.failures().count() == 0 && !leaderHint.isEmpty()
+                  ? new Route(leaderHint, Phase.READY, route.failures().addFailure(nowNanos))
+                  : suspendRoute(route, nowNanos));
+    }
+  }
+
+  void applyClose(String address, long nowNanos) {
+    hasFailures = true;
+    updateRoutes(
+        HashInterval.ALL,
+        route -> route.address().equals(address),
+        route -> suspendRoute(route, nowNanos));
+  }
+
+  void bindReadyRoutes(Predicate<String> isOpen) {
+    updateRoutes(
+        HashInterval.ALL,
+        route ->
+            route.phase() == Phase.READY
+                && route.failures().count() < PROBE_FAILURE_COUNT
+                && isOpen.test(route.address()),
+        route -> route.withPhase(Phase.BOUND));
+  }
+
+  /** Returns the interval for which a record with {@code keyHash} is now the probe. */
+  HashInterval startProbe(long keyHash) {
+    HashInterval interval = routes.getIntervalAt(keyHash);
+    routes.put(interval, getRoute(keyHash).withPhase(Phase.PROBING));
+    return interval;
+  }
+
+  /** Binds the parts of {@code interval} that were not rejected during the probe. */
+  void endProbe(HashInterval interval, boolean acknowledged) {
+    updateRoutes(
+        interval,
+        route -> route.phase() == Phase.PROBING,
+        route ->
+            new Route(
+                route.address(), Phase.BOUND, acknowledged ? Failures.NONE : route.failures()));
+  }
+
+  /** Forgets old failures of the routes that work, or of all routes if no record waits. */
+  void expireFailures(long nowNanos, boolean hasWaitingRecords) {
+    if (hasFailures) {
+      updateRoutes(
+          HashInterval.ALL,
+          route ->
+              (route.phase() == Phase.BOUND || !hasWaitingRecords)
+                  && nowNanos - route.failures().lastNanos() > FAILURE_MEMORY_NANOS,
+          route -> new Route(route.address(), route.phase(), Failures.NONE));
+      hasFailures = !routes.findIntervals(route -> route.failures().count() > 0).isEmpty();
+    }
+  }
+
+  private static Route suspendRoute(Route route, long nowNanos) {
+    return new Route(route.address(), Phase.SUSPENDED, route.failures().addFailure(nowNanos));
+  }
+
+  /** A new leader needs no probe, but the interval stays unavailable until it has answered. */
+  private static Route moveRoute(Route route, String address) {
+    Failures failures = route.failures();
+    if (!address.equals(route.address()) && failures.count() > 1) {
+      failures = new Failures(1, failures.firstNanos(), failures.lastNanos());
+    }
+    return new Route(address, Phase.READY, failures);
+  }
+
+  private void updateRoutes(
+      HashInterval interval, Predicate<Route> filter, UnaryOperator<Route> function) {
+    for (IntervalMap.Entry<Route> entry : routes.getEntries(interval)) {
+      if (filter.test(entry.value())) {
+        routes.put(entry.interval(), function.apply(entry.value()));
+      }
+    }
+  }
+}

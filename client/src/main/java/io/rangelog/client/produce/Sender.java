@@ -1,0 +1,273 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Producer;
+import io.rangelog.client.SendException;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.PendingCalls;
+import io.rangelog.client.common.Ticker;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The send path of one client: it moves records from the send buffer to their topics, and applies
+ * connection events and timeouts. Methods named {@code submit...} are thread-safe; the others run
+ * on the loop.
+ */
+public final class Sender implements Ticker.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
+
+  private final LoopContext context;
+  private final EventLoop loop;
+  private final PendingCalls calls;
+  private final long sendTimeoutNanos;
+  private final SendBuffer buffer;
+  private final UnresolvedRecords unresolvedRecords;
+  private final ConnectionPool connections;
+  private final TopicRegistry topics;
+  private final BarrierRequester barriers;
+  private List<PendingRecord> spareRecordList = new ArrayList<>();
+
+  /** The topics that had unavailable keys at the last tick, if any other keys were available. */
+  private List<TopicSender> sheddableTopics = List.of();
+
+  private String lastConnectionError = "none";
+  private @Nullable Runnable onDrained;
+
+  public Sender(LoopContext context, ControlClient control, PendingCalls calls) {
+    this.context = context;
+    this.loop = context.loop();
+    this.calls = calls;
+    this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
+    this.buffer =
+        new SendBuffer(
+            context.config().sendBufferBytes(), () -> context.loop().execute(this::pollBuffer));
+    UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
+    ConnectionPool pool = new ConnectionPool(context, new ConnectionEvents());
+    this.unresolvedRecords = records;
+    this.connections = pool;
+    this.topics =
+        new TopicRegistry(
+            loop,
+            control,
+            (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
+    this.barriers = new BarrierRequester(context, control, pool);
+  }
+
+  public CompletableFuture<Producer> submitProducerCreation(String topicName) {
+    return submitCreation(
+        topicName,
+        topic -> {
+          ProducerId id = new ProducerId(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+          return new ProducerHandle.Automatic(
+              this, new ProducerState(topic, id, /* automatic= */ true));
+        });
+  }
+
+  public CompletableFuture<SequencedProducer> submitProducerCreation(
+      String topicName, ProducerId id) {
+    return submitCreation(
+        topicName,
+        topic ->
+            new ProducerHandle.Sequenced(
+                this, new ProducerState(topic, id, /* automatic= */ false)));
+  }
+
+  /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */
+  public void submitDrain(Runnable callback) {
+    buffer.close();
+    loop.execute(
+        () -> {
+          dispatchBufferedRecords();
+          onDrained = callback;
+          checkDrained();
+        });
+  }
+
+  public BarrierRequester getBarrierRequester() {
+    return barriers;
+  }
+
+  public void invalidateTopicName(String topicName) {
+    topics.invalidateName(topicName);
+  }
+
+  /** Fails the unresolved records, and closes the connections. */
+  public void close(ErrorCode code, String detail) {
+    buffer.close();
+    SendFailure failure = SendFailure.create(code, detail);
+    topics.getTopics().forEach(topic -> topic.terminate(failure));
+    dispatchBufferedRecords();
+    barriers.close();
+    connections.listConnections().forEach(ProduceConnection::close);
+    context.ticker().removeListener(this);
+  }
+
+  /** Starts the timeouts. */
+  public void start() {
+    context.ticker().addListener(this);
+  }
+
+  @Override
+  public void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    connections.listConnections().forEach(ProduceConnection::checkSilence);
+    failExpiredRecords(nowNanos);
+    topics.removeTerminatedTopics();
+    topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
+    sheddableTopics = findSheddableTopics(nowNanos);
+    shedUnavailableRecords(nowNanos);
+  }
+
+  @Nullable SendException submitRecord(PendingRecord record, boolean mayBlock) {
+    return buffer.addRecord(record, mayBlock ? sendTimeoutNanos : 0);
+  }
+
+  CompletableFuture<Void> submitFlush(ProducerState producer) {
+    return calls.submitCall(
+        future -> {
+          dispatchBufferedRecords();
+          producer.addFlush(unresolvedRecords.getNextSendIndex(), future);
+        });
+  }
+
+  private <T> CompletableFuture<T> submitCreation(
+      String topicName, Function<TopicSender, T> factory) {
+    return calls.submitCall(
+        future ->
+            topics.resolveTopic(
+                topicName,
+                topic -> future.complete(factory.apply(topic)),
+                future::completeExceptionally));
+  }
+
+  /**
+   * The first record after a pause is sent at once. While records keep arriving, the loop polls
+   * once per flush interval, so batches grow with the rate and senders cause no wake-ups.
+   */
+  private void pollBuffer() {
+    if (!buffer.stopPollingIfEmpty()) {
+      dispatchBufferedRecords();
+      loop.schedule(context.config().minFlushInterval().toNanos(), this::pollBuffer);
+    }
+  }
+
+  private void dispatchBufferedRecords() {
+    long nowNanos = loop.getMonotonicNanos();
+    List<PendingRecord> records = buffer.swapRecords(spareRecordList);
+    for (PendingRecord record : records) {
+      unresolvedRecords.addRecord(record, nowNanos);
+      record.producer.topic.dispatchRecord(record);
+    }
+    records.clear();
+    spareRecordList = records;
+    shedUnavailableRecords(nowNanos);
+  }
+
+  private void failExpiredRecords(long nowNanos) {
+    PendingRecord oldest = unresolvedRecords.getOldestRecord();
+    if (oldest == null || nowNanos - oldest.sendNanos < sendTimeoutNanos) {
+      return;
+    }
+    String detail =
+        String.format(
+            "the record was not acknowledged within %d ms; last connection error: %s",
+            context.config().sendTimeout().toMillis(), lastConnectionError);
+    unresolvedRecords.failRecords(
+        record -> nowNanos - record.sendNanos >= sendTimeoutNanos,
+        SendFailure.create(ErrorCode.TIMEOUT, detail));
+    topics.getTopics().forEach(TopicSender::removeFailedRecords);
+    connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
+  }
+
+  /** When every key is unavailable, failing sends would help no other key, so they block. */
+  private List<TopicSender> findSheddableTopics(long nowNanos) {
+    List<TopicSender> unavailableTopics = new ArrayList<>();
+    boolean hasAvailableKeys = false;
+    for (TopicSender topic : topics.getTopics()) {
+      IntervalSet unavailable =
+          topic.getWaitingBytes() == 0
+              ? IntervalSet.EMPTY
+              : topic.findUnavailableIntervals(nowNanos);
+      hasAvailableKeys |= !unavailable.equals(IntervalSet.ALL);
+      if (!unavailable.isEmpty()) {
+        unavailableTopics.add(topic);
+      }
+    }
+    return hasAvailableKeys ? unavailableTopics : List.of();
+  }
+
+  private void shedUnavailableRecords(long nowNanos) {
+    long excessBytes = -context.config().sendBufferBytes() / 2;
+    for (TopicSender topic : sheddableTopics) {
+      excessBytes += topic.getWaitingBytes();
+    }
+    for (TopicSender topic : sheddableTopics) {
+      excessBytes -= topic.shedUnavailableRecords(excessBytes, nowNanos);
+    }
+  }
+
+  private void checkDrained() {
+    Runnable callback = onDrained;
+    if (callback != null && unresolvedRecords.getOldestRecord() == null) {
+      onDrained = null;
+      callback.run();
+    }
+  }
+
+  private final class ConnectionEvents implements ProduceConnection.Listener {
+    @Override
+    public void onOpen(ProduceConnection connection) {
+      context.brokers().markReachable(connection.getAddress());
+      topics.getTopics().forEach(TopicSender::requestResume);
+    }
+
+    @Override
+    public void onOutcome(PendingRecord record, ProduceOutcome outcome) {
+      unresolvedRecords.applyOutcome(record, outcome);
+    }
+
+    @Override
+    public void onRejection(
+        ProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint) {
+      TopicSender topic = topics.findTopic(topicId);
+      if (topic != null) {
+        topic.onRejection(connection, intervals, leaderHint);
+      } else {
+        // The topic was deleted, so its records have failed; they still occupy the window.
+        connection.removeRecords(
+            record -> record.producer.topic.getTopicId() == topicId, record -> {});
+      }
+    }
+
+    @Override
+    public void onBarrierResponse(BarrierResponse response) {
+      barriers.handleResponse(response);
+    }
+
+    @Override
+    public void onClose(ProduceConnection connection, String reason) {
+      String address = connection.getAddress();
+      lastConnectionError = address + ": " + reason;
+      LOG.debug("Produce connection to {} closed: {}", address, reason);
+      context.brokers().markSuspected(address);
+      connections.removeConnection(connection);
+      topics.getTopics().forEach(topic -> topic.onConnectionClose(address));
+      connection.removeRecords(
+          record -> true, record -> record.producer.topic.takeBackRecord(record));
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.Backoff;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.produce.RouteTable.Phase;
+import io.rangelog.client.produce.RouteTable.Route;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetRoutes;
+import io.rangelog.protocol.proto.Routes;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the records of one topic, and holds those whose interval has no connection. An interval
+ * becomes bound only in {@link #resumeWaitingRecords}, which moves its waiting records in the same
+ * step, so a new record never overtakes them.
+ */
+final class TopicSender {
+  private static final long ROUTE_FALLBACK_NANOS = 1_000_000_000;
+
+  private record EndedProbe(HashInterval interval, boolean acknowledged) {}
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final ConnectionPool connections;
+  private final UnresolvedRecords unresolvedRecords;
+  private final String name;
+  private final long topicId;
+  private final RouteTable routes = new RouteTable();
+  private final Backoff refreshBackoff;
+  private final CoalescedTask resumeTask;
+  private final List<EndedProbe> endedProbes = new ArrayList<>();
+  private List<PendingRecord> waitingRecords = new ArrayList<>();
+  private long waitingBytes;
+  private boolean refreshing;
+  private long refreshStartNanos;
+
+  /** Set once the topic is deleted or the client is closed. */
+  private @Nullable SendFailure terminalFailure;
+
+  TopicSender(
+      LoopContext context,
+      ControlClient control,
+      ConnectionPool connections,
+      UnresolvedRecords unresolvedRecords,
+      String name,
+      Routes initialRoutes) {
+    this.loop = context.loop();
+    this.control = control;
+    this.connections = connections;
+    this.unresolvedRecords = unresolvedRecords;
+    this.name = name;
+    this.topicId = initialRoutes.getTopicId();
+    this.refreshBackoff = new Backoff(loop);
+    this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
+    routes.applyRoutes(initialRoutes);
+  }
+
+  long getTopicId() {
+    return topicId;
+  }
+
+  boolean isTerminated() {
+    return terminalFailure != null;
+  }
+
+  long getWaitingBytes() {
+    return waitingBytes;
+  }
+
+  void dispatchRecord(PendingRecord record) {
+    if (terminalFailure != null) {
+      unresolvedRecords.failRecord(record, terminalFailure);
+      return;
+    }
+    Route route = routes.getRoute(record.keyHash);
+    if (route.phase() == Phase.BOUND) {
+      connections.getOrConnect(route.address()).enqueueRecord(record);
+      return;
+    }
+    addWaitingRecord(record);
+    if (route.phase() == Phase.SUSPENDED) {
+      scheduleRefresh();
+    } else if (route.phase() == Phase.READY && connections.getOrConnect(route.address()).isOpen()) {
+      resumeTask.request();
+    }
+  }
+
+  void requestResume() {
+    if (!waitingRecords.isEmpty()) {
+      resumeTask.request();
+    }
+  }
+
+  void onRejection(ProduceConnection connection, IntervalSet intervals, String leaderHint) {
+    routes.applyRejection(connection.getAddress(), intervals, leaderHint, loop.getMonotonicNanos());
+    connection.removeRecords(
+        record -> record.producer.topic == this && intervals.contains(record.keyHash),
+        this::takeBackRecord);
+  }
+
+  void onConnectionClose(String address) {
+    routes.applyClose(address, loop.getMonotonicNanos());
+    requestResume();
+  }
+
+  void takeBackRecord(PendingRecord record) {
+    if (!record.resolved) {
+      endProbe(record, /* acknowledged= */ false);
+      addWaitingRecord(record);
+      resumeTask.request();
+    }
+  }
+
+  void endProbe(PendingRecord record, boolean acknowledged) {
+    if (record.probedInterval != null) {
+      endedProbes.add(new EndedProbe(record.probedInterval, acknowledged));
+      record.probedInterval = null;
+      resumeTask.request();
+    }
+  }
+
+  void onTick(long nowNanos) {
+    routes.expireFailures(nowNanos, !waitingRecords.isEmpty());
+    if (waitingRecords.isEmpty()) {
+      return;
+    }
+    if (!refreshing) {
+      // Fresh routes move waiting records away from a broker that does not finish its handshake.
+      scheduleRefresh();
+    } else if (nowNanos - refreshStartNanos > ROUTE_FALLBACK_NANOS) {
+      refreshStartNanos = nowNanos;
+      routes.retryLastLeaders();
+      resumeTask.request();
+    }
+  }
+
+  IntervalSet findUnavailableIntervals(long nowNanos) {
+    return routes.findUnavailableIntervals(nowNanos);
+  }
+
+  /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */
+  long shedUnavailableRecords(long targetBytes, long nowNanos) {
+    SendFailure failure = null;
+    long freedBytes = 0;
+    int index = waitingRecords.size();
+    while (index > 0 && freedBytes < targetBytes) {
+      PendingRecord record = waitingRecords.get(--index);
+      if (routes.getRoute(record.keyHash).isUnavailable(nowNanos)) {
+        if (failure == null) {
+          failure =
+              SendFailure.create(
+                  ErrorCode.KEY_UNAVAILABLE,
+                  "the key is unavailable in topic '"
+                      + name
+                      + "', and waiting records fill half of the send buffer");
+        }
+        freedBytes += record.getBufferBytes();
+        unresolvedRecords.failRecord(record, failure);
+      }
+    }
+    removeFailedRecords(waitingRecords.subList(index, waitingRecords.size()));
+    return freedBytes;
+  }
+
+  /** Must follow the failure of waiting records, before the next loop task. */
+  void removeFailedRecords() {
+    removeFailedRecords(waitingRecords);
+  }
+
+  /** Fails all present and later records. */
+  void terminate(SendFailure failure) {
+    terminalFailure = failure;
+    unresolvedRecords.failRecords(record -> record.producer.topic == this, failure);
+    removeFailedRecords();
+    connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
+  }
+
+  private void removeFailedRecords(List<PendingRecord> records) {
+    for (PendingRecord record : records) {
+      waitingBytes -= record.resolved ? record.getBufferBytes() : 0;
+    }
+    records.removeIf(record -> record.resolved);
+  }
+
+  private void addWaitingRecord(PendingRecord record) {
+    waitingRecords.add(record);
+    waitingBytes += record.getBufferBytes();
+  }
+
+  private void resumeWaitingRecords() {
+    endedProbes.forEach(probe -> routes.endProbe(probe.interval(), probe.acknowledged()));
+    endedProbes.clear();
+    routes.bindReadyRoutes(connections::isOpen);
+    List<PendingRecord> records = waitingRecords;
+    waitingRecords = new ArrayList<>();
+    waitingBytes = 0;
+    // Records that were taken back were added after later records of their keys.
+    records.sort(Comparator.comparingLong(record -> record.sendIndex));
+    for (PendingRecord record : records) {
+      Route route = routes.getRoute(record.keyHash);
+      if (route.phase() == Phase.READY && connections.isOpen(route.address())) {
+        record.probedInterval = routes.startProbe(record.keyHash);
+        connections.getOrConnect(route.address()).enqueueRecord(record);
+      } else {
+        dispatchRecord(record);
+      }
+    }
+  }
+
+  private void scheduleRefresh() {
+    if (refreshing) {
+      return;
+    }
+    refreshing = true;
+    refreshStartNanos = loop.getMonotonicNanos();
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder()
+            .setTopicId(topicId)
+            .setGetRoutes(GetRoutes.getDefaultInstance());
+    loop.schedule(
+        refreshBackoff.computeNextDelayNanos(),
+        () ->
+            control.sendRequest(
+                request,
+                response -> applyRoutes(response.getRoutes()),
+                this::handleRefreshFailure));
+  }
+
+  private void applyRoutes(Routes freshRoutes) {
+    refreshing = false;
+    routes.applyRoutes(freshRoutes);
+    resumeTask.request();
+  }
+
+  private void handleRefreshFailure(RangelogException error) {
+    refreshing = false;
+    if (error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
+      terminate(SendFailure.create(ErrorCode.TOPIC_NOT_FOUND, "topic '" + name + "' was deleted"));
+    } else {
+      routes.retryLastLeaders();
+      resumeTask.request();
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.SendException;
+import io.rangelog.client.SendException.Outcome;
+import io.rangelog.client.SendResult;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.EventLoop;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unresolved records of all producers in send order, which is also their timeout order. Every
+ * accepted send is completed here, exactly once.
+ */
+final class UnresolvedRecords {
+  /** One cause of failure, as the exception for a record that was transmitted or was not. */
+  record SendFailure(SendException notStored, SendException unknown) {
+    static SendFailure create(ErrorCode code, String detail) {
+      return new SendFailure(
+          new SendException(code, Outcome.NOT_STORED, detail),
+          new SendException(code, Outcome.UNKNOWN, detail));
+    }
+  }
+
+  private final CoalescedTask releaseTask;
+  private @Nullable PendingRecord oldest;
+  private @Nullable PendingRecord newest;
+  private long nextSendIndex;
+  private long resolvedBytes;
+
+  /** {@code onResolved} runs after each loop pass that resolved records. */
+  UnresolvedRecords(EventLoop loop, SendBuffer buffer, Runnable onResolved) {
+    releaseTask =
+        new CoalescedTask(
+            loop,
+            () -> {
+              buffer.releaseBytes(resolvedBytes);
+              resolvedBytes = 0;
+              onResolved.run();
+            });
+  }
+
+  void addRecord(PendingRecord record, long nowNanos) {
+    record.sendIndex = nextSendIndex++;
+    record.sendNanos = nowNanos;
+    record.previousInClient = newest;
+    if (newest == null) {
+      oldest = record;
+    } else {
+      newest.nextInClient = record;
+    }
+    newest = record;
+    record.producer.addRecord(record);
+  }
+
+  long getNextSendIndex() {
+    return nextSendIndex;
+  }
+
+  @Nullable PendingRecord getOldestRecord() {
+    return oldest;
+  }
+
+  void applyOutcome(PendingRecord record, ProduceOutcome outcome) {
+    if (record.resolved) {
+      return;
+    }
+    switch (outcome) {
+      case APPENDED -> completeRecord(record, SendResult.APPENDED);
+      // Only this client knows an automatic producer's ID, so the original is its own transmission.
+      case DUPLICATE ->
+          completeRecord(
+              record, record.producer.automatic ? SendResult.APPENDED : SendResult.DUPLICATE);
+      case STALE_SEQUENCE ->
+          failRecord(
+              record,
+              new SendException(
+                  ErrorCode.STALE_SEQUENCE,
+                  Outcome.UNKNOWN,
+                  "sequence "
+                      + record.sequence
+                      + " is too old for the broker to tell whether it is stored"));
+      case TOO_MANY_PRODUCERS ->
+          failRecord(
+              record,
+              new SendException(
+                  ErrorCode.TOO_MANY_PRODUCERS,
+                  record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
+                  "the broker accepts no new producer IDs"));
+    }
+  }
+
+  /** Even a rejected transmission may be stored: a stream can stop with uncommitted records. */
+  void failRecord(PendingRecord record, SendFailure failure) {
+    failRecord(record, record.transmissionCount == 0 ? failure.notStored() : failure.unknown());
+  }
+
+  void failRecords(Predicate<PendingRecord> filter, SendFailure failure) {
+    PendingRecord record = oldest;
+    while (record != null) {
+      PendingRecord next = record.nextInClient;
+      if (filter.test(record)) {
+        failRecord(record, failure);
+      }
+      record = next;
+    }
+  }
+
+  private void completeRecord(PendingRecord record, SendResult result) {
+    removeRecord(record, /* acknowledged= */ true);
+    record.future.complete(result);
+    record.producer.completeFlushes();
+  }
+
+  private void failRecord(PendingRecord record, SendException failure) {
+    removeRecord(record, /* acknowledged= */ false);
+    record.producer.recordFailure(failure);
+    record.future.completeExceptionally(failure);
+    record.producer.completeFlushes();
+  }
+
+  private void removeRecord(PendingRecord record, boolean acknowledged) {
+    if (record.resolved) {
+      throw new IllegalStateException("record " + record.sendIndex + " is already resolved");
+    }
+    record.markResolved();
+    PendingRecord previous = record.previousInClient;
+    PendingRecord next = record.nextInClient;
+    if (previous == null) {
+      oldest = next;
+    } else {
+      previous.nextInClient = next;
+    }
+    if (next == null) {
+      newest = previous;
+    } else {
+      next.previousInClient = previous;
+    }
+    record.previousInClient = null;
+    record.nextInClient = null;
+    record.producer.removeRecord(record, acknowledged);
+    record.producer.topic.endProbe(record, acknowledged);
+    resolvedBytes += record.getBufferBytes();
+    releaseTask.request();
+  }
+}
