@@ -14,4 +14,8 @@ public record BrokerLoad(
     long writeDelayNanos,
     boolean draining) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false);
+
+  public BrokerLoad withDraining() {
+ return new BrokerLoad(ledRecordsPerSecond, replicatedBytesPerSecond, deliveredBytesPerSecond, ledStreamCount, writeDelayNanos, true);
+}
 }

@@ -1,0 +1,91 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.Storage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control plane of one broker. Any thread may call it. A configuration that conflicts with the
+ * data directory or the cluster raises {@link MembershipException} on the control loop.
+ */
+public final class ClusterNode {
+  private final ClusterConfig config;
+  private final EventLoop loop;
+  private final Network network;
+  private final Storage storage;
+  private final DataPlane dataPlane;
+  private final IntFunction<ShardStateMachine<?>> shardFactory;
+  private final AtomicBoolean started = new AtomicBoolean();
+
+  /** Used only on the control loop. */
+  private @Nullable ControlLoopState state;
+
+  /**
+   * Creates a node that does nothing until {@link #start}.
+   *
+   * @param shardFactory creates the empty state machine of a topic shard
+   */
+  public ClusterNode(
+      ClusterConfig config,
+      EventLoop controlLoop,
+      Network network,
+      Storage storage,
+      DataPlane dataPlane,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    this.config = config;
+    this.loop = controlLoop;
+    this.network = network;
+    this.storage = storage;
+    this.dataPlane = dataPlane;
+    this.shardFactory = shardFactory;
+  }
+
+  /** Starts to join the cluster. The broker must listen on its address, or be about to. */
+  public void start() {
+    if (started.getAndSet(true)) {
+      throw new IllegalStateException("broker " + config.brokerId() + " is already started");
+    }
+    loop.execute(() -> getState().start());
+  }
+
+  /** Answers the handshake of a CLIENT_CONTROL or PEER_CONTROL connection. */
+  public Network.Admission admit(Hello hello) {
+    return switch (hello.getKind()) {
+      case CLIENT_CONTROL ->
+          new Network.Accept(loop, connection -> getState().acceptClient(connection));
+      case PEER_CONTROL ->
+          new Network.Accept(loop, connection -> getState().acceptPeer(connection));
+      default ->
+          new Network.Refuse(
+              Failure.newBuilder()
+                  .setCode(StatusCode.INVALID_ARGUMENT)
+                  .setMessage("connection kind " + hello.getKind() + " is not a control kind")
+                  .build());
+    };
+  }
+
+  /**
+   * Prepares a graceful stop: hands each Raft leadership to another broker, and gossips that this
+   * one is draining. {@code onDone} runs on the control loop when no leadership that another broker
+   * could take is left, or after 3 s.
+   */
+  public void transferLeaderships(Runnable onDone) {
+    loop.execute(() -> getState().transferLeaderships(onDone));
+  }
+
+  /** Creates the state on first use, since a connection may arrive before {@link #start}. */
+  private ControlLoopState getState() {
+    if (state == null) {
+      LocalBroker local = new LocalBroker(config, loop, storage);
+      state = new ControlLoopState(local, network, dataPlane, shardFactory);
+    }
+    return state;
+  }
+}

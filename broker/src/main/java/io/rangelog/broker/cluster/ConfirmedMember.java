@@ -1,0 +1,238 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.cluster.group.GroupEnvironment;
+import io.rangelog.broker.cluster.group.RaftGroups;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.liveness.SwimDriver;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.routing.LeaderTable;
+import io.rangelog.broker.cluster.routing.ReportRouter;
+import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.broker.cluster.witness.SyncCounterTable;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.runtime.CoalescedTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The part of the control plane that votes, writes and serves. It exists only once the broker's
+ * disk is confirmed and its membership is durable, which is how I8 is enforced.
+ */
+final class ConfirmedMember implements ControlPlane {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfirmedMember.class);
+  private static final long LOAD_INTERVAL_NANOS = 500_000_000;
+  private static final long RECONCILE_INTERVAL_NANOS = 100_000_000;
+  private static final long FOUNDER_PROBE_INTERVAL_NANOS = 250_000_000;
+  private static final long HANDOVER_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final GroupEnvironment environment;
+  private final LocalBroker local;
+  private final SyncCounterTable counters;
+  private final DataPlane dataPlane;
+  private final CoalescedTask leaderChangeTask;
+  private final LeaderTable leaders;
+  private final RaftGroups groups;
+  private final RequestRouter requests;
+  private final ReportRouter reports;
+  private final Registrar registrar;
+  private final List<Runnable> handoverCallbacks = new ArrayList<>();
+
+  /** Set when the disk is registered, together with the start of the data plane. */
+  private @Nullable SwimDriver swim;
+
+  private BrokerLoad load = BrokerLoad.NONE;
+  private long diskHealthyNanos;
+  private boolean draining;
+  private long handoverDeadlineNanos;
+
+  ConfirmedMember(
+      GroupEnvironment environment,
+      SyncCounterTable counters,
+      DataPlane dataPlane,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    this.environment = environment;
+    this.local = environment.local();
+    this.counters = counters;
+    this.dataPlane = dataPlane;
+    this.leaderChangeTask = new CoalescedTask(local.getLoop(), this::onLeadersChanged);
+    this.leaders =
+        new LeaderTable(
+            local,
+            environment.links(),
+            environment.store(),
+            environment.directory(),
+            leaderChangeTask::request);
+    this.groups = new RaftGroups(environment, leaders, shardFactory);
+    this.requests = new RequestRouter(local, environment.store(), environment.directory(), leaders);
+    this.reports = new ReportRouter(local, leaders);
+    this.registrar = new Registrar(local, environment.store(), leaders);
+  }
+
+  void start() {
+    groups.start();
+    onBrokersChanged();
+  }
+
+  @Override
+  public void sendReports(int shard, StreamReports streamReports) {
+    local
+        .getLoop()
+        .execute(
+            () -> {
+              if (shard >= 0 && getView().hasGroup(shard)) {
+                reports.sendReports(shard, streamReports);
+              }
+            });
+  }
+
+  @Override
+  public void observeSyncCounter(BrokerIdentity peer, long syncCounter) {
+    counters.observe(peer.getDiskId(), syncCounter);
+  }
+
+  void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    requests.routeRequest(request, responder);
+  }
+
+  void onFrame(Sender sender, PeerFrame frame) {
+    switch (frame.getBodyCase()) {
+      case RAFT -> groups.onRaftMessage(frame.getRaft());
+      case LEADER_MESSAGE -> groups.onLeaderMessage(sender, frame.getLeaderMessage());
+      case LEADER_REQUEST -> leaders.sendHint(sender, frame.getLeaderRequest().getGroup());
+      case GROUP_LEADER -> leaders.offerHint(frame.getGroupLeader());
+      case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());
+      case REGISTRATION_REFUSAL -> registrar.onRefusal(frame.getRegistrationRefusal());
+      case SWIM -> {
+        if (swim != null) {
+          swim.receive(frame.getSwim());
+        }
+      }
+      case STREAM_COMMANDS -> {
+        if (swim != null) {
+          dataPlane.onCommands(frame.getStreamCommands());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** The link to the broker was reset or refused, or is silent. */
+  void onPeerDown(int brokerId) {
+    groups.onPeerDown(brokerId);
+    if (swim != null) {
+      swim.suspect(brokerId);
+    }
+  }
+
+  /** The registry, or the liveness of a broker, has changed. */
+  void onBrokersChanged() {
+    if (swim == null && registrar.isDiskRegistered()) {
+      startServing();
+    }
+    if (swim != null) {
+      swim.setView(getView());
+    }
+    groups.onBrokersChanged();
+    onLeadersChanged();
+  }
+
+  void transferLeaderships(Runnable onDone) {
+    draining = true;
+    handoverDeadlineNanos = local.getUptimeNanos() + HANDOVER_TIMEOUT_NANOS;
+    handoverCallbacks.add(onDone);
+    publishState();
+    groups.handOverLeaderships();
+  }
+
+  void tick() {
+    registrar.tick();
+    reports.advance();
+    requests.advance();
+    if (swim != null) {
+      swim.tick();
+      checkDisk();
+      if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
+        load = dataPlane.getLoad();
+        publishState();
+      }
+    }
+    if (draining || load.draining() || local.getUptimeNanos() < diskHealthyNanos) {
+      continueHandover();
+    } else if (local.isIntervalDue(RECONCILE_INTERVAL_NANOS)) {
+      groups.reconcile();
+    }
+    if (local.isIntervalDue(FOUNDER_PROBE_INTERVAL_NANOS)) {
+      probeSoleFounder();
+    }
+  }
+
+  private void startServing() {
+    LOG.info(
+        "Broker {} serves in cluster {} with disk {}",
+        local.getBrokerId(),
+        Long.toHexString(getView().getClusterId()),
+        Long.toHexString(local.getDiskId()));
+    dataPlane.start(getView().getClusterId(), local.getIdentity(), this);
+    local.setServing(true);
+    swim = new SwimDriver(local, environment.directory(), leaders::offerHint);
+  }
+
+  private void onLeadersChanged() {
+    publishState();
+    registrar.advance();
+    reports.advance();
+    requests.advance();
+  }
+
+  private void publishState() {
+    if (swim != null) {
+      swim.publishState(draining ? load.withDraining() : load, leaders.getOwnHints());
+    }
+  }
+
+  /** A disk stays out of service for one more timeout, so that a very slow one does not flap. */
+  private void checkDisk() {
+    if (local.isDiskHung()) {
+      diskHealthyNanos = local.getUptimeNanos() + local.getTimeouts().diskTimeoutNanos();
+    }
+    boolean healthy = local.getUptimeNanos() >= diskHealthyNanos;
+    if (healthy != local.getSender().getServing()) {
+      LOG.warn("The disk of broker {} {}", local.getBrokerId(), healthy ? "recovered" : "is hung");
+      local.setServing(healthy);
+      publishState();
+    }
+  }
+
+  private void continueHandover() {
+    if (!groups.handOverLeaderships() || local.getUptimeNanos() >= handoverDeadlineNanos) {
+      handoverCallbacks.forEach(local.getLoop()::execute);
+      handoverCallbacks.clear();
+    }
+  }
+
+  /** A sole founder that has lost its disk forms a new cluster unless a member contacts it. */
+  private void probeSoleFounder() {
+    List<Registration> founders = environment.store().getInitialView().getBrokers();
+    int founderId = founders.getFirst().getEndpoint().getBrokerId();
+    if (founders.size() == 1
+        && founderId != local.getBrokerId()
+        && getView().getPlacement(ClusterView.ROOT_GROUP).contains(local.getBrokerId())) {
+      environment.directory().send(founderId, PeerFrame.newBuilder());
+    }
+  }
+
+  private ClusterView getView() {
+    return environment.store().getView();
+  }
+}

@@ -1,0 +1,197 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.cluster.formation.Discovery;
+import io.rangelog.broker.cluster.group.GroupEnvironment;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.broker.cluster.registry.StateSync;
+import io.rangelog.broker.cluster.routing.ClientSession;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.cluster.witness.DiskConfirmation;
+import io.rangelog.broker.cluster.witness.SyncCounterTable;
+import io.rangelog.broker.cluster.witness.Witness;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Network;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a broker from discovery through disk confirmation to a {@link ConfirmedMember}, and
+ * dispatches ticks and peer frames to the parts that exist so far.
+ */
+final class ControlLoopState implements PeerLinks.Listener {
+  private final LocalBroker local;
+  private final DataPlane dataPlane;
+  private final IntFunction<ShardStateMachine<?>> shardFactory;
+  private final PeerLinks links;
+  private final MembershipStore store;
+  private final BrokerDirectory directory;
+  private final StateSync stateSync;
+  private final SyncCounterTable counters;
+  private final Witness witness;
+  private final Discovery discovery;
+  private @Nullable DiskConfirmation confirmation;
+  private @Nullable ConfirmedMember member;
+
+  ControlLoopState(
+      LocalBroker local,
+      Network network,
+      DataPlane dataPlane,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    this.local = local;
+    this.dataPlane = dataPlane;
+    this.shardFactory = shardFactory;
+    this.links = new PeerLinks(local, network, this);
+    this.store = new MembershipStore(local);
+    CoalescedTask changeTask = new CoalescedTask(local.getLoop(), this::onBrokersChanged);
+    this.directory = new BrokerDirectory(local, links, changeTask::request);
+    this.stateSync = new StateSync(local, links, store, () -> directory.setView(store.getView()));
+    this.counters = new SyncCounterTable(local);
+    this.witness = new Witness(local, links, directory, counters);
+    this.discovery = new Discovery(local, links, store, this::onClusterFound);
+  }
+
+  void start() {
+    if (store.hasCluster()) {
+      onClusterFound(false);
+    }
+    discovery.tick();
+    local.getLoop().scheduleRepeating(LocalBroker.TICK_NANOS, this::tick);
+  }
+
+  ConnectionHandler acceptPeer(Connection connection) {
+    return links.accept(connection);
+  }
+
+  ConnectionHandler acceptClient(Connection connection) {
+    return new ClientSession(connection, this::routeRequest);
+  }
+
+  void transferLeaderships(Runnable onDone) {
+    if (member == null) {
+      onDone.run();
+    } else {
+      member.transferLeaderships(onDone);
+    }
+  }
+
+  @Override
+  public void onFrame(Sender sender, PeerFrame frame) {
+    if (sender.getClusterId() != 0 && !sender.getIdentity().equals(local.getIdentity())) {
+      // Before the body, so that no vote or acknowledgement takes effect unwitnessed.
+      counters.observe(sender.getIdentity().getDiskId(), frame.getSyncCounter());
+      discovery.observeSender(sender);
+      stateSync.observeVersion(sender, frame.getStateVersion());
+    }
+    if (sender.getIdentity().getBrokerId() != local.getBrokerId()) {
+      directory.observeSender(sender);
+    }
+    if (!frame.hasRecipientBrokerId() || frame.getRecipientBrokerId() == local.getBrokerId()) {
+      dispatchBody(sender, frame);
+    }
+  }
+
+  @Override
+  public void onLinkChanged(String address, boolean down) {
+    List<Integer> brokerIds = directory.onLinkChanged(address, down);
+    if (down && member != null) {
+      witness.onPeerDown();
+      brokerIds.forEach(member::onPeerDown);
+    }
+  }
+
+  @Override
+  public void onForeignCluster(String address, long clusterId) {
+    if (confirmation != null) {
+      confirmation.onForeignCluster(address, clusterId);
+    }
+  }
+
+  private void dispatchBody(Sender sender, PeerFrame frame) {
+    switch (frame.getBodyCase()) {
+      case DISCOVERY_REQUEST -> discovery.onRequest(sender, frame.getDiscoveryRequest());
+      case DISCOVERY_RESPONSE -> discovery.onResponse(sender, frame.getDiscoveryResponse());
+      case STATE_REQUEST -> stateSync.onRequest(sender);
+      case STATE -> stateSync.offerState(frame.getState());
+      case SYNC_COUNTERS -> counters.merge(frame.getSyncCounters());
+      case WITNESS_REQUEST -> witness.onRequest(sender);
+      case WITNESS_RESPONSE -> {
+        if (confirmation != null) {
+          confirmation.onResponse(sender, frame.getStateVersion(), frame.getWitnessResponse());
+        }
+      }
+      default -> {
+        if (member != null && sender.getClusterId() != 0) {
+          member.onFrame(sender, frame);
+        }
+      }
+    }
+  }
+
+  private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    if (member != null) {
+      member.routeRequest(request, responder);
+    } else {
+      String activity =
+          store.hasCluster() ? "its peers to confirm its disk" : "its seeds to form a cluster";
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.UNAVAILABLE,
+              "broker " + local.getBrokerId() + " is waiting for " + activity));
+    }
+  }
+
+  private void onClusterFound(boolean formedHere) {
+    directory.setView(store.getView());
+    // A disk without a membership is confirmed too: it may be a backup from before the formation.
+    if (formedHere || store.isDiskUnused()) {
+      onDiskConfirmed();
+    } else {
+      confirmation = new DiskConfirmation(local, links, store, this::onDiskConfirmed);
+      confirmation.start();
+    }
+  }
+
+  private void onDiskConfirmed() {
+    confirmation = null;
+    store.startWriting(
+        () -> {
+          GroupEnvironment environment =
+              new GroupEnvironment(local, links, store, stateSync, directory);
+          member = new ConfirmedMember(environment, counters, dataPlane, shardFactory);
+          member.start();
+        });
+  }
+
+  private void onBrokersChanged() {
+    if (member != null) {
+      member.onBrokersChanged();
+    }
+  }
+
+  private void tick() {
+    local.advanceUptime();
+    links.tick();
+    discovery.tick();
+    stateSync.tick();
+    directory.tick();
+    if (confirmation != null) {
+      confirmation.tick();
+    }
+    if (member != null) {
+      member.tick();
+      witness.tick(store.getView());
+    }
+  }
+}

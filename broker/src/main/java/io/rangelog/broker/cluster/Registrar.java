@@ -1,0 +1,89 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.RegistrationRefusal;
+import io.rangelog.broker.cluster.proto.RegistrationRequest;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.broker.cluster.routing.LeaderTable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this broker's disk, address and rack in the registry. */
+final class Registrar {
+  private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+  private static final long RETRY_INTERVAL_NANOS = 200_000_000;
+  private static final long PROGRESS_LOG_INTERVAL_NANOS = 10_000_000_000L;
+
+  /** A broker that has just failed still counts as alive for a few retries. */
+  private static final int MAX_REFUSAL_COUNT = 15;
+
+  private final LocalBroker local;
+  private final MembershipStore store;
+  private final LeaderTable leaders;
+  private long nextRequestNanos;
+  private int refusalCount;
+  private String obstacle = "the root group has no reachable leader";
+
+  Registrar(LocalBroker local, MembershipStore store, LeaderTable leaders) {
+    this.local = local;
+    this.store = store;
+    this.leaders = leaders;
+  }
+
+  boolean isDiskRegistered() {
+    return store.getView().getDiskId(local.getBrokerId()) == local.getDiskId();
+  }
+
+  /** Asks the root group's leader for whatever the cached registry lacks. */
+  void advance() {
+    ClusterView view = store.getView();
+    Registration entry = view.findBroker(local.getBrokerId());
+    if (entry != null && view.isRetired(local.getBrokerId(), local.getDiskId())) {
+      throw new MembershipException(
+          "broker ID %d was taken over by another data directory, at %s"
+              .formatted(local.getBrokerId(), entry.getEndpoint().getAddress()));
+    }
+    if ((entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint()))
+        || local.getUptimeNanos() < nextRequestNanos) {
+      return;
+    }
+    GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
+    if (leader != null) {
+      nextRequestNanos = local.getUptimeNanos() + RETRY_INTERVAL_NANOS;
+      RegistrationRequest.Builder request =
+          RegistrationRequest.newBuilder()
+              .setEndpoint(local.getEndpoint())
+              .setDiskId(local.getDiskId())
+              .setReplacedDiskId(view.getDiskId(local.getBrokerId()));
+      leaders.send(
+          leader,
+          LeaderMessage.newBuilder()
+              .setGroup(ClusterView.ROOT_GROUP)
+              .setRegistration(request)
+              .build());
+    }
+  }
+
+  void tick() {
+    advance();
+    if (!isDiskRegistered() && local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
+      LOG.warn("Broker {} is not registered yet: {}", local.getBrokerId(), obstacle);
+    }
+  }
+
+  void onRefusal(RegistrationRefusal refusal) {
+    obstacle =
+        "its ID is registered at %s, which has not been down for long enough"
+            .formatted(refusal.getRegisteredAddress());
+    refusalCount = refusal.getAlive() ? refusalCount + 1 : 0;
+    if (refusalCount >= MAX_REFUSAL_COUNT && !isDiskRegistered()) {
+      throw new MembershipException(
+          "broker ID %d is in use by the running broker at %s; broker IDs must be unique"
+              .formatted(local.getBrokerId(), refusal.getRegisteredAddress()));
+    }
+  }
+}

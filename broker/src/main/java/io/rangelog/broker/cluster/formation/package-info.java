@@ -1,0 +1,6 @@
+/**
+ * How a broker without a cluster finds or forms one. Only the first seed forms a cluster, and only
+ * after every seed has answered that it has none. A broker offers its cluster to others only once
+ * its own membership is durable. See journal/cluster-formation.md.
+ */
+package io.rangelog.broker.cluster.formation;

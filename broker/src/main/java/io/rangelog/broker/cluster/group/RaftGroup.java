@@ -1,0 +1,161 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.GroupMessage;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.routing.LeaderTable;
+import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.consensus.raft.RaftHost;
+import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.consensus.raft.RaftStore;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.storage.StateLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This broker's member of one Raft group, connected to its state log, peers and service. */
+final class RaftGroup<R> implements RaftHost {
+  private record Leadership(long term, GroupService.Role role, GroupReconciler reconciler) {}
+
+  private record StateLogStore(StateLog log) implements RaftStore {
+    @Override
+    public List<byte[]> takeRecoveredEntries() {
+      return log.takeRecoveredEntries();
+    }
+
+    @Override
+    public void append(byte[] entry, Runnable onDurable) {
+      log.append(entry, onDurable);
+    }
+
+    @Override
+    public void replace(List<byte[]> entries, Runnable onDurable) {
+      log.replace(entries, onDurable);
+    }
+  }
+
+  private final int group;
+  private final GroupEnvironment environment;
+  private final LeaderTable leaders;
+  private final GroupService<R> service;
+  private final RaftNode<R> node;
+  private final CoalescedTask flushTask;
+  private @Nullable Leadership leadership;
+  private List<Integer> announcedVoterIds = List.of();
+  private boolean removed;
+
+  RaftGroup(
+      int group,
+      RaftConfig config,
+      GroupEnvironment environment,
+      LeaderTable leaders,
+      GroupService<R> service) {
+    this.group = group;
+    this.environment = environment;
+    this.leaders = leaders;
+    this.service = service;
+    LocalBroker local = environment.local();
+    String logName = RaftGroups.getLogName(group, local.getDiskId());
+    this.node =
+        new RaftNode<>(
+            config,
+            RaftGroups.getGroupName(group),
+            new MemberId(local.getBrokerId(), local.getDiskId()),
+            local.getLoop()::getMonotonicNanos,
+            local.getLoop().getRandom(),
+            new StateLogStore(local.getStorage().openStateLog(logName, local.getLoop())),
+            service,
+            this);
+    this.flushTask = new CoalescedTask(local.getLoop(), node::flush);
+  }
+
+  RaftNode<R> getNode() {
+    return node;
+  }
+
+  void tickNode() {
+    if (!removed) {
+      node.tick();
+    }
+  }
+
+  /** Returns false, without effect, if this member does not lead. */
+  boolean offerMessage(Sender sender, LeaderMessage message) {
+    if (leadership == null) {
+      return false;
+    }
+    leadership.role().onMessage(sender, message);
+    return true;
+  }
+
+  void onBrokersChanged() {
+    if (leadership != null) {
+      leadership.role().onBrokersChanged();
+    }
+  }
+
+  /** Moves the membership and the leadership one step toward the group's placement. */
+  void reconcile() {
+    if (leadership != null) {
+      leadership.reconciler().reconcile();
+    }
+  }
+
+  /** Tries to hand the leadership to any other voter, and returns whether that is under way. */
+  boolean handOverLeadership() {
+    return leadership != null && leadership.reconciler().handOverLeadership();
+  }
+
+  @Override
+  public void send(MemberId recipient, RaftMessage message) {
+    GroupMessage.Builder envelope =
+        GroupMessage.newBuilder().setGroup(group).setPayload(message.toByteString());
+    environment.directory().send(recipient.brokerId(), PeerFrame.newBuilder().setRaft(envelope));
+  }
+
+  @Override
+  public void requestFlush() {
+    flushTask.request();
+  }
+
+  @Override
+  public void onLeadershipStarted(long term) {
+    // First, so that a broker knows where to answer the coordinator's first commands.
+    announcedVoterIds = getVoterIds(node.getStatus());
+    leaders.setOwnHint(group, term, false, announcedVoterIds);
+    leaders.broadcastHint(group);
+    leadership =
+        new Leadership(
+            term, service.startLeading(node), new GroupReconciler(group, environment, node));
+  }
+
+  @Override
+  public void onLeadershipEnded() {
+    Leadership ended = leadership;
+    if (ended == null) {
+      throw new IllegalStateException("leadership of group " + group + " ended but never started");
+    }
+    leadership = null;
+    leaders.setOwnHint(group, ended.term(), true, announcedVoterIds);
+    ended.role().stop();
+  }
+
+  @Override
+  public void onStatusChanged(RaftStatus status) {
+    removed = status.removed();
+    List<Integer> voterIds = getVoterIds(status);
+    if (leadership != null && !status.changeInProgress() && !voterIds.equals(announcedVoterIds)) {
+      announcedVoterIds = voterIds;
+      leaders.setOwnHint(group, leadership.term(), false, voterIds);
+    }
+  }
+
+  private static List<Integer> getVoterIds(RaftStatus status) {
+    return status.membership().voters().stream().map(MemberId::brokerId).distinct().toList();
+  }
+}

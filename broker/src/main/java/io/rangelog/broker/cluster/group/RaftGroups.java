@@ -1,0 +1,147 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.GroupMessage;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.cluster.routing.LeaderTable;
+import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.storage.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** All Raft members of this broker. It may exist only once the broker's disk is confirmed (I8). */
+public final class RaftGroups {
+  private static final String LOG_NAME_PREFIX = "raft-";
+
+  private final RaftConfig config = RaftConfig.createDefault();
+  private final GroupEnvironment environment;
+  private final LocalBroker local;
+  private final LeaderTable leaders;
+  private final IntFunction<ShardStateMachine<?>> shardFactory;
+  private final Map<Integer, RaftGroup<?>> groups = new TreeMap<>();
+
+  public RaftGroups(
+      GroupEnvironment environment,
+      LeaderTable leaders,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    this.environment = environment;
+    this.local = environment.local();
+    this.leaders = leaders;
+    this.shardFactory = shardFactory;
+  }
+
+  static String getGroupName(int group) {
+    return group == ClusterView.ROOT_GROUP ? "root" : "shard-" + group;
+  }
+
+  static String getLogName(int group, long diskId) {
+    return LOG_NAME_PREFIX + getGroupName(group) + getLogNameSuffix(diskId);
+  }
+
+  private static String getLogNameSuffix(long diskId) {
+    return "-" + Long.toHexString(diskId);
+  }
+
+  /** Recovers the members of this disk, and founds the groups in which it is a first voter. */
+  public void start() {
+    Storage storage = local.getStorage();
+    List<String> logNames = storage.getRecoveredStateLogNames();
+    for (String name : logNames) {
+      if (name.startsWith(LOG_NAME_PREFIX) && !name.endsWith(getLogNameSuffix(local.getDiskId()))) {
+        storage.openStateLog(name, local.getLoop()).delete();
+      }
+    }
+    ClusterView initialView = environment.store().getInitialView();
+    MemberId self = new MemberId(local.getBrokerId(), local.getDiskId());
+    for (int group = ClusterView.ROOT_GROUP; initialView.hasGroup(group); group++) {
+      List<MemberId> founders =
+          initialView.getPlacement(group).stream()
+              .map(id -> new MemberId(id, initialView.getDiskId(id)))
+              .toList();
+      if (founders.contains(self)) {
+        openGroup(group).getNode().bootstrap(founders);
+      } else if (logNames.contains(getLogName(group, local.getDiskId()))) {
+        openGroup(group);
+      }
+    }
+    groups.forEach(
+        (group, member) -> {
+          if (environment.store().getView().getPlacement(group).getFirst() == self.brokerId()) {
+            member.getNode().campaign();
+          }
+        });
+    local
+        .getLoop()
+        .scheduleRepeating(
+            config.tickIntervalNanos(), () -> groups.values().forEach(RaftGroup::tickNode));
+  }
+
+  /** Delivers a Raft message. The first one of a group creates an empty member. */
+  public void onRaftMessage(GroupMessage envelope) {
+    RaftMessage message = Messages.parse(RaftMessage.parser(), envelope.getPayload().toByteArray());
+    if (message.getRecipient().getDiskId() == local.getDiskId()
+        && environment.store().getView().hasGroup(envelope.getGroup())) {
+      openGroup(envelope.getGroup()).getNode().receive(message);
+    }
+  }
+
+  /** Delivers to the group's leader role, or tells the sender that it is not here. */
+  public void onLeaderMessage(Sender sender, LeaderMessage message) {
+    RaftGroup<?> member = groups.get(message.getGroup());
+    if (member != null && member.offerMessage(sender, message)) {
+      return;
+    }
+    leaders.sendHint(sender, message.getGroup());
+    if (message.hasRequest()) {
+      ControlResponse.Builder response =
+          Failures.createUnavailable(message.getGroup(), "is changing its coordinator").toBuilder()
+              .setRequestId(message.getRequest().getRequestId());
+      environment
+          .links()
+          .send(sender.getAddress(), PeerFrame.newBuilder().setControlResponse(response));
+    }
+  }
+
+  public void onPeerDown(int brokerId) {
+    groups.values().forEach(member -> member.getNode().onPeerDown(brokerId));
+  }
+
+  public void onBrokersChanged() {
+    groups.values().forEach(RaftGroup::onBrokersChanged);
+  }
+
+  public void reconcile() {
+    groups.values().forEach(RaftGroup::reconcile);
+  }
+
+  /** Hands over all leaderships, and returns whether any such transfer is still under way. */
+  public boolean handOverLeaderships() {
+    boolean underWay = false;
+    for (RaftGroup<?> member : groups.values()) {
+      underWay |= member.handOverLeadership();
+    }
+    return underWay;
+  }
+
+  private RaftGroup<?> openGroup(int group) {
+    return groups.computeIfAbsent(
+        group, _ -> new RaftGroup<>(group, config, environment, leaders, createService(group)));
+  }
+
+  private GroupService<?> createService(int group) {
+    return group == ClusterView.ROOT_GROUP
+        ? new RootService(environment)
+        : new ShardService<>(group, environment, shardFactory.apply(group));
+  }
+}

@@ -1,0 +1,167 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.ClusterTimeouts;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.RegistrationRefusal;
+import io.rangelog.broker.cluster.proto.RegistrationRequest;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.GroupPlanner;
+import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.runtime.EventLoop;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader of the root group. It registers brokers, marks the absent ones and places the groups.
+ * One proposal is in flight at a time, and carries everything that has changed since the last.
+ */
+final class RegistryLeader implements GroupService.Role {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistryLeader.class);
+  private static final long REVIEW_INTERVAL_NANOS = 500_000_000;
+
+  /** Brokers tend to join in bursts, and one plan for all of them moves fewer members. */
+  private static final long PLANNING_DELAY_NANOS = 1_000_000_000;
+
+  private final LocalBroker local;
+  private final PeerLinks links;
+  private final BrokerDirectory directory;
+  private final RaftNode<ClusterState> node;
+
+  /** The committed registry with all changes that this leader has accepted since. */
+  private final Map<Integer, Registration> brokersById = new TreeMap<>();
+
+  private ClusterState state;
+  private boolean proposing;
+  private long nextPlanningNanos;
+  private EventLoop.Timer reviewTimer;
+
+  RegistryLeader(GroupEnvironment environment, RaftNode<ClusterState> node, ClusterState state) {
+    this.local = environment.local();
+    this.links = environment.links();
+    this.directory = environment.directory();
+    this.node = node;
+    this.state = state;
+    for (Registration broker : state.getBrokersList()) {
+      brokersById.put(broker.getEndpoint().getBrokerId(), broker);
+    }
+    this.nextPlanningNanos = local.getUptimeNanos() + PLANNING_DELAY_NANOS;
+    this.reviewTimer = local.getLoop().schedule(REVIEW_INTERVAL_NANOS, this::reviewCluster);
+  }
+
+  @Override
+  public void onMessage(Sender sender, LeaderMessage message) {
+    if (message.hasRegistration()) {
+      registerBroker(message.getRegistration());
+    }
+  }
+
+  @Override
+  public void onBrokersChanged() {
+    updateAbsence();
+    proposeChanges(state.toBuilder());
+  }
+
+  @Override
+  public void stop() {
+    reviewTimer.cancel();
+  }
+
+  private void registerBroker(RegistrationRequest request) {
+    int brokerId = request.getEndpoint().getBrokerId();
+    Registration previous = brokersById.get(brokerId);
+    Registration.Builder next = previous == null ? Registration.newBuilder() : previous.toBuilder();
+    if (previous != null && previous.getDiskId() != request.getDiskId()) {
+      if (!mayReplaceDisk(previous, request)) {
+        return;
+      }
+      next.addRetiredDiskIds(previous.getDiskId());
+    }
+    next.setEndpoint(request.getEndpoint()).setDiskId(request.getDiskId()).setAbsent(false);
+    if (!next.build().equals(previous)) {
+      LOG.info(
+          "Registering broker {} at {} with disk {}",
+          brokerId,
+          request.getEndpoint().getAddress(),
+          Long.toHexString(request.getDiskId()));
+      brokersById.put(brokerId, next.build());
+      nextPlanningNanos = local.getUptimeNanos() + PLANNING_DELAY_NANOS;
+      proposeChanges(state.toBuilder());
+    }
+  }
+
+  private boolean mayReplaceDisk(Registration previous, RegistrationRequest request) {
+    if (request.getReplacedDiskId() != previous.getDiskId()
+        || previous.getRetiredDiskIdsList().contains(request.getDiskId())) {
+      return false;
+    }
+    // A process that holds the registered address proves that the previous one has ended.
+    int brokerId = previous.getEndpoint().getBrokerId();
+    String address = previous.getEndpoint().getAddress();
+    if (address.equals(request.getEndpoint().getAddress()) || previous.getAbsent()) {
+      return true;
+    }
+    RegistrationRefusal.Builder refusal =
+        RegistrationRefusal.newBuilder()
+            .setRegisteredAddress(address)
+            .setAlive(directory.isAlive(brokerId));
+    links.send(
+        request.getEndpoint().getAddress(), PeerFrame.newBuilder().setRegistrationRefusal(refusal));
+    return false;
+  }
+
+  private void reviewCluster() {
+    reviewTimer = local.getLoop().schedule(REVIEW_INTERVAL_NANOS, this::reviewCluster);
+    updateAbsence();
+    ClusterState.Builder next = state.toBuilder();
+    if (!proposing && local.getUptimeNanos() >= nextPlanningNanos) {
+      ClusterTimeouts timeouts = local.getTimeouts();
+      Set<Integer> failedIds =
+          Set.copyOf(directory.findBrokersDownFor(timeouts.memberReplacementNanos()));
+      next.clearGroups()
+          .addAllGroups(GroupPlanner.planGroups(state, directory.getAliveBrokerIds(), failedIds));
+    }
+    proposeChanges(next);
+  }
+
+  private void updateAbsence() {
+    // Until a registration has applied, the directory still describes the previous disk.
+    if (proposing) {
+      return;
+    }
+    long timeoutNanos = local.getTimeouts().witnessTimeoutNanos();
+    brokersById.replaceAll(
+        (brokerId, broker) -> {
+          boolean absent =
+              broker.getAbsent()
+                  ? !directory.isAlive(brokerId)
+                  : directory.isDownFor(brokerId, timeoutNanos);
+          return absent == broker.getAbsent() ? broker : broker.toBuilder().setAbsent(absent).build();
+        });
+  }
+
+  private void proposeChanges(ClusterState.Builder next) {
+    if (proposing) {
+      return;
+    }
+    next.clearBrokers().addAllBrokers(brokersById.values());
+    if (!next.build().equals(state)) {
+      proposing = true;
+      node.propose(next.setVersion(state.getVersion() + 1).build().toByteArray(), this::onApplied);
+    }
+  }
+
+  private void onApplied(ClusterState applied) {
+    state = applied;
+    proposing = false;
+    proposeChanges(state.toBuilder());
+  }
+}

@@ -1,0 +1,141 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Runs a topic shard's state machine in a Raft group, and its coordinator on the leader. */
+final class ShardService<R> implements GroupService<R> {
+  private record Call(String address, long requestId) {}
+
+  private final int shard;
+  private final GroupEnvironment environment;
+  private final ShardStateMachine<R> stateMachine;
+
+  ShardService(int shard, GroupEnvironment environment, ShardStateMachine<R> stateMachine) {
+    this.shard = shard;
+    this.environment = environment;
+    this.stateMachine = stateMachine;
+  }
+
+  @Override
+  public R apply(byte[] command) {
+    return stateMachine.apply(command);
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return stateMachine.createSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    stateMachine.restoreSnapshot(snapshot);
+  }
+
+  @Override
+  public Role startLeading(RaftNode<R> node) {
+    TermContext context = new TermContext(node);
+    return new CoordinatorRole(context, stateMachine.startCoordinator(context));
+  }
+
+  /** Does nothing once its term has ended, even if the same member leads again. */
+  private final class TermContext implements ShardContext<R> {
+    private final RaftNode<R> node;
+    private boolean ended;
+
+    TermContext(RaftNode<R> node) {
+      this.node = node;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      return environment.local().getLoop();
+    }
+
+    @Override
+    public List<BrokerInfo> getBrokers() {
+      return environment.directory().getBrokers();
+    }
+
+    @Override
+    public void propose(byte[] command, Consumer<R> onApplied) {
+      // A refusal means that the leadership is lost, which the next flush reports.
+      if (!ended) {
+        node.propose(command, onApplied);
+      }
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+      if (!ended) {
+        node.confirmLeadership(callback);
+      }
+    }
+
+    @Override
+    public void sendCommands(int brokerId, StreamCommands commands) {
+      if (!ended) {
+        environment.directory().send(brokerId, PeerFrame.newBuilder().setStreamCommands(commands));
+      }
+    }
+  }
+
+  private final class CoordinatorRole implements Role {
+    private final TermContext context;
+    private final ShardCoordinator coordinator;
+    private final Set<Call> unansweredCalls = new LinkedHashSet<>();
+
+    CoordinatorRole(TermContext context, ShardCoordinator coordinator) {
+      this.context = context;
+      this.coordinator = coordinator;
+    }
+
+    @Override
+    public void onMessage(Sender sender, LeaderMessage message) {
+      if (message.hasReports()) {
+        coordinator.onReports(message.getReports());
+      } else if (message.hasRequest()) {
+        Call call = new Call(sender.getAddress(), message.getRequest().getRequestId());
+        unansweredCalls.add(call);
+        coordinator.onRequest(message.getRequest(), response -> answerCall(call, response));
+      }
+    }
+
+    @Override
+    public void onBrokersChanged() {
+      coordinator.onBrokersChanged();
+    }
+
+    @Override
+    public void stop() {
+      context.ended = true;
+      coordinator.stop();
+      ControlResponse failure =
+          Failures.createUnavailable(shard, "lost its coordinator during the request");
+      List.copyOf(unansweredCalls).forEach(call -> answerCall(call, failure));
+    }
+
+    private void answerCall(Call call, ControlResponse response) {
+      if (unansweredCalls.remove(call)) {
+        PeerFrame.Builder frame =
+            PeerFrame.newBuilder()
+                .setControlResponse(response.toBuilder().setRequestId(call.requestId()));
+        environment.links().send(call.address(), frame);
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.rangelog.broker.cluster.link;
+
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.runtime.Connection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One end of a peer connection. It adds and tracks the header fields of {@link PeerFrame}. */
+final class FrameChannel {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private final LocalBroker local;
+  private final Connection connection;
+  private Sender sentSender = Sender.getDefaultInstance();
+  private Sender peer = Sender.getDefaultInstance();
+
+  FrameChannel(LocalBroker local, Connection connection) {
+    this.local = local;
+    this.connection = connection;
+  }
+
+  /** Sends {@code body}, or drops it if the queue is full. */
+  void send(PeerFrame body) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      return;
+    }
+    PeerFrame.Builder builder = stamp(local, body);
+    if (!local.getSender().equals(sentSender)) {
+      builder.setSender(local.getSender());
+    }
+    byte[] payload = builder.build().toByteArray();
+    if (payload.length > Limits.MAX_FRAME_BYTES) {
+      LOG.error("Dropped a {} message of {} bytes", body.getBodyCase(), payload.length);
+      return;
+    }
+    sentSender = local.getSender();
+    connection.send(FrameType.PEER_CONTROL, payload);
+  }
+
+  static PeerFrame.Builder stamp(LocalBroker local, PeerFrame body) {
+    return body.toBuilder()
+        .setSyncCounter(local.getStorage().getSyncCounter())
+        .setStateVersion(local.getStateVersion());
+  }
+
+  PeerFrame parseFrame(FrameType type, byte[] payload) {
+    if (type != FrameType.PEER_CONTROL) {
+      throw new MalformedDataException("frame type " + type + " on a PEER_CONTROL connection");
+    }
+    PeerFrame frame = Messages.parse(PeerFrame.parser(), payload);
+    if (frame.hasSender()) {
+      peer = frame.getSender();
+    }
+    if (peer.getAddress().isEmpty()) {
+      throw new MalformedDataException("peer frame without a sender address");
+    }
+    return frame;
+  }
+
+  /** Returns the sender of the last parsed frame. */
+  Sender getPeer() {
+    return peer;
+  }
+
+  void close() {
+    connection.close();
+  }
+}

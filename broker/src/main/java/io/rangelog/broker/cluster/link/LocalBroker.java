@@ -1,0 +1,128 @@
+package io.rangelog.broker.cluster.link;
+
+import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.broker.cluster.ClusterTimeouts;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.Storage;
+
+/** This process as its peers see it, and the resources that the control plane shares. */
+public final class LocalBroker {
+  public static final long TICK_NANOS = 50_000_000;
+
+  private final ClusterConfig config;
+  private final EventLoop loop;
+  private final Storage storage;
+  private Sender sender;
+  private long stateVersion;
+  private long uptimeNanos;
+
+  public LocalBroker(ClusterConfig config, EventLoop loop, Storage storage) {
+    this.config = config;
+    this.loop = loop;
+    this.storage = storage;
+    this.sender =
+        Sender.newBuilder()
+            .setAddress(config.advertisedAddress())
+            .setIdentity(
+                BrokerIdentity.newBuilder()
+                    .setBrokerId(config.brokerId())
+                    .setDiskId(storage.getDiskId())
+                    .setIncarnation(createRandomId(loop)))
+            .build();
+  }
+
+  /** Returns a random positive ID, since 0 means "unknown" in all messages. */
+  public static long createRandomId(EventLoop loop) {
+    return loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ClusterTimeouts getTimeouts() {
+    return config.timeouts();
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public Storage getStorage() {
+    return storage;
+  }
+
+  /** Returns the same instance until one of its fields changes. */
+  public Sender getSender() {
+    return sender;
+  }
+
+  public BrokerIdentity getIdentity() {
+    return sender.getIdentity();
+  }
+
+  public int getBrokerId() {
+    return config.brokerId();
+  }
+
+  public long getDiskId() {
+    return getIdentity().getDiskId();
+  }
+
+  public BrokerEndpoint getEndpoint() {
+    return BrokerEndpoint.newBuilder()
+        .setBrokerId(config.brokerId())
+        .setAddress(config.advertisedAddress())
+        .setRack(config.rack())
+        .build();
+  }
+
+  public boolean isDiskHung() {
+    return storage.getWriteDelayNanos() >= getTimeouts().diskTimeoutNanos();
+  }
+
+  /**
+   * Returns a clock that advances by one tick per run of the tick timer. A pause of this process
+   * counts as one tick, so a timeout on this clock never blames a peer for a local pause.
+   */
+  public long getUptimeNanos() {
+    return uptimeNanos;
+  }
+
+  /** Returns whether the current tick completes a multiple of {@code intervalNanos}. */
+  public boolean isIntervalDue(long intervalNanos) {
+    return uptimeNanos % intervalNanos < TICK_NANOS;
+  }
+
+  public void advanceUptime() {
+    uptimeNanos += TICK_NANOS;
+  }
+
+  public void setDiskId(long diskId) {
+    sender = sender.toBuilder().setIdentity(getIdentity().toBuilder().setDiskId(diskId)).build();
+  }
+
+  public void setServing(boolean serving) {
+    sender = sender.toBuilder().setServing(serving).build();
+  }
+
+  public void setCluster(long clusterId, long newStateVersion) {
+    stateVersion = newStateVersion;
+    if (sender.getClusterId() != clusterId) {
+      sender = sender.toBuilder().setClusterId(clusterId).build();
+    }
+  }
+
+  long getStateVersion() {
+    return stateVersion;
+  }
+
+  boolean isForeign(Sender peer) {
+    return peer.getClusterId() != 0
+        && sender.getClusterId() != 0
+        && peer.getClusterId() != sender.getClusterId();
+  }
+}

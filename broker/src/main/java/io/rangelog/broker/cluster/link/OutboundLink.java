@@ -1,0 +1,143 @@
+package io.rangelog.broker.cluster.link;
+
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Network;
+import org.jspecify.annotations.Nullable;
+
+/** The successive connections to one address. A link is down until a frame is acknowledged again. */
+final class OutboundLink implements ConnectionHandler {
+  /** TCP would otherwise retransmit with a backoff of minutes after a partition has healed. */
+  private static final long SILENT_REDIAL_NANOS = 2_000_000_000;
+
+  private static final long MAX_BACKOFF_NANOS = 400_000_000;
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
+  private final LocalBroker local;
+  private final Network network;
+  private final PeerLinks.Listener listener;
+  private final String address;
+  private @Nullable FrameChannel channel;
+  private boolean down;
+  private long lastSendNanos;
+  private long dialNanos;
+  private long redialNanos;
+  private long backoffNanos;
+
+  /** When the oldest frame after the last acknowledgement was sent. */
+  private long waitingSinceNanos = NOT_WAITING;
+
+  OutboundLink(LocalBroker local, Network network, PeerLinks.Listener listener, String address) {
+    this.local = local;
+    this.network = network;
+    this.listener = listener;
+    this.address = address;
+    dial();
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  long getIdleNanos() {
+    return local.getUptimeNanos() - lastSendNanos;
+  }
+
+  void send(PeerFrame body) {
+    lastSendNanos = local.getUptimeNanos();
+    if (channel != null) {
+      waitingSinceNanos = Math.min(waitingSinceNanos, lastSendNanos);
+      channel.send(body);
+    }
+  }
+
+  void tick() {
+    long now = local.getUptimeNanos();
+    if (channel == null) {
+      if (now >= redialNanos) {
+        dialAndProbe();
+      }
+    } else if (waitingSinceNanos != NOT_WAITING) {
+      long waitedNanos = now - waitingSinceNanos;
+      long timeoutNanos = local.getTimeouts().peerTimeoutNanos();
+      if (waitedNanos >= timeoutNanos + SILENT_REDIAL_NANOS) {
+        dialAndProbe();
+      }
+      if (waitedNanos >= timeoutNanos) {
+        setDown(true);
+      }
+    }
+  }
+
+  /** The peer has just dialled this broker, so it is probably reachable. */
+  void onPeerConnected() {
+    // A recent attempt is kept: two links would otherwise abort each other's handshakes forever.
+    boolean attemptIsOld =
+        local.getUptimeNanos() - dialNanos >= local.getTimeouts().peerTimeoutNanos();
+    if (down && (channel == null || attemptIsOld)) {
+      dialAndProbe();
+    }
+  }
+
+  void close() {
+    if (channel != null) {
+      channel.close();
+      channel = null;
+    }
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    FrameChannel current = channel;
+    if (current == null) {
+      throw new IllegalStateException("frame from " + address + " on a closed connection");
+    }
+    PeerFrame frame = current.parseFrame(type, payload);
+    waitingSinceNanos = NOT_WAITING;
+    backoffNanos = 0;
+    if (local.isForeign(current.getPeer())) {
+      setDown(true);
+      listener.onForeignCluster(address, current.getPeer().getClusterId());
+    } else {
+      listener.onFrame(current.getPeer(), frame);
+      setDown(false);
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    channel = null;
+    redialNanos = local.getUptimeNanos() + backoffNanos;
+    backoffNanos = Math.clamp(2 * backoffNanos, LocalBroker.TICK_NANOS, MAX_BACKOFF_NANOS);
+    setDown(true);
+  }
+
+  private void dialAndProbe() {
+    dial().send(PeerFrame.getDefaultInstance());
+  }
+
+  private FrameChannel dial() {
+    close();
+    Hello hello =
+        Hello.newBuilder()
+            .setKind(ConnectionKind.PEER_CONTROL)
+            .setClusterId(local.getSender().getClusterId())
+            .setSender(local.getIdentity())
+            .build();
+    dialNanos = local.getUptimeNanos();
+    waitingSinceNanos = dialNanos;
+    channel = new FrameChannel(local, network.connect(local.getLoop(), address, hello, this));
+    return channel;
+  }
+
+  private void setDown(boolean newDown) {
+    if (down != newDown) {
+      down = newDown;
+      listener.onLinkChanged(address, newDown);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.rangelog.broker.cluster.liveness;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The liveness of each registered broker. Direct evidence overrides gossip. It is dropped once
+ * gossip agrees, and renewed by probes while gossip disagrees, so that old gossip never brings back
+ * an earlier incarnation and a quiet link need not stay open.
+ */
+public final class BrokerDirectory {
+  private static final long REVIEW_INTERVAL_NANOS = 250_000_000;
+
+  /** The process that serves a broker's registered disk, or none if {@code serving} is false. */
+  private record Presence(BrokerIdentity identity, boolean serving) {
+    static final Presence NONE = new Presence(BrokerIdentity.getDefaultInstance(), false);
+
+    /** Returns the incarnation that serves {@code diskId}, or 0. */
+    long getServingIncarnation(long diskId) {
+      return serving && identity.getDiskId() == diskId ? identity.getIncarnation() : 0;
+    }
+  }
+
+  private static final class Entry {
+    Registration registration;
+    Presence gossiped = Presence.NONE;
+    @Nullable Presence direct;
+    long directNanos;
+
+    /** Another address than the registered one, from which the registered disk has sent. */
+    @Nullable String movedAddress;
+
+    BrokerLoad load = BrokerLoad.NONE;
+    long incarnation;
+    boolean alive;
+    long changedNanos;
+
+    Entry(Registration registration, long nowNanos) {
+      this.registration = registration;
+      this.changedNanos = nowNanos;
+    }
+
+    String getRegisteredAddress() {
+      return registration.getEndpoint().getAddress();
+    }
+  }
+
+  private final LocalBroker local;
+  private final PeerLinks links;
+  private final Runnable onChange;
+  private final Map<Integer, Entry> entries = new TreeMap<>();
+
+  /**
+   * Creates an empty directory.
+   *
+   * @param onChange runs inline when a broker's liveness, incarnation or registration changes
+   */
+  public BrokerDirectory(LocalBroker local, PeerLinks links, Runnable onChange) {
+    this.local = local;
+    this.links = links;
+    this.onChange = onChange;
+  }
+
+  /** Returns all registered brokers in ID order. */
+  public List<BrokerInfo> getBrokers() {
+    return entries.values().stream()
+        .map(
+            entry ->
+                new BrokerInfo(
+                    entry.registration.getEndpoint(),
+                    entry.registration.getDiskId(),
+                    entry.incarnation,
+                    entry.alive,
+                    entry.load))
+        .toList();
+  }
+
+  public List<Integer> getAliveBrokerIds() {
+    return entries.keySet().stream().filter(this::isAlive).toList();
+  }
+
+  /** Returns the brokers that this process has found down for at least {@code durationNanos}. */
+  public List<Integer> findBrokersDownFor(long durationNanos) {
+    return entries.keySet().stream().filter(id -> isDownFor(id, durationNanos)).toList();
+  }
+
+  public boolean isDownFor(int brokerId, long durationNanos) {
+    Entry entry = entries.get(brokerId);
+    return entry != null
+        && !entry.alive
+        && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
+  }
+
+  public boolean isAlive(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && entry.alive;
+  }
+
+  public boolean isAlive(BrokerIdentity process) {
+    Entry entry = entries.get(process.getBrokerId());
+    return entry != null && entry.alive && entry.incarnation == process.getIncarnation();
+  }
+
+  /** Returns whether the broker has been alive for {@code durationNanos} and is not stopping. */
+  public boolean canLead(int brokerId, long durationNanos) {
+    Entry entry = entries.get(brokerId);
+    return entry != null
+        && entry.alive
+        && !entry.load.draining()
+        && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
+  }
+
+  /** Sends to a registered broker, and drops a frame for any other ID. */
+  public void send(int brokerId, PeerFrame.Builder frame) {
+    Entry entry = entries.get(brokerId);
+    if (entry != null) {
+      links.send(getAddress(entry), frame.setRecipientBrokerId(brokerId));
+    }
+  }
+
+  public void setView(ClusterView view) {
+    for (Registration broker : view.getBrokers()) {
+      Entry entry =
+          entries.computeIfAbsent(
+              broker.getEndpoint().getBrokerId(), _ -> new Entry(broker, local.getUptimeNanos()));
+      if (entry.registration.getDiskId() != broker.getDiskId()) {
+        entry.incarnation = 0;
+        entry.changedNanos = local.getUptimeNanos();
+      }
+      if (!entry.registration.equals(broker)) {
+        entry.movedAddress = null;
+      }
+      entry.registration = broker;
+      update(entry);
+    }
+    onChange.run();
+  }
+
+  /** Notes the sender of any frame, which may be this broker. */
+  public void observeSender(Sender sender) {
+    Entry entry = entries.get(sender.getIdentity().getBrokerId());
+    if (entry == null) {
+      return;
+    }
+    if (!sender.getAddress().equals(entry.getRegisteredAddress())) {
+      if (sender.getIdentity().getDiskId() != entry.registration.getDiskId()) {
+        return;
+      }
+      entry.movedAddress = sender.getAddress();
+    }
+    setDirect(entry, new Presence(sender.getIdentity(), sender.getServing()));
+  }
+
+  /** Notes what SWIM knows. {@code serving} is false unless SWIM holds the broker alive. */
+  public void observeGossip(int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load) {
+    Entry entry = entries.get(brokerId);
+    if (entry != null) {
+      entry.gossiped = new Presence(identity, serving);
+      entry.load = load;
+      update(entry);
+    }
+  }
+
+  /** Notes that a link went down or came back, and returns the brokers behind it. */
+  public List<Integer> onLinkChanged(String address, boolean down) {
+    List<Entry> affected =
+        entries.values().stream().filter(entry -> getAddress(entry).equals(address)).toList();
+    for (Entry entry : affected) {
+      if (down) {
+        setDirect(entry, Presence.NONE);
+      } else {
+        update(entry);
+      }
+    }
+    return affected.stream().map(entry -> entry.registration.getEndpoint().getBrokerId()).toList();
+  }
+
+  public void tick() {
+    if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
+      entries.values().forEach(this::reviewDirectEvidence);
+    }
+  }
+
+  private void reviewDirectEvidence(Entry entry) {
+    Presence direct = entry.direct;
+    if (direct != null
+        && local.getUptimeNanos() - entry.directNanos >= local.getTimeouts().peerTimeoutNanos()) {
+      long diskId = entry.registration.getDiskId();
+      if (direct.getServingIncarnation(diskId) == entry.gossiped.getServingIncarnation(diskId)) {
+        entry.direct = null;
+      } else {
+        links.probe(getAddress(entry));
+      }
+    }
+    update(entry);
+  }
+
+  private void setDirect(Entry entry, Presence presence) {
+    entry.direct = presence;
+    entry.directNanos = local.getUptimeNanos();
+    update(entry);
+  }
+
+  private void update(Entry entry) {
+    Presence presence = entry.direct != null ? entry.direct : entry.gossiped;
+    long incarnation = presence.getServingIncarnation(entry.registration.getDiskId());
+    boolean alive = incarnation != 0 && !links.isDown(getAddress(entry));
+    if (alive != entry.alive || (alive && incarnation != entry.incarnation)) {
+      entry.alive = alive;
+      entry.incarnation = alive ? incarnation : entry.incarnation;
+      entry.changedNanos = local.getUptimeNanos();
+      onChange.run();
+    }
+  }
+
+  /**
+   * The root group needs a moved broker's vote before it can register the move. A copy of a data
+   * directory must not capture the traffic of the original, so the registered address goes first.
+   */
+  private String getAddress(Entry entry) {
+    String registered = entry.getRegisteredAddress();
+    return entry.movedAddress != null && links.isDown(registered) ? entry.movedAddress : registered;
+  }
+}

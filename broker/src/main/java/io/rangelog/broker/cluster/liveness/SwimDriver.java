@@ -1,0 +1,114 @@
+package io.rangelog.broker.cluster.liveness;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.BrokerGossip;
+import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.consensus.proto.SwimMessage;
+import io.rangelog.consensus.swim.MemberState;
+import io.rangelog.consensus.swim.SwimConfig;
+import io.rangelog.consensus.swim.SwimHost;
+import io.rangelog.consensus.swim.SwimMember;
+import io.rangelog.consensus.swim.SwimNode;
+import io.rangelog.protocol.Messages;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs SWIM among the registered brokers, with {@link BrokerGossip} as each member's payload. */
+public final class SwimDriver implements SwimHost {
+  private final LocalBroker local;
+  private final BrokerDirectory directory;
+  private final Consumer<GroupLeader> leaderListener;
+  private final SwimNode node;
+  private BrokerGossip published;
+
+  /** Must be created only once this disk is registered, or it would displace the broker ID's owner. */
+  public SwimDriver(
+      LocalBroker local, BrokerDirectory directory, Consumer<GroupLeader> leaderListener) {
+    this.local = local;
+    this.directory = directory;
+    this.leaderListener = leaderListener;
+    this.published = createGossip(BrokerLoad.NONE, List.of());
+    this.node =
+        new SwimNode(
+            SwimConfig.createDefault(),
+            local.getBrokerId(),
+            published.toByteArray(),
+            local.getLoop()::getMonotonicNanos,
+            local.getLoop().getRandom(),
+            this);
+  }
+
+  public void setView(ClusterView view) {
+    view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
+  }
+
+  /** Publishes this broker's state. A change of anything but the measured load is urgent. */
+  public void publishState(BrokerLoad load, List<GroupLeader> ledGroups) {
+    BrokerGossip gossip = createGossip(load, ledGroups);
+    if (!gossip.equals(published)) {
+      boolean urgent =
+          gossip.getServing() != published.getServing()
+              || load.draining() != published.getLoad().getDraining()
+              || !ledGroups.equals(published.getLedGroupsList());
+      published = gossip;
+      node.updatePayload(gossip.toByteArray(), urgent);
+    }
+    directory.observeGossip(local.getBrokerId(), local.getIdentity(), gossip.getServing(), load);
+    directory.observeSender(local.getSender());
+  }
+
+  public void receive(ByteString message) {
+    node.receive(Messages.parse(SwimMessage.parser(), message.toByteArray()));
+  }
+
+  public void suspect(int brokerId) {
+    node.suspect(brokerId);
+  }
+
+  public void tick() {
+    node.tick();
+  }
+
+  @Override
+  public void send(int brokerId, SwimMessage message) {
+    directory.send(brokerId, PeerFrame.newBuilder().setSwim(message.toByteString()));
+  }
+
+  @Override
+  public void onMemberChanged(SwimMember member, boolean urgent) {
+    BrokerGossip gossip = Messages.parse(BrokerGossip.parser(), member.payload().toByteArray());
+    BrokerGossip.Load load = gossip.getLoad();
+    directory.observeGossip(
+        member.brokerId(),
+        gossip.getIdentity(),
+        gossip.getServing() && member.state() == MemberState.ALIVE,
+        new BrokerLoad(
+            load.getLedRecordsPerSecond(),
+            load.getReplicatedBytesPerSecond(),
+            load.getDeliveredBytesPerSecond(),
+            load.getLedStreamCount(),
+            load.getWriteDelayNanos(),
+            load.getDraining()));
+    gossip.getLedGroupsList().forEach(leaderListener);
+  }
+
+  private BrokerGossip createGossip(BrokerLoad load, List<GroupLeader> ledGroups) {
+    return BrokerGossip.newBuilder()
+        .setIdentity(local.getIdentity())
+        .setServing(local.getSender().getServing())
+        .setLoad(
+            BrokerGossip.Load.newBuilder()
+                .setLedRecordsPerSecond(load.ledRecordsPerSecond())
+                .setReplicatedBytesPerSecond(load.replicatedBytesPerSecond())
+                .setDeliveredBytesPerSecond(load.deliveredBytesPerSecond())
+                .setLedStreamCount(load.ledStreamCount())
+                .setWriteDelayNanos(load.writeDelayNanos())
+                .setDraining(load.draining()))
+        .addAllLedGroups(ledGroups)
+        .build();
+  }
+}

@@ -1,0 +1,72 @@
+package io.rangelog.broker.cluster.registry;
+
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.Registration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of the cluster state, indexed by broker ID. */
+public final class ClusterView {
+  /** The group number of the root group. Topic shards are numbered from 0. */
+  public static final int ROOT_GROUP = -1;
+
+  /** The view of a broker that has no cluster yet. */
+  public static final ClusterView EMPTY = new ClusterView(ClusterState.getDefaultInstance());
+
+  private final ClusterState state;
+  private final Map<Integer, Registration> brokersById = new TreeMap<>();
+
+  public ClusterView(ClusterState state) {
+    this.state = state;
+    for (Registration broker : state.getBrokersList()) {
+      brokersById.put(broker.getEndpoint().getBrokerId(), broker);
+    }
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  public long getClusterId() {
+    return state.getClusterId();
+  }
+
+  public long getVersion() {
+    return state.getVersion();
+  }
+
+  /** Returns the registered brokers in ID order. */
+  public List<Registration> getBrokers() {
+    return state.getBrokersList();
+  }
+
+  public @Nullable Registration findBroker(int brokerId) {
+    return brokersById.get(brokerId);
+  }
+
+  /** Returns the registered disk of {@code brokerId}, or 0. */
+  public long getDiskId(int brokerId) {
+    Registration broker = findBroker(brokerId);
+    return broker == null ? 0 : broker.getDiskId();
+  }
+
+  public boolean isRetired(int brokerId, long diskId) {
+    Registration broker = findBroker(brokerId);
+    return broker != null && broker.getRetiredDiskIdsList().contains(diskId);
+  }
+
+  public int getShardCount() {
+    return Math.max(0, state.getGroupsCount() - 1);
+  }
+
+  public boolean hasGroup(int group) {
+    return group >= ROOT_GROUP && group < state.getGroupsCount() + ROOT_GROUP;
+  }
+
+  /** Returns the brokers that should be the group's members, the preferred leader first. */
+  public List<Integer> getPlacement(int group) {
+    return state.getGroups(group - ROOT_GROUP).getBrokerIdsList();
+  }
+}

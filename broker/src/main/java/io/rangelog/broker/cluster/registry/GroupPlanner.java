@@ -1,0 +1,170 @@
+package io.rangelog.broker.cluster.registry;
+
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.GroupPlacement;
+import io.rangelog.broker.cluster.proto.Registration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Places Raft groups on brokers. It starts from the current placement and moves a member only for a
+ * strict gain: first in rack spread, then in the balance of memberships. Planning its own result
+ * again therefore changes nothing.
+ */
+public final class GroupPlanner {
+  private static final int LARGE_CLUSTER_BROKER_COUNT = 9;
+  private static final int LARGE_GROUP_SIZE = 5;
+  private static final int SMALL_GROUP_SIZE = 3;
+
+  private final List<Integer> aliveBrokerIds;
+  private final Set<Integer> failedBrokerIds;
+  private final int groupSize;
+  private final List<List<Integer>> groups = new ArrayList<>();
+  private final Map<Integer, String> racks = new HashMap<>();
+  private final Map<Integer, Integer> membershipCounts = new HashMap<>();
+
+  private GroupPlanner(ClusterState state, List<Integer> aliveIds, Set<Integer> failedIds) {
+    this.aliveBrokerIds = aliveIds;
+    this.failedBrokerIds = failedIds;
+    this.groupSize =
+        state.getBrokersCount() >= LARGE_CLUSTER_BROKER_COUNT ? LARGE_GROUP_SIZE : SMALL_GROUP_SIZE;
+    for (Registration broker : state.getBrokersList()) {
+      racks.put(broker.getEndpoint().getBrokerId(), broker.getEndpoint().getRack());
+    }
+    for (GroupPlacement placement : state.getGroupsList()) {
+      groups.add(new ArrayList<>(placement.getBrokerIdsList()));
+      placement.getBrokerIdsList().forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
+    }
+  }
+
+  /**
+   * Returns the next placement of each group of {@code state}.
+   *
+   * @param aliveBrokerIds the brokers that may receive a membership, in ID order
+   * @param failedBrokerIds the brokers to replace where a replacement exists
+   */
+  public static List<GroupPlacement> planGroups(
+      ClusterState state, List<Integer> aliveBrokerIds, Set<Integer> failedBrokerIds) {
+    GroupPlanner planner = new GroupPlanner(state, aliveBrokerIds, failedBrokerIds);
+    planner.groups.forEach(planner::fillGroup);
+    planner.balanceMembers();
+    planner.balanceLeaders();
+    return planner.groups.stream()
+        .map(members -> GroupPlacement.newBuilder().addAllBrokerIds(members).build())
+        .toList();
+  }
+
+  /** Returns version 1 of the state of a cluster, given its founders in broker ID order. */
+  public static ClusterState createInitialState(
+      long clusterId, List<Registration> founders, int shardCount) {
+    ClusterState unplaced =
+        ClusterState.newBuilder()
+            .setClusterId(clusterId)
+            .setVersion(1)
+            .addAllBrokers(founders)
+            .addAllGroups(Collections.nCopies(shardCount + 1, GroupPlacement.getDefaultInstance()))
+            .build();
+    List<Integer> brokerIds =
+        founders.stream().map(founder -> founder.getEndpoint().getBrokerId()).toList();
+    return unplaced.toBuilder()
+        .clearGroups()
+        .addAllGroups(planGroups(unplaced, brokerIds, Set.of()))
+        .build();
+  }
+
+  private void fillGroup(List<Integer> members) {
+    while (members.size() < groupSize) {
+      Optional<Integer> candidate = findCandidate(members, members);
+      if (candidate.isEmpty()) {
+        return;
+      }
+      members.add(candidate.get());
+      membershipCounts.merge(candidate.get(), 1, Integer::sum);
+    }
+  }
+
+  /** Terminates because each move lowers (failed members, rack skew, membership skew). */
+  private void balanceMembers() {
+    boolean changed = true;
+    while (changed) {
+      changed = false;
+      for (List<Integer> members : groups) {
+        changed |= replaceOneMember(members);
+      }
+    }
+  }
+
+  private boolean replaceOneMember(List<Integer> members) {
+    // From the end, so that the preferred leader is the last to move.
+    for (int index = members.size() - 1; index >= 0; index--) {
+      int member = members.get(index);
+      List<Integer> others = new ArrayList<>(members);
+      others.remove(index);
+      Integer candidate = findCandidate(members, others).orElse(null);
+      if (candidate != null && isGain(member, candidate, others)) {
+        members.set(index, candidate);
+        membershipCounts.merge(member, -1, Integer::sum);
+        membershipCounts.merge(candidate, 1, Integer::sum);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isGain(int member, int candidate, List<Integer> others) {
+    int rackGain = countInRack(member, others) - countInRack(candidate, others);
+    return failedBrokerIds.contains(member)
+        || rackGain > 0
+        || (rackGain == 0 && getMembershipCount(member) > getMembershipCount(candidate) + 1);
+  }
+
+  private Optional<Integer> findCandidate(List<Integer> excluded, List<Integer> others) {
+    return aliveBrokerIds.stream()
+        .filter(id -> !excluded.contains(id))
+        .min(
+            Comparator.<Integer>comparingInt(id -> countInRack(id, others))
+                .thenComparingInt(this::getMembershipCount));
+  }
+
+  private int countInRack(int brokerId, List<Integer> members) {
+    String rack = racks.getOrDefault(brokerId, "");
+    int count = 0;
+    for (int member : members) {
+      count += rack.equals(racks.get(member)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private int getMembershipCount(int brokerId) {
+    return membershipCounts.getOrDefault(brokerId, 0);
+  }
+
+  private void balanceLeaders() {
+    Map<Integer, Integer> leaderCounts = new HashMap<>();
+    groups.forEach(members -> leaderCounts.merge(members.getFirst(), 1, Integer::sum));
+    Comparator<Integer> byLeaderCount =
+        Comparator.comparingInt(id -> leaderCounts.getOrDefault(id, 0));
+    boolean changed = true;
+    while (changed) {
+      changed = false;
+      for (List<Integer> members : groups) {
+        int leader = members.getFirst();
+        int best =
+            members.stream().filter(aliveBrokerIds::contains).min(byLeaderCount).orElse(leader);
+        int gain = leaderCounts.getOrDefault(leader, 0) - leaderCounts.getOrDefault(best, 0);
+        if (best != leader && (gain > 1 || failedBrokerIds.contains(leader))) {
+          Collections.swap(members, 0, members.indexOf(best));
+          leaderCounts.merge(leader, -1, Integer::sum);
+          leaderCounts.merge(best, 1, Integer::sum);
+          changed = true;
+        }
+      }
+    }
+  }
+}

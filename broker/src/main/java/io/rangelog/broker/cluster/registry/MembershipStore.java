@@ -1,0 +1,159 @@
+package io.rangelog.broker.cluster.registry;
+
+import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.FormedCluster;
+import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.protocol.Messages;
+import io.rangelog.storage.StateLog;
+import java.util.List;
+
+/**
+ * The broker's durable membership: its IDs and its cache of the cluster state. Changes stay in
+ * memory until {@link #startWriting}, so that the sync counter is frozen until then (I8).
+ */
+public final class MembershipStore {
+  private static final String LOG_NAME = "cluster-membership";
+  private static final int FORMAT_VERSION = 1;
+
+  private final LocalBroker local;
+  private final StateLog log;
+  private ClusterView initialView = ClusterView.EMPTY;
+  private ClusterView view = ClusterView.EMPTY;
+  private boolean durable;
+  private boolean diskUnused;
+  private boolean writable;
+  private boolean writing;
+  private long writtenVersion;
+
+  /**
+   * Recovers the membership, and sets the disk ID and cluster of {@code local}.
+   *
+   * @throws MembershipException if the data directory belongs to another broker ID
+   */
+  public MembershipStore(LocalBroker local) {
+    this.local = local;
+    this.log = local.getStorage().openStateLog(LOG_NAME, local.getLoop());
+    this.diskUnused = local.getStorage().isNewDisk();
+    List<byte[]> entries = log.takeRecoveredEntries();
+    if (!entries.isEmpty()) {
+      recover(Messages.parse(LocalMembership.parser(), entries.getLast()));
+    }
+  }
+
+  private void recover(LocalMembership membership) {
+    if (membership.getFormatVersion() != FORMAT_VERSION) {
+      throw new MembershipException(
+          "the data directory has membership format %d, but this broker reads only format %d"
+              .formatted(membership.getFormatVersion(), FORMAT_VERSION));
+    }
+    if (membership.getBrokerId() != local.getBrokerId()) {
+      throw new MembershipException(
+          "the data directory belongs to broker ID %d, but this broker is configured with ID %d"
+              .formatted(membership.getBrokerId(), local.getBrokerId()));
+    }
+    if (membership.getStorageDiskId() == local.getStorage().getDiskId()) {
+      local.setDiskId(membership.getDiskId());
+    }
+    adoptCluster(membership.getCluster());
+    durable = true;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Returns version 1 of the state. */
+  public ClusterView getInitialView() {
+    return initialView;
+  }
+
+  public boolean hasCluster() {
+    return view.getClusterId() != 0;
+  }
+
+  /** Returns whether the broker still belongs to its cluster after a crash. */
+  public boolean isDurable() {
+    return durable;
+  }
+
+  /** Returns whether this process created the disk ID, so that no peer can know its counter. */
+  public boolean isDiskUnused() {
+    return diskUnused;
+  }
+
+  public FormedCluster getCluster() {
+    return FormedCluster.newBuilder()
+        .setInitialState(initialView.getState())
+        .setState(view.getState())
+        .build();
+  }
+
+  public void adoptCluster(FormedCluster cluster) {
+    if (hasCluster()) {
+      throw new IllegalStateException("the broker already has cluster ID " + view.getClusterId());
+    }
+    initialView = new ClusterView(cluster.getInitialState());
+    setState(cluster.getState());
+  }
+
+  /** Caches {@code state} and returns true if it is a newer version of this cluster's state. */
+  public boolean offerState(ClusterState state) {
+    if (!hasCluster()
+        || state.getClusterId() != view.getClusterId()
+        || state.getVersion() <= view.getVersion()) {
+      return false;
+    }
+    setState(state);
+    writeNewerState();
+    return true;
+  }
+
+  /** Makes this broker a new member. Nothing may have been written by this process. */
+  public void replaceDiskId() {
+    if (writable) {
+      throw new IllegalStateException("disk ID " + local.getDiskId() + " is already in use");
+    }
+    local.setDiskId(LocalBroker.createRandomId(local.getLoop()));
+    diskUnused = true;
+  }
+
+  /** Writes the membership, and from then on each newer state. */
+  public void startWriting(Runnable onDurable) {
+    writable = true;
+    write(onDurable);
+  }
+
+  private void setState(ClusterState state) {
+    view = new ClusterView(state);
+    local.setCluster(state.getClusterId(), state.getVersion());
+  }
+
+  private void writeNewerState() {
+    if (writable && !writing && view.getVersion() > writtenVersion) {
+      write(() -> {});
+    }
+  }
+
+  private void write(Runnable onDurable) {
+    writing = true;
+    writtenVersion = view.getVersion();
+    LocalMembership membership =
+        LocalMembership.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setBrokerId(local.getBrokerId())
+            .setStorageDiskId(local.getStorage().getDiskId())
+            .setDiskId(local.getDiskId())
+            .setCluster(getCluster())
+            .build();
+    log.replace(
+        List.of(membership.toByteArray()),
+        () -> {
+          writing = false;
+          durable = true;
+          onDurable.run();
+          writeNewerState();
+        });
+  }
+}

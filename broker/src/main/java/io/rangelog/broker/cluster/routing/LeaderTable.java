@@ -1,0 +1,131 @@
+package io.rangelog.broker.cluster.routing;
+
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.LeaderRequest;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.MembershipStore;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The latest known leader of each Raft group. */
+public final class LeaderTable {
+  private static final long REQUEST_INTERVAL_NANOS = 100_000_000;
+  private static final Comparator<GroupLeader> AGE_ORDER =
+      Comparator.comparingLong(GroupLeader::getTerm).thenComparingLong(GroupLeader::getRevision);
+
+  private final LocalBroker local;
+  private final PeerLinks links;
+  private final MembershipStore store;
+  private final BrokerDirectory directory;
+  private final Runnable onChange;
+  private final Map<Integer, GroupLeader> leadersByGroup = new TreeMap<>();
+  private final Map<Integer, Long> nextRequestNanosByGroup = new HashMap<>();
+  private long lastRevision;
+
+  public LeaderTable(
+      LocalBroker local,
+      PeerLinks links,
+      MembershipStore store,
+      BrokerDirectory directory,
+      Runnable onChange) {
+    this.local = local;
+    this.links = links;
+    this.store = store;
+    this.directory = directory;
+    this.onChange = onChange;
+  }
+
+  /** Returns the group's leader if it is believed to be alive. */
+  public @Nullable GroupLeader findLeader(int group) {
+    GroupLeader hint = leadersByGroup.get(group);
+    return hint != null && !hint.getResigned() && directory.isAlive(hint.getLeader()) ? hint : null;
+  }
+
+  /** Like {@link #findLeader}, but asks the group's members if no leader is known. */
+  public @Nullable GroupLeader findOrRequestLeader(int group) {
+    GroupLeader leader = findLeader(group);
+    long now = local.getUptimeNanos();
+    if (leader == null && now >= nextRequestNanosByGroup.getOrDefault(group, 0L)) {
+      nextRequestNanosByGroup.put(group, now + REQUEST_INTERVAL_NANOS);
+      Set<Integer> brokerIds = new TreeSet<>(store.getView().getPlacement(group));
+      brokerIds.addAll(getVoterIds(group));
+      LeaderRequest request = LeaderRequest.newBuilder().setGroup(group).build();
+      brokerIds.forEach(id -> directory.send(id, PeerFrame.newBuilder().setLeaderRequest(request)));
+    }
+    return leader;
+  }
+
+  public void send(GroupLeader leader, LeaderMessage message) {
+    directory.send(
+        leader.getLeader().getBrokerId(), PeerFrame.newBuilder().setLeaderMessage(message));
+  }
+
+  /** Returns the voters that the latest leader announced, or else the group's placement. */
+  public List<Integer> getVoterIds(int group) {
+    GroupLeader hint = leadersByGroup.get(group);
+    return hint != null ? hint.getVoterBrokerIdsList() : store.getView().getPlacement(group);
+  }
+
+  /** Returns the hints about this process that no later leader has superseded. */
+  public List<GroupLeader> getOwnHints() {
+    return leadersByGroup.values().stream()
+        .filter(hint -> hint.getLeader().equals(local.getIdentity()))
+        .toList();
+  }
+
+  public void offerHint(GroupLeader hint) {
+    GroupLeader known = leadersByGroup.get(hint.getGroup());
+    if (store.getView().hasGroup(hint.getGroup())
+        && (known == null || AGE_ORDER.compare(hint, known) > 0)) {
+      leadersByGroup.put(hint.getGroup(), hint);
+      onChange.run();
+    }
+  }
+
+  /** Tells a broker that asked, or that sent to the wrong broker, what this one knows. */
+  public void sendHint(Sender recipient, int group) {
+    GroupLeader hint = leadersByGroup.get(group);
+    if (hint != null) {
+      links.send(recipient.getAddress(), PeerFrame.newBuilder().setGroupLeader(hint));
+    }
+  }
+
+  /** Records the state of this broker's own leadership, which gossip then spreads. */
+  public void setOwnHint(int group, long term, boolean resigned, List<Integer> voterIds) {
+    offerHint(
+        GroupLeader.newBuilder()
+            .setGroup(group)
+            .setTerm(term)
+            .setRevision(++lastRevision)
+            .setLeader(local.getIdentity())
+            .setResigned(resigned)
+            .addAllVoterBrokerIds(voterIds)
+            .build());
+  }
+
+  /**
+   * Sends the group's hint to every broker, because recoveries wait for their reports. The
+   * acknowledgements also give a new coordinator direct evidence about each broker.
+   */
+  public void broadcastHint(int group) {
+    GroupLeader hint = leadersByGroup.get(group);
+    for (Registration broker : store.getView().getBrokers()) {
+      if (hint != null && !broker.getAbsent()) {
+        directory.send(
+            broker.getEndpoint().getBrokerId(), PeerFrame.newBuilder().setGroupLeader(hint));
+      }
+    }
+  }
+}

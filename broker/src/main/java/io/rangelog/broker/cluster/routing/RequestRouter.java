@@ -1,0 +1,172 @@
+package io.rangelog.broker.cluster.routing;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Forwards each client request, at most once, to the coordinator of its target's shard. */
+public final class RequestRouter {
+  /** Covers an election after a crash, so that most clients need not retry. */
+  private static final long LEADER_TIMEOUT_NANOS = 300_000_000;
+
+  private static final long RESPONSE_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+  private static final long MAX_PENDING_BYTES = 32 << 20;
+
+  /** Added to the size of each request, so that the byte limit also bounds their count. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  private static final class Call {
+    final LeaderMessage message;
+    final Consumer<ControlResponse> responder;
+    final long createdNanos;
+
+    /** The term of the leader that has received the request, or 0. */
+    long sentTerm;
+
+    Call(LeaderMessage message, Consumer<ControlResponse> responder, long createdNanos) {
+      this.message = message;
+      this.responder = responder;
+      this.createdNanos = createdNanos;
+    }
+
+    long getSizeBytes() {
+      return (long) message.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    }
+  }
+
+  private final LocalBroker local;
+  private final MembershipStore store;
+  private final BrokerDirectory directory;
+  private final LeaderTable leaders;
+  private final Map<Long, Call> callsById = new LinkedHashMap<>();
+  private long pendingBytes;
+
+  /** Starts at random, so that a response to a previous process matches no call. */
+  private long lastCallId;
+
+  public RequestRouter(
+      LocalBroker local, MembershipStore store, BrokerDirectory directory, LeaderTable leaders) {
+    this.local = local;
+    this.store = store;
+    this.directory = directory;
+    this.leaders = leaders;
+    this.lastCallId = LocalBroker.createRandomId(local.getLoop());
+  }
+
+  /** Calls {@code responder} exactly once, possibly inline. The caller sets the request ID. */
+  public void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    int shardCount = store.getView().getShardCount();
+    int shard =
+        switch (request.getTargetCase()) {
+          case TOPIC_NAME -> ShardIds.getShardOfTopic(request.getTopicName(), shardCount);
+          case TOPIC_ID -> ShardIds.getShard(request.getTopicId());
+          case SHARD -> request.getShard();
+          case TARGET_NOT_SET -> -1;
+        };
+    if (request.hasGetClusterStatus()) {
+      responder.accept(ControlResponse.newBuilder().setClusterStatus(createStatus()).build());
+    } else if (request.hasTopicId() && shard >= shardCount) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.TOPIC_NOT_FOUND, "no topic has ID %x".formatted(request.getTopicId())));
+    } else if (shard < 0 || shard >= shardCount) {
+      responder.accept(
+          createInvalid("the target must be a topic, or a shard from 0 to " + (shardCount - 1)));
+    } else if (request.getBodyCase() == ControlRequest.BodyCase.BODY_NOT_SET) {
+      responder.accept(createInvalid("the request has no body that this broker knows"));
+    } else if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+      responder.accept(createInvalid("the request exceeds " + MAX_REQUEST_BYTES + " bytes"));
+    } else if (pendingBytes > MAX_PENDING_BYTES) {
+      responder.accept(Failures.createUnavailable(shard, "is behind too many pending requests"));
+    } else {
+      startCall(shard, request, responder);
+    }
+  }
+
+  public void onResponse(ControlResponse response) {
+    completeCall(response.getRequestId(), response);
+  }
+
+  /** Called on each tick, and whenever a leader may have changed. */
+  public void advance() {
+    List.copyOf(callsById.values()).forEach(this::advanceCall);
+  }
+
+  private void startCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {
+    LeaderMessage message =
+        LeaderMessage.newBuilder()
+            .setGroup(shard)
+            .setRequest(request.toBuilder().setRequestId(++lastCallId))
+            .build();
+    Call call = new Call(message, responder, local.getUptimeNanos());
+    callsById.put(lastCallId, call);
+    pendingBytes += call.getSizeBytes();
+    advanceCall(call);
+  }
+
+  private void advanceCall(Call call) {
+    GroupLeader leader = leaders.findOrRequestLeader(call.message.getGroup());
+    long ageNanos = local.getUptimeNanos() - call.createdNanos;
+    if (call.sentTerm != 0) {
+      if (leader == null || leader.getTerm() != call.sentTerm) {
+        failCall(call, "lost its coordinator during the request");
+      } else if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
+        failCall(call, "did not answer within " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
+      }
+    } else if (leader != null) {
+      call.sentTerm = leader.getTerm();
+      leaders.send(leader, call.message);
+    } else if (ageNanos >= LEADER_TIMEOUT_NANOS) {
+      failCall(call, "has no reachable coordinator");
+    }
+  }
+
+  private void failCall(Call call, String reason) {
+    completeCall(
+        call.message.getRequest().getRequestId(),
+        Failures.createUnavailable(call.message.getGroup(), reason));
+  }
+
+  private void completeCall(long callId, ControlResponse response) {
+    Call call = callsById.remove(callId);
+    if (call != null) {
+      pendingBytes -= call.getSizeBytes();
+      call.responder.accept(response);
+    }
+  }
+
+  private ClusterStatus createStatus() {
+    ClusterView view = store.getView();
+    ClusterStatus.Builder status = ClusterStatus.newBuilder().setClusterId(view.getClusterId());
+    for (BrokerInfo broker : directory.getBrokers()) {
+      status.addBrokersBuilder().setEndpoint(broker.endpoint()).setAlive(broker.alive());
+    }
+    for (int shard = 0; shard < view.getShardCount(); shard++) {
+      ClusterStatus.Shard.Builder entry = status.addShardsBuilder().setShard(shard);
+      entry.addAllMemberBrokerIds(leaders.getVoterIds(shard));
+      GroupLeader leader = leaders.findOrRequestLeader(shard);
+      if (leader != null) {
+        entry.setCoordinatorBrokerId(leader.getLeader().getBrokerId());
+      }
+    }
+    return status.build();
+  }
+
+  private static ControlResponse createInvalid(String message) {
+    return Failures.createResponse(StatusCode.INVALID_ARGUMENT, message);
+  }
+}
