@@ -16,6 +16,12 @@ public record BrokerLoad(
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false);
 
   public BrokerLoad withDraining() {
- return new BrokerLoad(ledRecordsPerSecond, replicatedBytesPerSecond, deliveredBytesPerSecond, ledStreamCount, writeDelayNanos, true);
-}
+    return new BrokerLoad(
+        ledRecordsPerSecond,
+        replicatedBytesPerSecond,
+        deliveredBytesPerSecond,
+        ledStreamCount,
+        writeDelayNanos,
+        true);
+  }
 }

@@ -94,7 +94,7 @@ final class ControlLoopState implements PeerLinks.Listener {
       discovery.observeSender(sender);
       stateSync.observeVersion(sender, frame.getStateVersion());
     }
-    if (sender.getIdentity().getBrokerId() != local.getBrokerId()) {
+    if (sender.getIdentity().getDiskId() != local.getDiskId()) {
       directory.observeSender(sender);
     }
     if (!frame.hasRecipientBrokerId() || frame.getRecipientBrokerId() == local.getBrokerId()) {

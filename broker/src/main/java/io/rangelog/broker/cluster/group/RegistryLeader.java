@@ -86,7 +86,7 @@ final class RegistryLeader implements GroupService.Role {
       next.addRetiredDiskIds(previous.getDiskId());
     }
     next.setEndpoint(request.getEndpoint()).setDiskId(request.getDiskId()).setAbsent(false);
-    if (!next.build().equals(previous)) {
+    if (previous == null || !next.build().equals(previous)) {
       LOG.info(
           "Registering broker {} at {} with disk {}",
           brokerId,
@@ -144,7 +144,9 @@ final class RegistryLeader implements GroupService.Role {
               broker.getAbsent()
                   ? !directory.isAlive(brokerId)
                   : directory.isDownFor(brokerId, timeoutNanos);
-          return absent == broker.getAbsent() ? broker : broker.toBuilder().setAbsent(absent).build();
+          return absent == broker.getAbsent()
+              ? broker
+              : broker.toBuilder().setAbsent(absent).build();
         });
   }
 

@@ -9,7 +9,9 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.Network;
 import org.jspecify.annotations.Nullable;
 
-/** The successive connections to one address. A link is down until a frame is acknowledged again. */
+/**
+ * The successive connections to one address. A link is down until a frame is acknowledged again.
+ */
 final class OutboundLink implements ConnectionHandler {
   /** TCP would otherwise retransmit with a backoff of minutes after a partition has healed. */
   private static final long SILENT_REDIAL_NANOS = 2_000_000_000;

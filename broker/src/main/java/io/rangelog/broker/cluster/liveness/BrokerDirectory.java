@@ -64,7 +64,8 @@ public final class BrokerDirectory {
   /**
    * Creates an empty directory.
    *
-   * @param onChange runs inline when a broker's liveness, incarnation or registration changes
+   * @param onChange requests a later reaction to a change of a broker's liveness, incarnation,
+   *     draining flag or registration
    */
   public BrokerDirectory(LocalBroker local, PeerLinks links, Runnable onChange) {
     this.local = local;
@@ -163,10 +164,14 @@ public final class BrokerDirectory {
   }
 
   /** Notes what SWIM knows. {@code serving} is false unless SWIM holds the broker alive. */
-  public void observeGossip(int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load) {
+  public void observeGossip(
+      int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load) {
     Entry entry = entries.get(brokerId);
     if (entry != null) {
       entry.gossiped = new Presence(identity, serving);
+      if (load.draining() != entry.load.draining()) {
+        onChange.run();
+      }
       entry.load = load;
       update(entry);
     }

@@ -25,7 +25,9 @@ public final class SwimDriver implements SwimHost {
   private final SwimNode node;
   private BrokerGossip published;
 
-  /** Must be created only once this disk is registered, or it would displace the broker ID's owner. */
+  /**
+   * Must be created only once this disk is registered, or it would displace the broker ID's owner.
+   */
   public SwimDriver(
       LocalBroker local, BrokerDirectory directory, Consumer<GroupLeader> leaderListener) {
     this.local = local;

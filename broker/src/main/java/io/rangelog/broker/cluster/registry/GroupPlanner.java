@@ -105,7 +105,7 @@ public final class GroupPlanner {
     for (int index = members.size() - 1; index >= 0; index--) {
       int member = members.get(index);
       List<Integer> others = new ArrayList<>(members);
-      others.remove(index);
+      others.remove(/* index */ index);
       Integer candidate = findCandidate(members, others).orElse(null);
       if (candidate != null && isGain(member, candidate, others)) {
         members.set(index, candidate);

@@ -1,0 +1,228 @@
+package io.rangelog.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.simulated.FrameInterceptor;
+import io.rangelog.simulated.SimulatedDisk;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormationTest {
+  private static TestCluster createCluster(long seed, int founderCount) {
+    return new TestCluster(seed, founderCount, 2, ClusterTimeouts.createDefault());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 90})
+  void formsAndRestartsFromDisk(int founderCount) {
+    TestCluster cluster =
+        new TestCluster(1, founderCount, 16, ClusterTimeouts.createDefault()).startAll();
+    cluster.writeName(cluster.brokers.getLast(), "parcels");
+    long clusterId = cluster.getBroker(0).clusterId;
+    List<Long> diskIds = cluster.brokers.stream().map(b -> b.identity.getDiskId()).toList();
+
+    cluster.brokers.forEach(TestBroker::losePower);
+    cluster.startAll();
+
+    assertThat(cluster.getBroker(0).clusterId).isEqualTo(clusterId);
+    assertThat(cluster.brokers).map(b -> b.identity.getDiskId()).isEqualTo(diskIds);
+    assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
+  }
+
+  @Test
+  void waitsForAllFounders() {
+    TestCluster cluster = createCluster(1, 3);
+    cluster.getBroker(0).startProcess();
+    cluster.getBroker(1).startProcess();
+    cluster.runFor(20_000);
+    assertThat(cluster.brokers).noneMatch(TestBroker::isServing);
+    assertThat(cluster.callBroker(cluster.getBroker(0), TestCluster.createWrite("a")).getFailure())
+        .satisfies(failure -> assertThat(failure.getCode()).isEqualTo(StatusCode.UNAVAILABLE))
+        .satisfies(failure -> assertThat(failure.getMessage()).contains("seeds"));
+    cluster.startAll();
+  }
+
+  @Test
+  void foundersWithDifferentSeedListsFormNoSecondCluster() {
+    TestCluster cluster = createCluster(1, 2);
+    TestBroker second = cluster.getBroker(1);
+    String address = TestCluster.getAddress(1);
+    second.config = ClusterConfig.createDefault(1, "rack-1", address, List.of(address));
+    cluster.startAll();
+    assertThat(cluster.getStatus(second).getShardsCount()).isEqualTo(16);
+  }
+
+  @Test
+  void crashesDuringFormationLeaveOneCluster() {
+    for (long seed = 0; seed < 60; seed++) {
+      TestCluster cluster = createCluster(seed, seed % 2 == 0 ? 3 : 5);
+      RandomGenerator random = cluster.scheduler.splitRandom();
+      cluster.brokers.forEach(broker -> broker.disk.setSyncDelayNanos(TestCluster.toNanos(20)));
+      cluster.brokers.forEach(TestBroker::startProcess);
+      int wipedIndex = random.nextInt(2);
+      for (int faultCount = 0; faultCount < 8; faultCount++) {
+        cluster.runFor(random.nextInt(120));
+        TestBroker broker = cluster.getBroker(random.nextInt(cluster.brokers.size()));
+        if (random.nextBoolean()) {
+          broker.crash();
+        } else {
+          broker.losePower();
+        }
+        if (broker.getBrokerId() == wipedIndex && random.nextBoolean()) {
+          broker.disk.wipe();
+        }
+        broker.startProcess();
+      }
+      cluster.waitUntilHealthy(15_000);
+    }
+  }
+
+  @Test
+  void ignoresDelayedOfferOfWipedProposer() {
+    TestCluster cluster = createCluster(1, 3);
+    TestBroker proposer = cluster.getBroker(0);
+    cluster.network.setInterceptor(
+        frame ->
+            frame.type() == FrameType.PEER_CONTROL
+                    && Messages.parse(PeerFrame.parser(), frame.payload())
+                        .getDiscoveryResponse()
+                        .hasCluster()
+                ? FrameInterceptor.Action.HOLD
+                : FrameInterceptor.Action.DELIVER);
+    cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.waitUntil(proposer::isServing, 1_000);
+    cluster.runFor(200);
+    long firstClusterId = proposer.clusterId;
+
+    proposer.losePower();
+    proposer.disk.wipe();
+    proposer.startProcess();
+    cluster.waitUntil(proposer::isServing, 10_000);
+    cluster.network.setInterceptor(null);
+
+    cluster.waitUntilHealthy(10_000);
+    assertThat(proposer.clusterId).isNotEqualTo(firstClusterId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void wipedFirstSeedJoinsExistingCluster(int founderCount) {
+    TestCluster cluster = createCluster(1, founderCount);
+    while (cluster.brokers.size() < 3) {
+      cluster.addBroker(cluster.brokers.size());
+    }
+    cluster.startAll();
+    cluster.waitForStatus(
+        status -> status.getShardsList().stream().allMatch(s -> s.getMemberBrokerIdsCount() == 3),
+        5_000);
+    TestBroker seed = cluster.getBroker(0);
+    cluster.writeName(seed, "parcels");
+    long clusterId = seed.clusterId;
+
+    seed.crash();
+    seed.disk.wipe();
+    cluster.runFor(10_000);
+    cluster.startAll();
+    cluster.runFor(2_000);
+    // The new member must have replaced the old one, or this would leave no majority.
+    cluster.getBroker(1).crash();
+    cluster.waitUntilHealthy(5_000);
+
+    assertThat(seed.clusterId).isEqualTo(clusterId);
+    assertThat(cluster.readNames(seed)).containsExactly("parcels");
+  }
+
+  @Test
+  void clusterRestartsOnNewAddresses() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.writeName(cluster.getBroker(0), "parcels");
+    List<String> seeds = cluster.brokers.stream().map(broker -> broker.host + ":7500").toList();
+    for (TestBroker broker : cluster.brokers) {
+      broker.crash();
+      int brokerId = broker.getBrokerId();
+      broker.config = ClusterConfig.createDefault(brokerId, "rack", seeds.get(brokerId), seeds);
+    }
+    cluster.startAll();
+    cluster.waitForStatus(
+        status ->
+            status.getBrokersList().stream()
+                .map(ClusterStatus.Broker::getEndpoint)
+                .allMatch(endpoint -> seeds.contains(endpoint.getAddress())),
+        5_000);
+    assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
+  }
+
+  @Test
+  void refusesFoundersWithOneBrokerId() {
+    TestCluster cluster = createCluster(1, 3);
+    cluster.getBroker(2).config =
+        ClusterConfig.createDefault(1, "rack-2", TestCluster.getAddress(2), cluster.seeds);
+    cluster.brokers.forEach(TestBroker::startProcess);
+    assertThatThrownBy(() -> cluster.runFor(2_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("both have broker ID 1");
+  }
+
+  @Test
+  void refusesJoinerWithBrokerIdInUse() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker duplicate = cluster.addBroker(1);
+    duplicate.startProcess();
+    assertThatThrownBy(() -> cluster.runFor(10_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("broker ID 1 is in use by the running broker at host-1:7400");
+    assertThat(cluster.scheduler.getCurrentLoop().getProcess()).isSameAs(duplicate.process);
+    duplicate.crash();
+    cluster.waitUntilHealthy(1_000);
+  }
+
+  @Test
+  void newHostTakesOverBrokerIdAfterWitnessTimeout() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.getBroker(1).losePower();
+    TestBroker successor = cluster.addBroker(1);
+    successor.startProcess();
+    cluster.runFor(25_000);
+    assertThat(successor.isServing()).isFalse();
+    cluster.waitUntilHealthy(10_000);
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherBroker() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.getBroker(1).crash();
+    cluster.getBroker(2).crash();
+    cluster.getBroker(1).disk = cluster.getBroker(2).disk;
+    cluster.getBroker(1).startProcess();
+    assertThatThrownBy(() -> cluster.runFor(1_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("belongs to broker ID 2, but this broker is configured with ID 1");
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherCluster() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker broker = cluster.getBroker(2);
+    cluster.brokers.forEach(TestBroker::crash);
+    SimulatedDisk.Snapshot foreignDisk = broker.disk.takeSnapshot();
+    cluster.brokers.forEach(other -> other.disk.wipe());
+    cluster.startAll();
+
+    broker.crash();
+    broker.disk.restoreSnapshot(foreignDisk);
+    broker.startProcess();
+    assertThatThrownBy(() -> cluster.runFor(2_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("the data directory belongs to cluster");
+    assertThat(cluster.scheduler.getCurrentLoop().getProcess()).isSameAs(broker.process);
+  }
+}

@@ -1,0 +1,122 @@
+package io.rangelog.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.Storage;
+import io.rangelog.storage.StorageConfig;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One host with its disk, and the current process on it: a real control plane, fakes above it. */
+final class TestBroker implements DataPlane {
+  private final TestCluster cluster;
+  final String host;
+  ClusterConfig config;
+  SimulatedDisk disk;
+  SimulatedProcess process;
+  Storage storage;
+  ClusterNode node;
+  final Map<Integer, FakeShard> shards = new TreeMap<>();
+  long clusterId;
+
+  /** Null until the data plane of the current process has been started. */
+  BrokerIdentity identity;
+
+  ControlPlane controlPlane;
+  BrokerLoad load = BrokerLoad.NONE;
+  int commandCount;
+
+  TestBroker(TestCluster cluster, String host, ClusterConfig config) {
+    this.cluster = cluster;
+    this.host = host;
+    this.config = config;
+    this.disk = new SimulatedDisk(cluster.scheduler.splitRandom());
+  }
+
+  int getBrokerId() {
+    return config.brokerId();
+  }
+
+  boolean isRunning() {
+    return process != null && process.isAlive();
+  }
+
+  boolean isServing() {
+    return isRunning() && identity != null;
+  }
+
+  void startProcess() {
+    assertThat(isRunning()).isFalse();
+    identity = null;
+    shards.clear();
+    process = cluster.scheduler.createProcess(host);
+    EventLoop dataLoop = process.createLoop("data");
+    storage =
+        LogStorage.open(
+            StorageConfig.createForSimulation(16),
+            disk.mount(
+                dataLoop,
+                error -> {
+                  throw new AssertionError(error);
+                }),
+            dataLoop);
+    Network network = cluster.network.attach(process);
+    node =
+        new ClusterNode(
+            config, process.createLoop("control"), network, storage, this, this::createShard);
+    network.listen(config.listenAddress(), node::admit);
+    node.start();
+  }
+
+  void crash() {
+    process.crash();
+    disk.crashProcess();
+  }
+
+  void losePower() {
+    process.losePower();
+    disk.losePower();
+  }
+
+  void restartProcess() {
+    crash();
+    startProcess();
+  }
+
+  void sendReport(int shard) {
+    controlPlane.sendReports(shard, StreamReports.newBuilder().setSender(identity).build());
+  }
+
+  @Override
+  public void start(long newClusterId, BrokerIdentity newIdentity, ControlPlane newControlPlane) {
+    assertThat(identity).isNull();
+    clusterId = newClusterId;
+    identity = newIdentity;
+    controlPlane = newControlPlane;
+  }
+
+  @Override
+  public void onCommands(StreamCommands commands) {
+    assertThat(identity).isNotNull();
+    commandCount++;
+  }
+
+  @Override
+  public BrokerLoad getLoad() {
+    return load;
+  }
+
+  private FakeShard createShard(int shard) {
+    FakeShard stateMachine = new FakeShard(cluster.getHistory(shard));
+    assertThat(shards.put(shard, stateMachine)).isNull();
+    return stateMachine;
+  }
+}
