@@ -25,4 +25,19 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../scenarios</directory>
+        <targetPath>io/rangelog/bench</targetPath>
+        <includes>
+          <include>demo.json</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,8 +1,18 @@
 package io.rangelog.bench;
 
+import io.rangelog.bench.driver.RangelogDriver;
+import io.rangelog.bench.driver.TemporaryCluster;
+import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.run.ProgressPrinter;
+import io.rangelog.bench.run.ScenarioRun;
+import io.rangelog.bench.scenario.Scenario;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of {@code rangelog bench run}. */
@@ -24,7 +34,76 @@ public final class BenchRunner {
       PrintStream out,
       PrintStream progress)
       throws IOException, InterruptedException {
-    progress.println("The load generator is not implemented yet.");
-    return false;
+    if (!Files.isReadable(scenarioFile) || Files.isDirectory(scenarioFile)) {
+      throw new IllegalArgumentException("scenario " + scenarioFile + " is not a readable file");
+    }
+    Scenario scenario = Scenario.parse(Files.readString(scenarioFile), scenarioFile.toString());
+    if (bootstrap != null && scenario.schedule().needsLocalCluster()) {
+      throw new IllegalArgumentException(
+          scenarioFile + ": kill, restart, pause and join events cannot run with --bootstrap");
+    }
+    if (reportFile != null) {
+      // Fails before the run if the path is not writable, and leaves no earlier report behind.
+      Files.writeString(reportFile, "");
+    }
+    ProgressPrinter printer = new ProgressPrinter(progress);
+    Report report =
+        bootstrap == null
+            ? runOnLocalCluster(scenario, printer)
+            : runOnExistingCluster(scenario, bootstrap, printer);
+    printer.printSummary(report);
+    if (reportFile == null) {
+      out.println(report.formatJson());
+    } else {
+      Files.writeString(reportFile, report.formatJson() + "\n");
+    }
+    return report.violationCount() == 0;
+  }
+
+  static Report runOnLocalCluster(Scenario scenario, ProgressPrinter progress)
+      throws IOException, InterruptedException {
+    progress.printMessage("Starting " + scenario.cluster().brokerCount() + " brokers");
+    TemporaryCluster cluster = new TemporaryCluster(scenario.cluster());
+    try (Cleanup _ = Cleanup.register(cluster::close);
+        RangelogDriver driver = new RangelogDriver(cluster.startBrokers(), scenario, "")) {
+      Report report = new ScenarioRun(scenario, driver, cluster, progress).run();
+      if (report.violationCount() > 0) {
+        progress.printMessage("The brokers' logs are in " + cluster.saveLogs());
+      }
+      return report;
+    }
+  }
+
+  private static Report runOnExistingCluster(
+      Scenario scenario, String bootstrap, ProgressPrinter progress)
+      throws IOException, InterruptedException {
+    String topicSuffix = String.format("-bench-%08x", ThreadLocalRandom.current().nextInt());
+    try (RangelogDriver driver = new RangelogDriver(bootstrap, scenario, topicSuffix);
+        Cleanup _ = Cleanup.register(() -> driver.deleteTopics(progress::printMessage))) {
+      return new ScenarioRun(scenario, driver, null, progress).run();
+    }
+  }
+
+  /** Runs an idempotent action on close, or when the JVM shuts down before that. */
+  private record Cleanup(Closeable action, Thread hook) implements AutoCloseable {
+    static Cleanup register(Closeable action) {
+      Runnable task =
+          () -> {
+            try {
+              action.close();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      Thread hook = new Thread(task, "bench-cleanup");
+      Runtime.getRuntime().addShutdownHook(hook);
+      return new Cleanup(action, hook);
+    }
+
+    @Override
+    public void close() throws IOException {
+      action.close();
+      Runtime.getRuntime().removeShutdownHook(hook);
+    }
   }
 }

@@ -1,0 +1,197 @@
+package io.rangelog.bench.check;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.rangelog.bench.check.Violations.Kind;
+import io.rangelog.bench.driver.RecordBytes;
+import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the deliveries of one worker. Its state outlives the worker's restarts, so an inexact
+ * resume shows as a duplicate or a loss. Callers synchronize on it, once per batch.
+ */
+public final class DeliveryChecker {
+  private static final int MAX_GAP_COUNT = 1 << 14;
+  private static final int MAX_SUSPICION_COUNT = 1 << 12;
+
+  /** What the worker has received of one lane. */
+  static final class LaneProgress {
+    final Lane lane;
+    final long excludedBelow;
+    final long requiredFrom;
+    // Includes the sequences below excludedBelow.
+    final SequenceSet delivered;
+    // Only a record below this sequence can be the late side of an inversion.
+    private long highestGapSequence;
+
+    private LaneProgress(Lane lane, long excludedBelow, long requiredFrom) {
+      this.lane = lane;
+      this.excludedBelow = excludedBelow;
+      this.requiredFrom = requiredFrom;
+      this.delivered = SequenceSet.createBelow(excludedBelow);
+    }
+  }
+
+  private record LaneKey(int laneId, String key) {}
+
+  /** A violation if the record was acknowledged; a failed send has no promised position. */
+  private record Suspicion(Lane lane, long sequence, Kind kind, String description) {}
+
+  private final String workerName;
+  private final int firstLaneId;
+  private final @Nullable LaneProgress[] progressByLane;
+  private final List<LaneProgress> ownLanes = new ArrayList<>();
+  private final Violations violations;
+  // The highest sequence of each key that arrived without its predecessor. In any inversion, some
+  // record after the late one arrived that way, so these are the only keys that need state.
+  private final SequencedMap<LaneKey, Long> gaps = new LinkedHashMap<>();
+  private final List<Suspicion> suspicions = new ArrayList<>();
+  private long skippedCheckCount;
+  private long deliveryCount;
+  private String lastResume = "never restarted";
+
+  public DeliveryChecker(
+      String workerName,
+      TopicLedger ledger,
+      IntervalSet keyHashes,
+      StartBounds bounds,
+      Violations violations) {
+    this.workerName = workerName;
+    this.firstLaneId = ledger.getFirstLaneId();
+    this.violations = violations;
+    progressByLane = new LaneProgress[ledger.getLaneCount()];
+    for (int i = 0; i < progressByLane.length; i++) {
+      Lane lane = ledger.getLanes().get(i);
+      if (keyHashes.contains(lane.getCell().first())) {
+        ownLanes.add(new LaneProgress(lane, bounds.getExcludedBelow(i), bounds.getRequiredFrom(i)));
+        progressByLane[i] = ownLanes.getLast();
+      }
+    }
+  }
+
+  /** Checks a record for which {@code stamp} was just read successfully. */
+  public void checkDelivery(Stamp stamp, RecordBytes record) {
+    deliveryCount++;
+    int laneIndex = stamp.getLaneId() - firstLaneId;
+    LaneProgress progress =
+        laneIndex >= 0 && laneIndex < progressByLane.length ? progressByLane[laneIndex] : null;
+    if (progress == null) {
+      violations.add(Kind.OUTSIDE_SLICE, () -> describeDelivery(stamp, record));
+      return;
+    }
+    long sequence = stamp.getSequence();
+    if (!progress.delivered.add(sequence)) {
+      if (sequence < progress.excludedBelow) {
+        addSuspicion(progress, Kind.BEFORE_START, stamp, record, "from before its start position");
+      } else {
+        violations.add(Kind.DUPLICATE, () -> describeDelivery(stamp, record));
+      }
+      return;
+    }
+    if (sequence < progress.highestGapSequence) {
+      Long laterSequence = gaps.get(createLaneKey(stamp, record));
+      if (laterSequence != null && laterSequence > sequence) {
+        addSuspicion(
+            progress,
+            Kind.OUT_OF_ORDER,
+            stamp,
+            record,
+            "after the key's sequence " + laterSequence);
+      }
+    }
+    long predecessor = stamp.getPredecessor();
+    if (predecessor != Stamp.NO_PREDECESSOR && !progress.delivered.contains(predecessor)) {
+      addGap(progress, stamp, record);
+    }
+  }
+
+  /** Reports a record whose stamp could not be read. */
+  public void reportCorruption(RecordBytes record) {
+    deliveryCount++;
+    violations.add(
+        Kind.CORRUPT,
+        () ->
+            String.format(
+                "%s received key \"%s\" with a %d-byte value that fails its checksum",
+                describeWorker(), getKeyText(record), record.getValueLength()));
+  }
+
+  /** Notes a resume from a saved cursor, for the descriptions of later violations. */
+  public synchronized void noteResume(boolean isMidBatch, String cursor) {
+    lastResume =
+        String.format(
+            "last resumed %s after %d deliveries from cursor %s",
+            isMidBatch ? "in mid-batch" : "at a batch end", deliveryCount, cursor);
+  }
+
+  /** Turns suspicions about acknowledged records into violations, and drops the disproved ones. */
+  synchronized void resolveSuspicions() {
+    suspicions.removeIf(
+        suspicion -> {
+          boolean isResolved = suspicion.lane().isResolved(suspicion.sequence());
+          if (isResolved && suspicion.lane().isAcknowledged(suspicion.sequence())) {
+            violations.add(suspicion.kind(), suspicion::description);
+          }
+          return isResolved;
+        });
+  }
+
+  List<LaneProgress> getOwnLanes() {
+    return ownLanes;
+  }
+
+  /** Returns how many gaps and suspicions were dropped to bound memory. */
+  synchronized long getSkippedCheckCount() {
+    return skippedCheckCount;
+  }
+
+  synchronized String describeWorker() {
+    return workerName + " (" + deliveryCount + " deliveries; " + lastResume + ")";
+  }
+
+  private void addGap(LaneProgress progress, Stamp stamp, RecordBytes record) {
+    gaps.merge(createLaneKey(stamp, record), stamp.getSequence(), Math::max);
+    progress.highestGapSequence = Math.max(progress.highestGapSequence, stamp.getSequence());
+    if (gaps.size() > MAX_GAP_COUNT) {
+      gaps.pollFirstEntry();
+      skippedCheckCount++;
+    }
+  }
+
+  private void addSuspicion(
+      LaneProgress progress, Kind kind, Stamp stamp, RecordBytes record, String problem) {
+    if (suspicions.size() == MAX_SUSPICION_COUNT) {
+      skippedCheckCount++;
+      return;
+    }
+    String description = describeDelivery(stamp, record) + " " + problem;
+    suspicions.add(new Suspicion(progress.lane, stamp.getSequence(), kind, description));
+  }
+
+  private String describeDelivery(Stamp stamp, RecordBytes record) {
+    return String.format(
+        Locale.ROOT,
+        "%s received key \"%s\" (hash prefix %08x, lane %d, sequence %d, scheduled at %.6f s)",
+        describeWorker(),
+        getKeyText(record),
+        stamp.getKeyHashPrefix(),
+        stamp.getLaneId(),
+        stamp.getSequence(),
+        stamp.getScheduledNanos() / 1e9);
+  }
+
+  private static LaneKey createLaneKey(Stamp stamp, RecordBytes record) {
+    return new LaneKey(stamp.getLaneId(), getKeyText(record));
+  }
+
+  private static String getKeyText(RecordBytes record) {
+    return new String(
+        record.getKeyArray(), record.getKeyOffset(), record.getKeyLength(), ISO_8859_1);
+  }
+}

@@ -1,0 +1,96 @@
+package io.rangelog.bench.check;
+
+import io.rangelog.bench.driver.SendOutcome;
+import io.rangelog.protocol.HashInterval;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The sends of one generator thread into one cell, and their outcomes. Thread-safe. */
+public final class Lane {
+  private final int id;
+  private final HashInterval cell;
+  private final AtomicLong sentCount = new AtomicLong();
+  private final SequenceSet resolved = new SequenceSet();
+  private final SequenceSet notStored = new SequenceSet();
+  private final SequenceSet unknown = new SequenceSet();
+  private long resolvedCount;
+  private long failedCount;
+  private volatile long resolvedPrefixLength;
+
+  Lane(int id, HashInterval cell) {
+    this.id = id;
+    this.cell = cell;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  /** Numbers a record. The caller sends it afterwards. */
+  public long allocateSequence() {
+    return sentCount.getAndIncrement();
+  }
+
+  public long getSentCount() {
+    return sentCount.get();
+  }
+
+  /** Returns the count of leading sequences whose sends have all completed. */
+  public long getResolvedPrefixLength() {
+    return resolvedPrefixLength;
+  }
+
+  public synchronized void recordOutcome(long sequence, SendOutcome outcome) {
+    if (!resolved.add(sequence)) {
+      throw new IllegalStateException("sequence " + sequence + " of " + this + " completed twice");
+    }
+    resolvedCount++;
+    if (outcome != SendOutcome.ACKNOWLEDGED) {
+      failedCount++;
+      (outcome == SendOutcome.NOT_STORED ? notStored : unknown).add(sequence);
+    }
+    long length = resolvedPrefixLength;
+    if (sequence == length) {
+      do {
+        length++;
+      } while (resolved.contains(length));
+      resolvedPrefixLength = length;
+    }
+  }
+
+  HashInterval getCell() {
+    return cell;
+  }
+
+  synchronized long getPendingCount() {
+    return sentCount.get() - resolvedCount;
+  }
+
+  synchronized long getFailedCount() {
+    return failedCount;
+  }
+
+  synchronized boolean isResolved(long sequence) {
+    return resolved.contains(sequence);
+  }
+
+  boolean isAcknowledged(long sequence) {
+    return (getWord(SendOutcome.ACKNOWLEDGED, sequence >>> 6) & (1L << sequence)) != 0;
+  }
+
+  /** Returns which of the 64 sequences from {@code wordNumber * 64} have {@code outcome}. */
+  synchronized long getWord(SendOutcome outcome, long wordNumber) {
+    return switch (outcome) {
+      case ACKNOWLEDGED ->
+          resolved.getWord(wordNumber)
+              & ~notStored.getWord(wordNumber)
+              & ~unknown.getWord(wordNumber);
+      case NOT_STORED -> notStored.getWord(wordNumber);
+      case UNKNOWN -> unknown.getWord(wordNumber);
+    };
+  }
+
+  @Override
+  public String toString() {
+    return "lane " + id + " (hashes " + cell + ")";
+  }
+}

@@ -1,0 +1,222 @@
+package io.rangelog.bench.consume;
+
+import io.rangelog.bench.check.DeliveryChecker;
+import io.rangelog.bench.check.RunVerifier;
+import io.rangelog.bench.check.Stamp;
+import io.rangelog.bench.check.StartBounds;
+import io.rangelog.bench.check.TopicLedger;
+import io.rangelog.bench.check.Violations;
+import io.rangelog.bench.driver.Driver;
+import io.rangelog.bench.driver.Driver.StartPoint;
+import io.rangelog.bench.driver.DriverConsumer;
+import io.rangelog.bench.measure.BoundaryLatency;
+import io.rangelog.bench.measure.LatencySeries;
+import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.measure.RunClock;
+import io.rangelog.bench.measure.Timeline;
+import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Starts every worker at its join time, and owns their threads. */
+public final class ConsumerPool implements AutoCloseable {
+  /** The largest difference between this clock and a broker's that a start by time tolerates. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(250);
+
+  private record ConsumerThread(
+      ExecutorService executor,
+      BatchProcessor.ThreadState state,
+      Map<ConsumerClass, LatencySeries.Recorder> recorders) {}
+
+  private final Scenario scenario;
+  private final List<Driver.Topic> topics;
+  private final List<TopicLedger> ledgers;
+  private final RunVerifier verifier;
+  private final Timeline timeline;
+  private final WorkerContext context;
+  private final List<ConsumerThread> threads = new ArrayList<>();
+  private final Queue<Worker> workers = new ConcurrentLinkedQueue<>();
+  private final CountDownLatch clockStarted = new CountDownLatch(1);
+
+  /** Creates the threads. {@code topics} and {@code ledgers} follow the scenario's order. */
+  public ConsumerPool(
+      Scenario scenario,
+      List<Driver.Topic> topics,
+      List<TopicLedger> ledgers,
+      RunVerifier verifier,
+      RunClock clock,
+      Timeline timeline,
+      BoundaryLatency boundaryLatency,
+      Violations violations) {
+    this.scenario = scenario;
+    this.topics = topics;
+    this.ledgers = ledgers;
+    this.verifier = verifier;
+    this.timeline = timeline;
+    context = new WorkerContext(clock, violations);
+    for (int i = 0; i < scenario.consumers().threadCount(); i++) {
+      // The queue holds at most one task per worker. A callback after close is discarded.
+      ExecutorService executor =
+          new ThreadPoolExecutor(
+              1,
+              1,
+              0,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              Thread.ofPlatform().name("bench-consumer-" + i).daemon().factory(),
+              new ThreadPoolExecutor.DiscardPolicy());
+      BatchProcessor.ThreadState state =
+          new BatchProcessor.ThreadState(boundaryLatency.createLog());
+      threads.add(new ConsumerThread(executor, state, new ConcurrentHashMap<>()));
+    }
+  }
+
+  /** Returns when the workers that join at time 0 have consumers. None polls before start. */
+  public void openWorkers(List<WorkerPlan> plans) throws InterruptedException {
+    CountDownLatch initialWorkers =
+        new CountDownLatch((int) plans.stream().filter(ConsumerPool::isInitial).count());
+    context.absentWorkerCount.set(plans.size());
+    for (int i = 0; i < plans.size(); i++) {
+      int workerIndex = i;
+      WorkerPlan plan = plans.get(i);
+      context.runBlocking(
+          "start of " + plan.name(),
+          () -> {
+            Worker worker;
+            try {
+              worker = joinWorker(plan, workerIndex);
+            } finally {
+              if (isInitial(plan)) {
+                initialWorkers.countDown();
+              }
+            }
+            workers.add(worker);
+            clockStarted.await();
+            worker.activate();
+            context.absentWorkerCount.decrementAndGet();
+          });
+    }
+    initialWorkers.await();
+  }
+
+  /** Lets the workers poll. The run's clock must have started. */
+  public void start() {
+    clockStarted.countDown();
+  }
+
+  /** Lifts every lag, rate limit and restart. */
+  public void startDrain() {
+    context.isDraining = true;
+  }
+
+  /** Returns the count of workers that have not joined yet or are restarting. */
+  public int getAbsentWorkerCount() {
+    return context.absentWorkerCount.get();
+  }
+
+  public int getCursorMaxBytes() {
+    return context.cursorMaxBytes.intValue();
+  }
+
+  public Report.ClassResult summarizeClass(ConsumerClass spec) {
+    List<Worker> members =
+        workers.stream().filter(worker -> worker.getConsumerClass().equals(spec)).toList();
+    return new Report.ClassResult(
+        spec.isHeadline(),
+        members.size(),
+        members.stream().mapToLong(Worker::getRestartCount).sum(),
+        members.stream().mapToLong(Worker::getMidBatchRestartCount).sum(),
+        timeline.getDelivery(spec).summarizeTotal());
+  }
+
+  /** Returns when no worker is running. The consumers close with the driver. */
+  @Override
+  public void close() {
+    context.stop();
+    threads.forEach(thread -> thread.executor().close());
+  }
+
+  private static boolean isInitial(WorkerPlan plan) {
+    ConsumerClass spec = plan.consumerClass();
+    return spec.joinTime().isZero() && spec.start() != ConsumerClass.Start.TIME;
+  }
+
+  /**
+   * Opens a worker's consumer between two copies of the ledger. The start time is read from the
+   * clock between them, so that a late wake-up widens the bounds instead of falsifying them.
+   */
+  private Worker joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
+    ConsumerClass spec = plan.consumerClass();
+    TopicLedger ledger = ledgers.get(plan.topicIndex());
+    int clientIndex = workerIndex % scenario.consumers().clientCount();
+    Function<StartPoint, DriverConsumer> opener =
+        start ->
+            topics
+                .get(plan.topicIndex())
+                .openConsumer(clientIndex, plan.slice(), start, spec.prefetchBytes());
+    if (!isInitial(plan)) {
+      clockStarted.await();
+      context.clock.sleepUntil(
+          spec.start() == ConsumerClass.Start.TIME
+              ? spec.startTime().minus(CLOCK_TOLERANCE)
+              : spec.joinTime());
+    }
+    long[] resolvedBeforeStart = ledger.copyResolvedPrefixLengths();
+    record Opened(DriverConsumer consumer, StartBounds bounds) {}
+    Opened opened =
+        switch (spec.start()) {
+          case EARLIEST ->
+              new Opened(
+                  opener.apply(new StartPoint.Earliest()), StartBounds.createEarliest(ledger));
+          case LATEST -> {
+            DriverConsumer consumer = opener.apply(new StartPoint.Latest());
+            yield new Opened(
+                consumer, new StartBounds(resolvedBeforeStart, ledger.copySentCounts()));
+          }
+          case TIME -> {
+            long epochNanos = RunClock.getEpochNanos() + CLOCK_TOLERANCE.toNanos();
+            Thread.sleep(CLOCK_TOLERANCE.multipliedBy(2));
+            StartBounds bounds = new StartBounds(resolvedBeforeStart, ledger.copySentCounts());
+            context.clock.sleepUntil(spec.joinTime());
+            yield new Opened(opener.apply(new StartPoint.AtTime(epochNanos)), bounds);
+          }
+        };
+    ConsumerThread thread = threads.get(workerIndex % threads.size());
+    return new Worker(
+        plan,
+        context,
+        thread.executor(),
+        opened.consumer(),
+        opener,
+        createProcessor(plan, opened.bounds(), thread),
+        new SplittableRandom(scenario.seed() + 1 + workerIndex));
+  }
+
+  private BatchProcessor createProcessor(
+      WorkerPlan plan, StartBounds bounds, ConsumerThread thread) {
+    TopicLedger ledger = ledgers.get(plan.topicIndex());
+    DeliveryChecker checker =
+        new DeliveryChecker(plan.name(), ledger, plan.keyHashes(), bounds, context.violations);
+    verifier.addChecker(checker);
+    LatencySeries.Recorder recorder =
+        thread
+            .recorders()
+            .computeIfAbsent(
+                plan.consumerClass(), spec -> timeline.getDelivery(spec).createRecorder());
+    Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
+    return new BatchProcessor(plan, stamp, checker, recorder, thread.state());
+  }
+}

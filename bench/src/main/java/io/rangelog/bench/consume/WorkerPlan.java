@@ -1,0 +1,68 @@
+package io.rangelog.bench.consume;
+
+import io.rangelog.bench.check.Violations;
+import io.rangelog.bench.driver.Driver;
+import io.rangelog.bench.driver.KeySlice;
+import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One worker of one service on one topic, and the key hashes that it must receive. */
+public record WorkerPlan(
+    String name,
+    ConsumerClass consumerClass,
+    int topicIndex,
+    KeySlice slice,
+    IntervalSet keyHashes) {
+
+  /** Lists all workers, and checks that each class's slices partition the hash space. */
+  public static List<WorkerPlan> planWorkers(
+      Scenario scenario, List<Driver.Topic> topics, Violations violations) {
+    List<WorkerPlan> plans = new ArrayList<>();
+    for (ConsumerClass spec : scenario.consumers().classes()) {
+      for (int topicIndex : spec.topicIndexes()) {
+        List<KeySlice> slices = listSlices(spec);
+        List<IntervalSet> keyHashes =
+            slices.stream().map(topics.get(topicIndex)::getKeyHashes).toList();
+        if (!isPartition(keyHashes)) {
+          violations.add(
+              Violations.Kind.INVALID_SLICES,
+              () -> "the slices of class " + spec.name() + " overlap or have gaps: " + keyHashes);
+        }
+        String topicName = scenario.topics().get(topicIndex).name();
+        for (int service = 0; service < spec.serviceCount(); service++) {
+          for (int worker = 0; worker < spec.workerCount(); worker++) {
+            int index = (service % spec.sliceCount()) * spec.workerCount() + worker;
+            String name = spec.name() + "[" + service + "] worker " + worker + " on " + topicName;
+            plans.add(
+                new WorkerPlan(name, spec, topicIndex, slices.get(index), keyHashes.get(index)));
+          }
+        }
+      }
+    }
+    return plans;
+  }
+
+  private static List<KeySlice> listSlices(ConsumerClass spec) {
+    List<KeySlice> slices = new ArrayList<>();
+    for (int slice = 0; slice < spec.sliceCount(); slice++) {
+      for (int worker = 0; worker < spec.workerCount(); worker++) {
+        slices.add(new KeySlice(slice, spec.sliceCount(), worker, spec.workerCount()));
+      }
+    }
+    return slices;
+  }
+
+  private static boolean isPartition(List<IntervalSet> slices) {
+    IntervalSet union = IntervalSet.EMPTY;
+    for (IntervalSet slice : slices) {
+      if (!union.intersect(slice).isEmpty()) {
+        return false;
+      }
+      union = union.union(slice);
+    }
+    return union.equals(IntervalSet.ALL);
+  }
+}

@@ -1,0 +1,28 @@
+package io.rangelog.bench.driver;
+
+import java.io.IOException;
+
+/** The broker processes of a cluster that the run started. Thread-safe. */
+public interface BrokerControl {
+  void addBrokers(int count) throws IOException, InterruptedException;
+
+  void killBroker(int brokerIndex) throws IOException, InterruptedException;
+
+  void restartBroker(int brokerIndex) throws IOException, InterruptedException;
+
+  void pauseBroker(int brokerIndex) throws IOException, InterruptedException;
+
+  void resumeBroker(int brokerIndex) throws IOException, InterruptedException;
+
+  /** Returns the CPU time of all brokers so far, killed processes included. */
+  double getCpuSeconds() throws IOException;
+
+  /** Returns the highest resident set size so far of any one broker process. */
+  long getPeakResidentBytes() throws IOException;
+
+  /** Returns the type of the file system that holds the brokers' data. */
+  String getFileSystemType() throws IOException;
+
+  /** Throws if a broker has exited without having been killed. */
+  void requireNoUnexpectedExit() throws IOException;
+}

@@ -1,0 +1,81 @@
+package io.rangelog.bench.driver;
+
+import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.bench.scenario.TopicSpec;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Drives Rangelog through its public client, with default settings except the send timeout. */
+public final class RangelogDriver implements Driver {
+  private final RangelogClient adminClient;
+  private final List<RangelogClient> producerClients;
+  private final List<RangelogClient> consumerClients;
+  private final String topicSuffix;
+  private final List<String> topicNames = new CopyOnWriteArrayList<>();
+
+  /** Creates the clients. {@code topicSuffix} keeps runs on a shared cluster apart. */
+  public RangelogDriver(String bootstrap, Scenario scenario, String topicSuffix) {
+    ClientConfig config =
+        ClientConfig.createBuilder(bootstrap).setSendTimeout(scenario.load().sendTimeout()).build();
+    this.topicSuffix = topicSuffix;
+    adminClient = RangelogClient.connect(config);
+    producerClients = connectClients(config, scenario.load().clientCount());
+    consumerClients = connectClients(config, scenario.consumers().clientCount());
+  }
+
+  @Override
+  public Topic createTopic(TopicSpec spec) {
+    TopicSettings.Builder settings = TopicSettings.newBuilder().setAutoscale(spec.autoscale());
+    if (spec.splitRecordsPerSecond() != null) {
+      settings.setSplitRecordsPerSecond(spec.splitRecordsPerSecond());
+    }
+    if (spec.retention() != null) {
+      settings.setRetentionMillis(spec.retention().toMillis());
+    }
+    String name = spec.name() + topicSuffix;
+    int rangeCount = spec.rangeCount() == null ? 0 : spec.rangeCount();
+    adminClient.getAdmin().createTopic(name, rangeCount, settings.build());
+    topicNames.add(name);
+    return new RangelogTopic(name, adminClient, producerClients, consumerClients);
+  }
+
+  @Override
+  public long hashKey(byte[] key) {
+    return Hashes.hashKey(key);
+  }
+
+  @Override
+  public int getBrokerCount() {
+    List<ClusterStatus.Broker> brokers = adminClient.getAdmin().getClusterStatus().getBrokersList();
+    return (int) brokers.stream().filter(ClusterStatus.Broker::getAlive).count();
+  }
+
+  /** Deletes the topics that this driver created. A failure must not discard the run's report. */
+  public synchronized void deleteTopics(Consumer<String> failureListener) {
+    try {
+      topicNames.forEach(adminClient.getAdmin()::deleteTopic);
+    } catch (RangelogException e) {
+      failureListener.accept("Not all of " + topicNames + " were deleted: " + e.getMessage());
+    }
+    topicNames.clear();
+  }
+
+  @Override
+  public void close() {
+    consumerClients.forEach(RangelogClient::close);
+    producerClients.forEach(RangelogClient::close);
+    adminClient.close();
+  }
+
+  private static List<RangelogClient> connectClients(ClientConfig config, int count) {
+    return Stream.generate(() -> RangelogClient.connect(config)).limit(count).toList();
+  }
+}

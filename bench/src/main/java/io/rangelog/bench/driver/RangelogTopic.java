@@ -1,0 +1,131 @@
+package io.rangelog.bench.driver;
+
+import io.rangelog.bench.driver.Driver.Seal;
+import io.rangelog.bench.driver.Driver.StartPoint;
+import io.rangelog.bench.driver.Driver.TopicCounts;
+import io.rangelog.bench.scenario.Event;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SendException;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicState;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One Rangelog topic. A key slice is two levels of {@link Cursor#split}. */
+final class RangelogTopic implements Driver.Topic {
+  private final String name;
+  private final RangelogClient adminClient;
+  private final List<RangelogClient> producerClients;
+  private final List<RangelogClient> consumerClients;
+  private final Cursor earliestCursor;
+
+  RangelogTopic(
+      String name,
+      RangelogClient adminClient,
+      List<RangelogClient> producerClients,
+      List<RangelogClient> consumerClients) {
+    this.name = name;
+    this.adminClient = adminClient;
+    this.producerClients = producerClients;
+    this.consumerClients = consumerClients;
+    earliestCursor = adminClient.resolveCursor(name, StartPosition.earliest());
+  }
+
+  @Override
+  public DriverProducer createProducer(int clientIndex) {
+    Producer producer = producerClients.get(clientIndex).createProducer(name);
+    return (key, value, callback) -> {
+      CompletableFuture<?> _ =
+          producer
+              .send(key, value)
+              .whenComplete((_, failure) -> callback.handleOutcome(getOutcome(failure), failure));
+    };
+  }
+
+  @Override
+  public IntervalSet getKeyHashes(KeySlice slice) {
+    return CursorCodec.decode(restrictCursor(earliestCursor, slice).toBytes()).getIntervals();
+  }
+
+  @Override
+  public DriverConsumer openConsumer(
+      int clientIndex, KeySlice slice, StartPoint start, int prefetchBytes) {
+    RangelogClient client = consumerClients.get(clientIndex);
+    StartPosition position =
+        switch (start) {
+          case StartPoint.Earliest _ -> restrictStart(client, StartPosition.earliest(), slice);
+          case StartPoint.Latest _ -> restrictStart(client, StartPosition.latest(), slice);
+          case StartPoint.AtTime(long epochNanos) ->
+              restrictStart(client, StartPosition.at(Instant.ofEpochSecond(0, epochNanos)), slice);
+          case StartPoint.AfterCursor(String text) -> StartPosition.after(Cursor.parse(text));
+        };
+    ConsumerOptions options = ConsumerOptions.createDefault();
+    if (prefetchBytes > 0) {
+      options = options.withPrefetchBytes(prefetchBytes);
+    }
+    return new RangelogConsumer(client.createConsumer(name, position, options));
+  }
+
+  @Override
+  public void forceOperations(Event.Operation operation, int count) {
+    ForceOperations.Kind kind =
+        switch (operation) {
+          case SPLIT -> ForceOperations.Kind.SPLIT;
+          case MERGE -> ForceOperations.Kind.MERGE;
+          case HANDOFF -> ForceOperations.Kind.HANDOFF;
+        };
+    adminClient.getAdmin().forceOperations(name, kind, count);
+  }
+
+  @Override
+  public TopicCounts getCounts() {
+    TopicState state = adminClient.getAdmin().describeTopic(name, false);
+    return new TopicCounts(
+        state.getRangeCount(),
+        state.getSplitCount(),
+        state.getMergeCount(),
+        state.getHandoffCount(),
+        state.getRecoveryCount());
+  }
+
+  @Override
+  public List<Seal> listSeals(long afterSealNumber) {
+    return adminClient.getAdmin().listSeals(name, afterSealNumber).stream()
+        .map(
+            seal ->
+                new Seal(
+                    seal.getSealNumber(),
+                    HashInterval.fromProto(seal.getInterval()),
+                    seal.getPosition()))
+        .toList();
+  }
+
+  private StartPosition restrictStart(RangelogClient client, StartPosition start, KeySlice slice) {
+    return slice.sliceCount() * slice.workerCount() == 1
+        ? start
+        : StartPosition.after(restrictCursor(client.resolveCursor(name, start), slice));
+  }
+
+  private static Cursor restrictCursor(Cursor cursor, KeySlice slice) {
+    Cursor serviceCursor = cursor.split(slice.sliceCount()).get(slice.sliceIndex());
+    return serviceCursor.split(slice.workerCount()).get(slice.workerIndex());
+  }
+
+  private static SendOutcome getOutcome(@Nullable Throwable failure) {
+    if (failure == null) {
+      return SendOutcome.ACKNOWLEDGED;
+    }
+    return failure instanceof SendException e && e.getOutcome() == SendException.Outcome.NOT_STORED
+        ? SendOutcome.NOT_STORED
+        : SendOutcome.UNKNOWN;
+  }
+}

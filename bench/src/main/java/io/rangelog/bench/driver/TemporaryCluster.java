@@ -1,0 +1,133 @@
+package io.rangelog.bench.driver;
+
+import io.rangelog.bench.cluster.LocalBroker;
+import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.bench.cluster.LocalClusterSettings;
+import io.rangelog.bench.scenario.ClusterSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Local Rangelog brokers in a new directory under {@code TMPDIR}, which {@link #close} deletes. */
+public final class TemporaryCluster implements BrokerControl, AutoCloseable {
+  private final ClusterSpec spec;
+  private final Path directory;
+  private final LocalCluster cluster;
+  private boolean isClosed;
+
+  public TemporaryCluster(ClusterSpec spec) throws IOException {
+    this.spec = spec;
+    String parent =
+        Objects.requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"));
+    directory = Files.createTempDirectory(Path.of(parent), "rangelog-bench-");
+    cluster =
+        LocalCluster.open(
+            directory,
+            LocalClusterSettings.createDefault()
+                .withRackCount(spec.rackCount())
+                .withFsyncDelay(spec.fsyncDelay())
+                .withCoresPerBroker(spec.coresPerBroker())
+                .withJvmOptions(spec.jvmOptions()));
+  }
+
+  /** Starts the initial brokers, and returns their addresses when they serve. */
+  public String startBrokers() throws IOException, InterruptedException {
+    synchronized (this) {
+      requireOpen();
+      cluster.startBrokers(spec.brokerCount());
+    }
+    cluster.waitUntilReady();
+    return cluster.getBootstrap();
+  }
+
+  @Override
+  public synchronized void addBrokers(int count) throws IOException {
+    requireOpen();
+    for (int i = 0; i < count; i++) {
+      cluster.addBroker();
+    }
+  }
+
+  @Override
+  public void killBroker(int brokerIndex) throws IOException, InterruptedException {
+    cluster.getBroker(brokerIndex).kill();
+  }
+
+  @Override
+  public synchronized void restartBroker(int brokerIndex) throws IOException {
+    requireOpen();
+    cluster.getBroker(brokerIndex).start();
+  }
+
+  @Override
+  public void pauseBroker(int brokerIndex) throws IOException, InterruptedException {
+    cluster.getBroker(brokerIndex).pause();
+  }
+
+  @Override
+  public void resumeBroker(int brokerIndex) throws IOException, InterruptedException {
+    cluster.getBroker(brokerIndex).resume();
+  }
+
+  @Override
+  public double getCpuSeconds() throws IOException {
+    double seconds = 0;
+    for (LocalBroker broker : cluster.getBrokers()) {
+      seconds += broker.getCpuSeconds();
+    }
+    return seconds;
+  }
+
+  @Override
+  public long getPeakResidentBytes() throws IOException {
+    long peakBytes = 0;
+    for (LocalBroker broker : cluster.getBrokers()) {
+      peakBytes = Math.max(peakBytes, broker.getPeakResidentBytes());
+    }
+    return peakBytes;
+  }
+
+  @Override
+  public String getFileSystemType() throws IOException {
+    return Files.getFileStore(directory).type();
+  }
+
+  @Override
+  public synchronized void requireNoUnexpectedExit() throws IOException {
+    cluster.requireNoUnexpectedExit();
+  }
+
+  /** Copies the brokers' logs to a new directory that outlives this cluster, and returns it. */
+  public synchronized Path saveLogs() throws IOException {
+    Path target = Files.createDirectory(Path.of(directory + "-logs"));
+    for (LocalBroker broker : cluster.getBrokers()) {
+      Files.copy(broker.getLogFile(), target.resolve("broker-" + broker.getId() + ".log"));
+    }
+    return target;
+  }
+
+  /** Kills the brokers and deletes their data. A shutdown hook may call it at any time. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    cluster.close();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  // A broker started after a shutdown hook's close would outlive the JVM.
+  private void requireOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("the cluster in " + directory + " is closed");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.rangelog.bench.measure;
+
+import io.rangelog.bench.check.Violations;
+import io.rangelog.bench.driver.Driver.TopicCounts;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The result of a run; docs/benchmarking.md defines each field. A null figure was not measured: the
+ * cluster was not local, no record qualified, or the scenario did not ask for it.
+ */
+public record Report(
+    String scenario,
+    long violationCount,
+    long recordsPerSecond,
+    long deliveriesPerSecond,
+    @Nullable Double deliverP99Millis,
+    @Nullable Double deliverMaxMillis,
+    @Nullable Double boundaryP99Millis,
+    long splitCount,
+    long mergeCount,
+    long handoffCount,
+    long recoveryCount,
+    long maxSplitsIn120Seconds,
+    int maxRangeCount,
+    int finalRangeCount,
+    int cursorMaxBytes,
+    @Nullable Double brokerCpuSeconds,
+    @Nullable Long brokerPeakResidentBytes,
+    double generatorCpuSeconds,
+    double measuredSeconds,
+    @Nullable Long maxRecordsPerSecondWithinP99Limit,
+    Verification verification,
+    Latencies latency,
+    Map<String, ClassResult> consumerClasses,
+    Conditions conditions,
+    List<EventResult> events,
+    List<Window> windows) {
+
+  /** What the checker saw, the warm-up included. */
+  public record Verification(
+      long sentCount,
+      long failedSendCount,
+      long deliveryCount,
+      long skippedCheckCount,
+      Map<Violations.Kind, Long> violationCounts,
+      List<String> violations) {}
+
+  /** The distributions over the measured records. */
+  public record Latencies(
+      LatencySummary deliver,
+      LatencySummary boundary,
+      long missedSealCount,
+      LatencySummary acknowledge,
+      LatencySummary schedulingDelay) {}
+
+  /** The result of one consumer class. */
+  public record ClassResult(
+      boolean headline,
+      int consumerCount,
+      long restartCount,
+      long midBatchRestartCount,
+      LatencySummary deliver) {}
+
+  /** What has to be stated beside any figure. */
+  public record Conditions(
+      long seed,
+      double meanRecordBytes,
+      double fanOut,
+      int topicCount,
+      int producerIdCount,
+      int brokerCount,
+      @Nullable Integer coresPerBroker,
+      @Nullable Double fsyncDelayMillis,
+      @Nullable String fileSystem,
+      Hardware hardware) {}
+
+  /** An event of the scenario, as it ran. */
+  public record EventResult(String description, double startSeconds, double endSeconds) {}
+
+  /** What completed between the previous window's end and {@code endSeconds}. */
+  public record Window(
+      double endSeconds,
+      Phase phase,
+      long recordsPerSecond,
+      long deliveriesPerSecond,
+      LatencySummary deliver,
+      LatencySummary acknowledge,
+      LatencySummary schedulingDelay,
+      Map<String, LatencySummary> consumerClasses,
+      TopicCounts ranges) {}
+
+  /** The part of the run in which a window started. */
+  public enum Phase {
+    WARM_UP,
+    MEASURED,
+    DRAIN
+  }
+
+  public String formatJson() {
+    return JsonMapper.builder()
+        .enable(SerializationFeature.INDENT_OUTPUT)
+        .build()
+        .writeValueAsString(this);
+  }
+}

@@ -1,0 +1,115 @@
+package io.rangelog.bench.measure;
+
+import io.rangelog.bench.driver.Driver.TopicCounts;
+import io.rangelog.bench.measure.Report.Phase;
+import io.rangelog.bench.measure.Report.Window;
+import io.rangelog.bench.scenario.ConsumerClass;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.HdrHistogram.Histogram;
+
+/** All latency series of a run. One thread closes the windows and reads the totals. */
+public final class Timeline {
+  private final LatencySeries schedulingDelay;
+  private final LatencySeries acknowledgement;
+  private final Map<ConsumerClass, LatencySeries> deliveryByClass = new LinkedHashMap<>();
+  private final List<Window> windows = new ArrayList<>();
+  private long windowStartNanos;
+  private long deliveryCount;
+
+  public Timeline(List<ConsumerClass> classes, long warmUpNanos) {
+    schedulingDelay = new LatencySeries(warmUpNanos);
+    acknowledgement = new LatencySeries(warmUpNanos);
+    classes.forEach(spec -> deliveryByClass.put(spec, new LatencySeries(warmUpNanos)));
+  }
+
+  public LatencySeries getSchedulingDelay() {
+    return schedulingDelay;
+  }
+
+  public LatencySeries getAcknowledgement() {
+    return acknowledgement;
+  }
+
+  public LatencySeries getDelivery(ConsumerClass consumerClass) {
+    return Objects.requireNonNull(deliveryByClass.get(consumerClass));
+  }
+
+  public Window closeWindow(long nowNanos, Phase phase, TopicCounts ranges) {
+    Histogram headline = LatencySummary.createHistogram();
+    Map<String, LatencySummary> summaries = new LinkedHashMap<>();
+    long windowDeliveryCount = 0;
+    for (Map.Entry<ConsumerClass, LatencySeries> entry : deliveryByClass.entrySet()) {
+      Histogram histogram = entry.getValue().closeWindow();
+      windowDeliveryCount += histogram.getTotalCount();
+      summaries.put(entry.getKey().name(), LatencySummary.summarizeHistogram(histogram));
+      if (entry.getKey().isHeadline()) {
+        headline.add(histogram);
+      }
+    }
+    Histogram acknowledged = acknowledgement.closeWindow();
+    long lengthNanos = nowNanos - windowStartNanos;
+    windows.add(
+        new Window(
+            convertToSeconds(nowNanos),
+            phase,
+            computeRate(acknowledged.getTotalCount(), lengthNanos),
+            computeRate(windowDeliveryCount, lengthNanos),
+            LatencySummary.summarizeHistogram(headline),
+            LatencySummary.summarizeHistogram(acknowledged),
+            LatencySummary.summarizeHistogram(schedulingDelay.closeWindow()),
+            summaries,
+            ranges));
+    deliveryCount += windowDeliveryCount;
+    windowStartNanos = nowNanos;
+    return windows.getLast();
+  }
+
+  public List<Window> getWindows() {
+    return windows;
+  }
+
+  /** Returns the count of deliveries in closed windows, the warm-up included. */
+  public long getDeliveryCount() {
+    return deliveryCount;
+  }
+
+  /** Returns the count of deliveries of measured records, to all classes. */
+  public long getMeasuredDeliveryCount() {
+    return deliveryByClass.values().stream()
+        .mapToLong(series -> series.getTotal().getTotalCount())
+        .sum();
+  }
+
+  public LatencySummary summarizeHeadline() {
+    Histogram headline = LatencySummary.createHistogram();
+    getHeadlineSeries().forEach(series -> headline.add(series.getTotal()));
+    return LatencySummary.summarizeHistogram(headline);
+  }
+
+  /** Returns the time of the last acknowledgement or headline delivery. */
+  public long getLastCompletionNanos() {
+    return getHeadlineSeries().stream()
+        .mapToLong(LatencySeries::getLastNanos)
+        .reduce(acknowledgement.getLastNanos(), Math::max);
+  }
+
+  public static long computeRate(long count, long lengthNanos) {
+    return Math.round(count * 1e9 / Math.max(1, lengthNanos));
+  }
+
+  /** Converts nanoseconds to seconds, rounded to milliseconds. */
+  public static double convertToSeconds(long nanos) {
+    return Math.round(nanos / 1e6) / 1e3;
+  }
+
+  private List<LatencySeries> getHeadlineSeries() {
+    return deliveryByClass.keySet().stream()
+        .filter(ConsumerClass::isHeadline)
+        .map(this::getDelivery)
+        .toList();
+  }
+}

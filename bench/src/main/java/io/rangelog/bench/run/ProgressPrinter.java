@@ -1,0 +1,102 @@
+package io.rangelog.bench.run;
+
+import io.rangelog.bench.measure.LatencySummary;
+import io.rangelog.bench.measure.Report;
+import java.io.PrintStream;
+import java.util.Locale;
+
+/** Prints one table row per time window, with events and violations between the rows. */
+public final class ProgressPrinter {
+  private static final int ROWS_PER_HEADER = 40;
+  private static final String HEADER =
+      "   time  records/s  deliveries/s   p50 ms   p99 ms   max ms  ranges  splits  merges"
+          + "  handoffs  violations";
+
+  private final PrintStream stream;
+  private int rowCount;
+
+  public ProgressPrinter(PrintStream stream) {
+    this.stream = stream;
+  }
+
+  public void printMessage(String message) {
+    stream.println(message);
+  }
+
+  /** Prints the main figures and the verdict. */
+  public void printSummary(Report report) {
+    Report.Verification verification = report.verification();
+    stream.println();
+    stream.println(
+        String.format(
+            Locale.ROOT,
+            """
+            Records:  %,d sent (%,d failed), %,d deliveries checked, %,d resumes from saved cursors
+            Ranges:   %,d splits, %,d merges, %,d handoffs, %,d recoveries; %,d at the peak, %,d at the end
+            Latency:  %s
+            Boundary: %s""",
+            verification.sentCount(),
+            verification.failedSendCount(),
+            verification.deliveryCount(),
+            report.consumerClasses().values().stream()
+                .mapToLong(Report.ClassResult::restartCount)
+                .sum(),
+            report.splitCount(),
+            report.mergeCount(),
+            report.handoffCount(),
+            report.recoveryCount(),
+            report.maxRangeCount(),
+            report.finalRangeCount(),
+            formatLatency(report.latency().deliver()),
+            formatLatency(report.latency().boundary())));
+    stream.println(
+        report.violationCount() == 0
+            ? "PASSED:   no record was lost, duplicated, corrupted or out of key order"
+            : "FAILED:   "
+                + report.violationCount()
+                + " violations "
+                + verification.violationCounts());
+  }
+
+  void printNote(String note) {
+    stream.println("         -- " + note);
+  }
+
+  void printWindow(Report.Window window, long violationCount) {
+    if (rowCount++ % ROWS_PER_HEADER == 0) {
+      stream.println(HEADER);
+    }
+    LatencySummary latency = window.deliver();
+    stream.println(
+        String.format(
+            Locale.ROOT,
+            "%6.0fs %,10d %,13d %8.1f %8.1f %8.1f %7d %7d %7d %9d %11d%s",
+            window.endSeconds(),
+            window.recordsPerSecond(),
+            window.deliveriesPerSecond(),
+            latency.p50Millis(),
+            latency.p99Millis(),
+            latency.maxMillis(),
+            window.ranges().rangeCount(),
+            window.ranges().splitCount(),
+            window.ranges().mergeCount(),
+            window.ranges().handoffCount(),
+            violationCount,
+            switch (window.phase()) {
+              case WARM_UP -> "  (warm-up)";
+              case MEASURED -> "";
+              case DRAIN -> "  (drain)";
+            }));
+  }
+
+  private static String formatLatency(LatencySummary latency) {
+    return latency.count() == 0
+        ? "no deliveries"
+        : String.format(
+            Locale.ROOT,
+            "p50 %.1f ms, p99 %.1f ms, maximum %.1f ms",
+            latency.p50Millis(),
+            latency.p99Millis(),
+            latency.maxMillis());
+  }
+}

@@ -1,0 +1,26 @@
+package io.rangelog.bench.scenario;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The shape of the local cluster at the start of the run.
+ *
+ * @param coresPerBroker the count of cores that each broker is pinned to, or 0 for no pinning
+ */
+public record ClusterSpec(
+    int brokerCount,
+    int rackCount,
+    Duration fsyncDelay,
+    int coresPerBroker,
+    List<String> jvmOptions) {
+
+  static ClusterSpec parse(JsonFields fields) {
+    return new ClusterSpec(
+        fields.readInt("brokers", 3, 1, 1000),
+        fields.readInt("racks", 3, 1, 1000),
+        fields.readDuration("fsyncDelay", Duration.ZERO),
+        fields.readInt("coresPerBroker", 0, 0, 1024),
+        fields.readStrings("jvmOptions", List.of()));
+  }
+}

@@ -1,0 +1,87 @@
+package io.rangelog.bench.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioTest {
+  private static final String VALID =
+      """
+      {
+        "name": "test", "duration": "10s",
+        "load": {"rate": [{"at": "1s", "recordsPerSecond": 5}, {"at": "2s", "recordsPerSecond": 9}]},
+        "topics": [{"name": "busy", "weight": 8}, {"name": "quiet", "count": 4, "weight": 2}],
+        "consumers": {"classes": [{"name": "live", "topics": ["quiet"]}]},
+        "events": [
+          {"at": "3s", "action": "kill", "broker": 0},
+          {"at": "4s", "action": "restart", "broker": 0},
+          {"at": "5s", "action": "pause", "broker": 2, "duration": "1s"}
+        ]
+      }
+      """;
+
+  @Test
+  void parsesEveryBundledScenario() throws IOException {
+    try (Stream<Path> listing = Files.list(Path.of("..", "scenarios"))) {
+      List<Path> files = listing.toList();
+      assertThat(files).isNotEmpty();
+      for (Path file : files) {
+        Scenario scenario = Scenario.parse(Files.readString(file), file.toString());
+        assertThat(file).hasFileName(scenario.name() + ".json");
+      }
+    }
+  }
+
+  @Test
+  void expandsTopicGroup() {
+    Scenario scenario = Scenario.parse(VALID, "test.json");
+
+    assertThat(scenario.topics().stream().map(TopicSpec::weight))
+        .containsExactly(8.0, 0.5, 0.5, 0.5, 0.5);
+    assertThat(scenario.consumers().classes().getFirst().topicIndexes())
+        .containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void injectsQuorumLossOnlyWhenFaultsOverlap() {
+    String overlapping = VALID.replace("\"4s\"", "\"5500ms\"");
+
+    assertThat(Scenario.parse(VALID, "test.json").schedule().injectsQuorumLoss()).isFalse();
+    assertThat(Scenario.parse(overlapping, "test.json").schedule().injectsQuorumLoss()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "weight": 8 | "wieght": 8 | $.topics[0].wieght: unknown field; expected one of [autoscale,
+          "count": 4 | "count": 0 | $.topics[1].count: expected an integer from 1 to 10000, found 0
+          "count": 4 | "count": "4" | $.topics[1].count: expected an integer
+          "duration": "10s" | "duration": 10 | $.duration: expected a duration such as
+          "duration": "10s" | "duration": "ten" | $.duration:
+          "duration": "10s" | "seed": 1 | $.duration: missing
+          "duration": "10s" | "duration": "10s", "warmUp": "10s" | $.warmUp: must be shorter
+          "duration": "10s" | "duration": "10s", "version": 2 | $.version: expected
+          "duration": "10s" | "duration": "10s", "name": "again" | invalid JSON in line 2
+          "at": "2s" | "at": "0s" | $.load.rate[1].at: must not be before
+          ["quiet"] | ["loud"] | $.consumers.classes[0].topics: no topic is named "loud"
+          "name": "live" | "name": "live", "start": "time" | $.consumers.classes[0].startTime: missing
+          "action": "kill" | "action": "stop" | $.events[0].action: expected one of [split,
+          "action": "restart" | "action": "kill" | $.events: Kill[time=PT4S, brokerIndex=0] is impossible
+          "broker": 2 | "broker": 3 | $.events: Pause[time=PT5S, brokerIndex=3] is impossible
+          """)
+  void refusesInvalidScenarioWithItsPath(String original, String replacement, String message) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Scenario.parse(VALID.replace(original, replacement), "test.json"))
+        .withMessageStartingWith("test.json: " + message);
+  }
+}
