@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.consensus.raft.RaftConfig;
 import java.util.List;
 
 /**
@@ -17,7 +18,8 @@ public record ClusterConfig(
     String advertisedAddress,
     List<String> seeds,
     int shardCount,
-    ClusterTimeouts timeouts) {
+    ClusterTimeouts timeouts,
+    RaftConfig raft) {
   public static final int DEFAULT_SHARD_COUNT = 16;
 
   /** Topic IDs carry their shard in one byte. */
@@ -50,21 +52,27 @@ public record ClusterConfig(
         address,
         seeds,
         DEFAULT_SHARD_COUNT,
-        ClusterTimeouts.createDefault());
+        ClusterTimeouts.createDefault(),
+        RaftConfig.createDefault());
   }
 
   public ClusterConfig withListenAddress(String address) {
     return new ClusterConfig(
-        brokerId, rack, address, advertisedAddress, seeds, shardCount, timeouts);
+        brokerId, rack, address, advertisedAddress, seeds, shardCount, timeouts, raft);
   }
 
   public ClusterConfig withShardCount(int count) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, count, timeouts);
+        brokerId, rack, listenAddress, advertisedAddress, seeds, count, timeouts, raft);
   }
 
   public ClusterConfig withTimeouts(ClusterTimeouts newTimeouts) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, newTimeouts);
+        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, newTimeouts, raft);
+  }
+
+  public ClusterConfig withRaft(RaftConfig newRaft) {
+    return new ClusterConfig(
+        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, timeouts, newRaft);
   }
 }

@@ -24,7 +24,7 @@ import java.util.function.IntFunction;
 public final class RaftGroups {
   private static final String LOG_NAME_PREFIX = "raft-";
 
-  private final RaftConfig config = RaftConfig.createDefault();
+  private final RaftConfig config;
   private final GroupEnvironment environment;
   private final LocalBroker local;
   private final LeaderTable leaders;
@@ -37,6 +37,7 @@ public final class RaftGroups {
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.environment = environment;
     this.local = environment.local();
+    this.config = local.getConfig().raft();
     this.leaders = leaders;
     this.shardFactory = shardFactory;
   }
