@@ -1,0 +1,68 @@
+package io.rangelog.broker.cluster.registry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.GroupPlacement;
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupPlannerTest {
+  private static final int SHARD_COUNT = 16;
+
+  private static List<Integer> listIds(int brokerCount) {
+    return IntStream.range(0, brokerCount).boxed().toList();
+  }
+
+  private static ClusterState createState(int brokerCount, int rackCount) {
+    List<Registration> brokers =
+        listIds(brokerCount).stream()
+            .map(id -> BrokerEndpoint.newBuilder().setBrokerId(id).setRack("r" + id % rackCount))
+            .map(endpoint -> Registration.newBuilder().setEndpoint(endpoint).build())
+            .toList();
+    return GroupPlanner.createInitialState(1, brokers, SHARD_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,1", "2,2,2", "3,3,3", "8,3,3", "9,1,5", "9,3,5", "90,3,5", "1000,5,5"})
+  void spreadsMembersAndLeadersAndIsStable(int brokerCount, int rackCount, int groupSize) {
+    ClusterState state = createState(brokerCount, rackCount);
+    List<Integer> leaderIds = state.getGroupsList().stream().map(g -> g.getBrokerIds(0)).toList();
+    for (GroupPlacement group : state.getGroupsList()) {
+      assertThat(group.getBrokerIdsList()).hasSize(groupSize).doesNotHaveDuplicates();
+      List<Integer> racks = group.getBrokerIdsList().stream().map(id -> id % rackCount).toList();
+      assertThat(racks)
+          .allMatch(r -> Collections.frequency(racks, r) <= Math.ceilDiv(groupSize, rackCount));
+      assertThat(Collections.frequency(leaderIds, group.getBrokerIds(0)))
+          .isLessThanOrEqualTo(Math.ceilDiv(SHARD_COUNT + 1, brokerCount) + 1);
+    }
+    assertThat(GroupPlanner.planGroups(state, listIds(brokerCount), Set.of()))
+        .isEqualTo(state.getGroupsList());
+  }
+
+  @Test
+  void keepsMemberThatIsDownButHasNotFailed() {
+    ClusterState state = createState(9, 3);
+    assertThat(GroupPlanner.planGroups(state, listIds(8), Set.of()))
+        .isEqualTo(state.getGroupsList());
+  }
+
+  @Test
+  void keepsFailedMemberWithoutReplacementButNotAsLeader() {
+    assertThat(GroupPlanner.planGroups(createState(3, 3), listIds(2), Set.of(2)))
+        .allMatch(group -> group.getBrokerIdsList().indexOf(2) > 0);
+  }
+
+  @Test
+  void replacesFailedMember() {
+    assertThat(GroupPlanner.planGroups(createState(9, 3), listIds(8), Set.of(8)))
+        .allMatch(group -> group.getBrokerIdsCount() == 5 && !group.getBrokerIdsList().contains(8));
+  }
+}
