@@ -18,9 +18,6 @@ import java.util.function.Consumer;
  * other request stays unanswered. Each report is echoed to its sender as an empty command list.
  */
 final class FakeShard implements ShardStateMachine<Integer> {
-  /** Makes a few dozen commands exceed Raft's snapshot threshold. */
-  private static final int COMMAND_PADDING_BYTES = 24 << 10;
-
   /** The longest list that any member of this shard has applied. */
   private final List<String> history;
 
@@ -36,7 +33,7 @@ final class FakeShard implements ShardStateMachine<Integer> {
 
   @Override
   public Integer apply(byte[] command) {
-    String name = new String(command, UTF_8).strip();
+    String name = new String(command, UTF_8);
     if (names.size() == history.size()) {
       history.add(name);
     }
@@ -72,8 +69,7 @@ final class FakeShard implements ShardStateMachine<Integer> {
                         .setTopicList(TopicList.newBuilder().addAllNames(names))
                         .build());
         if (request.hasCreateTopic()) {
-          String command = request.getTopicName() + " ".repeat(COMMAND_PADDING_BYTES);
-          context.propose(command.getBytes(UTF_8), _ -> answer.run());
+          context.propose(request.getTopicName().getBytes(UTF_8), _ -> answer.run());
         } else if (request.hasListTopics()) {
           context.confirmLeadership(answer);
         } else {

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -76,7 +77,8 @@ final class TestCluster {
     ClusterConfig config =
         ClusterConfig.createDefault(brokerId, "rack-" + brokerId % 3, getAddress(index), seeds)
             .withShardCount(shardCount)
-            .withTimeouts(timeouts);
+            .withTimeouts(timeouts)
+            .withRaft(RaftConfig.createDefault().withSnapshotThresholdBytes(200));
     brokers.add(new TestBroker(this, "host-" + index, config));
     return brokers.getLast();
   }

@@ -47,6 +47,7 @@ final class RaftGroup<R> implements RaftHost {
   private final CoalescedTask flushTask;
   private @Nullable Leadership leadership;
   private List<Integer> announcedVoterIds = List.of();
+  private @Nullable MemberId knownLeader;
   private boolean removed;
 
   RaftGroup(
@@ -148,6 +149,10 @@ final class RaftGroup<R> implements RaftHost {
   @Override
   public void onStatusChanged(RaftStatus status) {
     removed = status.removed();
+    if (knownLeader != null && !knownLeader.equals(status.leader()) && !removed) {
+      environment.directory().onLeaderLost(knownLeader.brokerId());
+    }
+    knownLeader = status.leader();
     List<Integer> voterIds = getVoterIds(status);
     if (leadership != null && !status.changeInProgress() && !voterIds.equals(announcedVoterIds)) {
       announcedVoterIds = voterIds;

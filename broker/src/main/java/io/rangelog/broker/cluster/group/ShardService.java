@@ -10,7 +10,9 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +21,9 @@ import java.util.function.Consumer;
 
 /** Runs a topic shard's state machine in a Raft group, and its coordinator on the leader. */
 final class ShardService<R> implements GroupService<R> {
+  /** Leaves room in a frame for the header fields. */
+  private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - (4 << 10);
+
   private record Call(String address, long requestId) {}
 
   private final int shard;
@@ -130,7 +135,10 @@ final class ShardService<R> implements GroupService<R> {
     }
 
     private void answerCall(Call call, ControlResponse response) {
-      if (unansweredCalls.remove(call)) {
+      if (response.getSerializedSize() > MAX_RESPONSE_BYTES) {
+        String message = "the response exceeds " + MAX_RESPONSE_BYTES + " bytes";
+        answerCall(call, Failures.createResponse(StatusCode.INVALID_ARGUMENT, message));
+      } else if (unansweredCalls.remove(call)) {
         PeerFrame.Builder frame =
             PeerFrame.newBuilder()
                 .setControlResponse(response.toBuilder().setRequestId(call.requestId()));

@@ -191,6 +191,21 @@ public final class BrokerDirectory {
     return affected.stream().map(entry -> entry.registration.getEndpoint().getBrokerId()).toList();
   }
 
+  /**
+   * Notes that a Raft member has given up on this broker as its leader. A follower only answers, so
+   * its own link to a paused leader has no unacknowledged frame that could time out.
+   */
+  public void onLeaderLost(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    long timeoutNanos = local.getTimeouts().peerTimeoutNanos();
+    if (entry != null
+        && brokerId != local.getBrokerId()
+        && local.getUptimeNanos() - entry.directNanos >= timeoutNanos / 2) {
+      setDirect(entry, Presence.NONE);
+      links.probe(getAddress(entry));
+    }
+  }
+
   public void tick() {
     if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
       entries.values().forEach(this::reviewDirectEvidence);
