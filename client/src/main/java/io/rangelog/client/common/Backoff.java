@@ -16,6 +16,10 @@ public final class Backoff {
     this.loop = loop;
   }
 
+  public void reset() {
+    delayNanos = 0;
+  }
+
   public long computeNextDelayNanos() {
     long nowNanos = loop.getMonotonicNanos();
     delayNanos =

@@ -55,6 +55,10 @@ final class RouteTable {
       return phase == Phase.BOUND || phase == Phase.PROBING;
     }
 
+    boolean needsProbe() {
+      return failures.count() >= PROBE_FAILURE_COUNT;
+    }
+
     boolean isUnavailable(long nowNanos) {
       return phase != Phase.BOUND
           && failures.count() > 0
@@ -79,14 +83,14 @@ final class RouteTable {
     return routes.findIntervals(route -> route.isUnavailable(nowNanos));
   }
 
-  void applyRoutes(Routes freshRoutes) {
+  void applyRoutes(Routes freshRoutes, long nowNanos) {
     for (Routes.Run run : freshRoutes.getRunsList()) {
-      if (!run.getLeaderAddress().isEmpty()) {
-        updateRoutes(
-            HashInterval.fromProto(run.getInterval()),
-            route -> !route.usesConnection(),
-            route -> moveRoute(route, run.getLeaderAddress()));
-      }
+      String address = run.getLeaderAddress();
+      hasFailures |= address.isEmpty();
+      updateRoutes(
+          HashInterval.fromProto(run.getInterval()),
+          route -> !route.usesConnection(),
+          route -> address.isEmpty() ? suspendRoute(route, nowNanos) : moveRoute(route, address));
     }
   }
 
@@ -123,9 +127,7 @@ final class RouteTable {
     updateRoutes(
         HashInterval.ALL,
         route ->
-            route.phase() == Phase.READY
-                && route.failures().count() < PROBE_FAILURE_COUNT
-                && isOpen.test(route.address()),
+            route.phase() == Phase.READY && !route.needsProbe() && isOpen.test(route.address()),
         route -> route.withPhase(Phase.BOUND));
   }
 

@@ -63,7 +63,7 @@ final class TopicSender {
     this.topicId = initialRoutes.getTopicId();
     this.refreshBackoff = new Backoff(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
-    routes.applyRoutes(initialRoutes);
+    routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
   }
 
   long getTopicId() {
@@ -90,6 +90,10 @@ final class TopicSender {
     }
     addWaitingRecord(record);
     if (route.phase() == Phase.SUSPENDED) {
+      if (!route.needsProbe()) {
+        // Frequent handoffs of different intervals must not add up to a long backoff.
+        refreshBackoff.reset();
+      }
       scheduleRefresh();
     } else if (route.phase() == Phase.READY && connections.getOrConnect(route.address()).isOpen()) {
       resumeTask.request();
@@ -239,7 +243,7 @@ final class TopicSender {
 
   private void applyRoutes(Routes freshRoutes) {
     refreshing = false;
-    routes.applyRoutes(freshRoutes);
+    routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
   }
 
