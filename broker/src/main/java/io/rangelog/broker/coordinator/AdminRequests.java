@@ -1,0 +1,245 @@
+package io.rangelog.broker.coordinator;
+
+import static io.rangelog.broker.coordinator.Responses.createFailure;
+
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.DeletedTopic;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.LayoutPolicy;
+import io.rangelog.broker.policy.PlacementConfig;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.ForcedProgress;
+import io.rangelog.protocol.proto.SealList;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicList;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** Answers validated administrative requests, each from metadata that is confirmed as current. */
+final class AdminRequests {
+  private static final long DEFAULT_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  private final Services services;
+  private final TopicDescriber describer;
+
+  AdminRequests(Services services, Planner planner) {
+    this.services = services;
+    this.describer = new TopicDescriber(planner);
+  }
+
+  void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    services.proposer().confirmLeadership(() -> handleRequest(request, responder));
+  }
+
+  private void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    switch (request.getBodyCase()) {
+      case LIST_TOPICS -> responder.accept(listTopics());
+      case CREATE_TOPIC -> createTopic(request, responder);
+      case ALTER_TOPIC -> alterTopic(request, responder);
+      case DELETE_TOPIC -> deleteTopic(request, responder);
+      case FORCE_OPERATIONS -> forceOperations(request, responder);
+      case DESCRIBE_TOPIC -> responder.accept(describeTopic(request));
+      case LIST_SEALS -> responder.accept(readTopic(request, topic -> listSeals(topic, request)));
+      case GET_ROUTES, LOCATE, GET_CLUSTER_STATUS, BODY_NOT_SET ->
+          throw new IllegalStateException(request.getBodyCase() + " is not administrative");
+    }
+  }
+
+  private ControlResponse readTopic(ControlRequest request, Function<Topic, ControlResponse> reader) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    return topic == null ? Responses.createTopicNotFound(request) : reader.apply(topic);
+  }
+
+  private ControlResponse describeTopic(ControlRequest request) {
+    boolean includeRanges = request.getDescribeTopic().getIncludeRanges();
+    return readTopic(request, topic -> describer.describeTopic(topic, includeRanges));
+  }
+
+  private ControlResponse listTopics() {
+    List<String> names = services.metadata().getTopics().stream().map(Topic::getName).toList();
+    return ControlResponse.newBuilder().setTopicList(TopicList.newBuilder().addAllNames(names)).build();
+  }
+
+  private static ControlResponse listSeals(Topic topic, ControlRequest request) {
+    long afterSealNumber = request.getListSeals().getAfterSealNumber();
+    return ControlResponse.newBuilder()
+        .setSealList(SealList.newBuilder().addAllSeals(topic.getSealLog().getSealsAfter(afterSealNumber)))
+        .build();
+  }
+
+  private void createTopic(ControlRequest request, Consumer<ControlResponse> responder) {
+    long topicId =
+        ShardIds.createId(
+            services.metadata().getShard(), services.loop().getRandom().nextLong(1, 1L << 56));
+    Optional<ControlResponse> earlierOutcome = findCreateOutcome(request, topicId);
+    if (earlierOutcome.isPresent()) {
+      responder.accept(earlierOutcome.get());
+      return;
+    }
+    int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
+    Change.CreateTopic.Builder change =
+        Change.CreateTopic.newBuilder()
+            .setName(request.getTopicName())
+            .setTopicId(topicId)
+            .setIdempotencyKey(request.getIdempotencyKey())
+            .setRangeCount(rangeCount)
+            .setSettings(
+                TopicSettings.newBuilder()
+                    .setRetentionMillis(DEFAULT_RETENTION_MILLIS)
+                    .setSplitRecordsPerSecond(
+                        services.config().scaling().defaultSplitRecordsPerSecond())
+                    .setAutoscale(true)
+                    .mergeFrom(request.getCreateTopic().getSettings()));
+    addInitialStreams(change);
+    ControlResponse unavailable =
+        createFailure(StatusCode.UNAVAILABLE, "no broker is available to lead the topic");
+    if (change.getStreamsCount() == 0) {
+      responder.accept(unavailable);
+      return;
+    }
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder().setCreateTopic(change),
+            () -> responder.accept(findCreateOutcome(request, topicId).orElse(unavailable)));
+  }
+
+  private void addInitialStreams(Change.CreateTopic.Builder change) {
+    ClusterView cluster = services.brokers().getView();
+    PlacementConfig placement = services.config().placement();
+    ReplicaSelector selector = new ReplicaSelector(cluster, placement);
+    int leaderCount = LayoutPolicy.getMinLeaderCount(placement, change.getRangeCount());
+    for (int leaderId : cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
+      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
+      selector.addMemberships(brokerIds, 1);
+      change.addStreams(services.brokers().createMembers(brokerIds));
+    }
+  }
+
+  private Optional<ControlResponse> findCreateOutcome(ControlRequest request, long topicId) {
+    long key = request.getIdempotencyKey();
+    Topic topic = services.metadata().findTopic(request.getTopicName());
+    if (topic != null && (topic.getTopicId() == topicId || (key != 0 && topic.getCreateKey() == key))) {
+      return Optional.of(describer.describeTopic(topic, false));
+    }
+    Optional<ControlResponse> deleted = findDeletedTopic(key, DeletedTopic::getCreateKey);
+    if (deleted.isPresent() || topic == null) {
+      return deleted;
+    }
+    return Optional.of(
+        createFailure(
+            StatusCode.TOPIC_ALREADY_EXISTS, "topic '%s' already exists".formatted(topic.getName())));
+  }
+
+  private void alterTopic(ControlRequest request, Consumer<ControlResponse> responder) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    if (topic == null) {
+      responder.accept(Responses.createTopicNotFound(request));
+      return;
+    }
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder()
+                .setAlterTopic(
+                    Change.AlterTopic.newBuilder()
+                        .setTopicId(topic.getTopicId())
+                        .setSettings(request.getAlterTopic().getSettings())),
+            () -> responder.accept(describeTopic(request)));
+  }
+
+  private void deleteTopic(ControlRequest request, Consumer<ControlResponse> responder) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    Optional<ControlResponse> earlierOutcome =
+        findDeletedTopic(request.getIdempotencyKey(), DeletedTopic::getDeleteKey);
+    if (topic == null || earlierOutcome.isPresent()) {
+      responder.accept(earlierOutcome.orElse(Responses.createTopicNotFound(request)));
+      return;
+    }
+    ControlResponse lastState = describer.describeTopic(topic, false);
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder()
+                .setDeleteTopic(
+                    Change.DeleteTopic.newBuilder()
+                        .setTopicId(topic.getTopicId())
+                        .setIdempotencyKey(request.getIdempotencyKey())),
+            () -> responder.accept(lastState));
+  }
+
+  private Optional<ControlResponse> findDeletedTopic(long key, ToLongFunction<DeletedTopic> getKey) {
+    return services.metadata().getDeletedTopics().stream()
+        .filter(topic -> key != 0 && getKey.applyAsLong(topic) == key)
+        .findFirst()
+        .map(topic -> TopicState.newBuilder().setName(topic.getName()).setTopicId(topic.getTopicId()))
+        .map(state -> ControlResponse.newBuilder().setTopicState(state).build());
+  }
+
+  private void forceOperations(ControlRequest request, Consumer<ControlResponse> responder) {
+    long key = request.getIdempotencyKey();
+    Runnable sendProgress = () -> responder.accept(readTopic(request, topic -> getProgress(topic, key)));
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    if (topic == null || topic.findForcedRequest(key) != null) {
+      sendProgress.run();
+      return;
+    }
+    Optional<String> conflict =
+        RequestValidator.findForceConflict(
+            request.getForceOperations(),
+            topic,
+            services.brokers().getView(),
+            services.config().scaling().maxRangeCount());
+    if (conflict.isPresent()) {
+      responder.accept(createFailure(StatusCode.INVALID_ARGUMENT, conflict.get()));
+      return;
+    }
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder()
+                .setAddForcedRequest(
+                    Change.AddForcedRequest.newBuilder()
+                        .setTopicId(topic.getTopicId())
+                        .setIdempotencyKey(key)
+                        .setOperations(request.getForceOperations())),
+            sendProgress);
+  }
+
+  private static ControlResponse getProgress(Topic topic, long key) {
+    ForcedRequest request = topic.findForcedRequest(key);
+    if (request == null) {
+      return createFailure(
+          StatusCode.UNAVAILABLE,
+          "topic '%s' has too many unfinished forced requests".formatted(topic.getName()));
+    }
+    int remainingCount = request.getRemainingCount();
+    if (request.getAbandoned() && remainingCount > 0) {
+      return createFailure(
+          StatusCode.INVALID_ARGUMENT,
+          "%d of %d %s operations were abandoned, because no suitable range or target broker was available"
+              .formatted(
+                  remainingCount,
+                  request.getOperations().getCount(),
+                  request.getOperations().getKind()));
+    }
+    // A handoff is counted at its seal, but is done only when its successor is open.
+    if (remainingCount == 0) {
+      remainingCount = ForcedRequestDriver.countPendingOperations(topic, request);
+    }
+    return ControlResponse.newBuilder()
+        .setForcedProgress(ForcedProgress.newBuilder().setRemainingCount(remainingCount))
+        .build();
+  }
+}

@@ -1,0 +1,196 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.proto.LeaderStatus;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Repeats each open stream's assignment until its leader has acknowledged it and completed all
+ * operations, and proposes the completions. A stream without pending operations costs nothing.
+ */
+final class AssignmentDriver {
+  private static final long NO_VERSION = -1;
+  private static final int POLLS_PER_RESEND = 4;
+
+  /** Assumed until the leader's first status. */
+  private static final LeaderStatus INITIAL_STATUS =
+      LeaderStatus.newBuilder().setHasQuorum(true).build();
+
+  private static final class LeaderState {
+    final OpenStream stream;
+    LeaderStatus status = INITIAL_STATUS;
+    long statusNanos;
+    long sentNanos;
+    long sentVersion = NO_VERSION;
+
+    /** The version of the oldest unanswered Assign. */
+    long awaitedVersion = NO_VERSION;
+
+    /** Counting polls, not time, keeps a pause of this process from looking like a timeout. */
+    int unansweredPollCount;
+
+    LeaderState(OpenStream stream) {
+      this.stream = stream;
+    }
+  }
+
+  private final Services services;
+  private final SealConfig config;
+  private final RecoveryDriver recoveries;
+  private final long pollIntervalNanos;
+  private final PollTimer pollTimer;
+  private final Map<Long, LeaderState> statesByStreamId = new HashMap<>();
+  private final Set<LeaderState> activeStates = new LinkedHashSet<>();
+  private final Set<Long> proposedOperationIds = new HashSet<>();
+
+  AssignmentDriver(Services services, RecoveryDriver recoveries) {
+    this.services = services;
+    this.config = services.config().seal();
+    this.recoveries = recoveries;
+    this.pollIntervalNanos = config.resendIntervalNanos() / POLLS_PER_RESEND;
+    this.pollTimer = new PollTimer(services.loop(), pollIntervalNanos, this::poll);
+  }
+
+  void onAssignmentChanged(OpenStream stream) {
+    LeaderState state = getState(stream);
+    if (state.sentVersion < stream.getAssignmentVersion()) {
+      sendAssign(state);
+    }
+  }
+
+  /** Asks the leader for its status. If it does not answer, the stream is recovered. */
+  void probeLeader(OpenStream stream) {
+    LeaderState state = getState(stream);
+    if (state.awaitedVersion == NO_VERSION) {
+      sendAssign(state);
+    }
+  }
+
+  /** Probes the leader if its latest status is older than {@code maxAgeNanos}. */
+  void refreshStatus(OpenStream stream, long maxAgeNanos) {
+    if (services.getElapsedNanos() - getState(stream).statusNanos > maxAgeNanos) {
+      probeLeader(stream);
+    }
+  }
+
+  /** Returns the leader's latest status, without completions and load. */
+  LeaderStatus getStatus(OpenStream stream) {
+    return getState(stream).status;
+  }
+
+  /** Returns whether the stream can be expected to commit a marker. */
+  boolean isAvailable(OpenStream stream) {
+    ClusterView cluster = services.brokers().getView();
+    return !recoveries.isRecovering(stream)
+        && getStatus(stream).getHasQuorum()
+        && cluster.countAlive(stream.getBrokerIds()) >= stream.getMajorityCount();
+  }
+
+  void onLeaderStatus(OpenStream stream, LeaderStatus status) {
+    LeaderState state = getState(stream);
+    long version = status.getAssignmentVersion();
+    if (version >= state.status.getAssignmentVersion()) {
+      state.status = status.toBuilder().clearCompletions().clearLoad().build();
+      state.statusNanos = services.getElapsedNanos();
+    }
+    if (state.awaitedVersion != NO_VERSION && version >= state.awaitedVersion) {
+      state.awaitedVersion = version < state.sentVersion ? state.sentVersion : NO_VERSION;
+      state.unansweredPollCount = 0;
+    }
+    for (LeaderStatus.Completion completion : status.getCompletionsList()) {
+      PendingOperation operation = stream.findOperation(completion.getOperationId());
+      if (operation != null
+          && isIncomplete(operation)
+          && (!operation.hasPrepare() || isAvailable(stream))) {
+        proposeCompletion(stream, operation, completion);
+      }
+    }
+  }
+
+  void onStreamEnded(long streamId) {
+    activeStates.remove(statesByStreamId.remove(streamId));
+  }
+
+  private LeaderState getState(OpenStream stream) {
+    return statesByStreamId.computeIfAbsent(stream.getStreamId(), id -> new LeaderState(stream));
+  }
+
+  private static boolean isIncomplete(PendingOperation operation) {
+    return !operation.getPrepare().getEnding();
+  }
+
+  private void proposeCompletion(
+      OpenStream stream, PendingOperation operation, LeaderStatus.Completion completion) {
+    OpenStream target = services.metadata().findOpenStream(operation.getEnd().getTargetStreamId());
+    proposeOnce(
+        operation,
+        Change.newBuilder()
+            .setCompleteOperation(
+                Change.CompleteOperation.newBuilder()
+                    .setStreamId(stream.getStreamId())
+                    .setOperationId(operation.getOperationId())
+                    .setPosition(completion.getPosition())
+                    .setLastRecordPosition(completion.getLastRecordPosition())
+                    .setAbandonTarget(target != null && !isAvailable(target))));
+  }
+
+  private void proposeOnce(PendingOperation operation, Change.Builder change) {
+    long operationId = operation.getOperationId();
+    if (proposedOperationIds.add(operationId)) {
+      services.proposer().propose(change, () -> proposedOperationIds.remove(operationId));
+    }
+  }
+
+  private void sendAssign(LeaderState state) {
+    if (recoveries.isRecovering(state.stream)) {
+      return;
+    }
+    state.sentNanos = services.getElapsedNanos();
+    state.sentVersion = state.stream.getAssignmentVersion();
+    if (state.awaitedVersion == NO_VERSION) {
+      state.awaitedVersion = state.sentVersion;
+    }
+    services.sender().sendAssign(state.stream);
+    activeStates.add(state);
+    pollTimer.ensureScheduled();
+  }
+
+  private boolean poll() {
+    for (LeaderState state : List.copyOf(activeStates)) {
+      OpenStream stream = state.stream;
+      boolean isAwaitingStatus = state.awaitedVersion != NO_VERSION;
+      if (services.metadata().findOpenStream(stream.getStreamId()) == null
+          || recoveries.isRecovering(stream)
+          || (!isAwaitingStatus
+              && stream.getOperations().stream().noneMatch(AssignmentDriver::isIncomplete))) {
+        activeStates.remove(state);
+      } else if (isAwaitingStatus
+          && state.unansweredPollCount++ * pollIntervalNanos >= config.responseTimeoutNanos()) {
+        recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_SILENT);
+      } else if (services.getElapsedNanos() - state.sentNanos >= config.resendIntervalNanos()) {
+        dropStalledHandoffs(stream);
+        sendAssign(state);
+      }
+    }
+    return !activeStates.isEmpty();
+  }
+
+  private void dropStalledHandoffs(OpenStream stream) {
+    long minStartNanos = services.getElapsedNanos() - config.prepareTimeoutNanos();
+    for (PendingOperation operation : stream.getOperations()) {
+      if (operation.hasPrepare()
+          && isIncomplete(operation)
+          && operation.getStartElapsedNanos() < minStartNanos) {
+        proposeOnce(operation, Changes.createDropHandoff(stream, operation));
+      }
+    }
+  }
+}

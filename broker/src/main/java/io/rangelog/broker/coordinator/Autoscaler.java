@@ -1,0 +1,137 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.LayoutPolicy;
+import io.rangelog.broker.policy.PlacementConfig;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.ScalingConfig;
+import io.rangelog.broker.policy.ScalingPolicy;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the load-driven policies of each topic: layout, balance, splits and merges. */
+final class Autoscaler {
+  /** Everything that the policies' result depends on while a topic has no load. */
+  private record IdleInput(long topicChangeCount, List<Integer> leaderCandidateIds) {}
+
+  private static final class TopicState {
+    long layoutNanos;
+    long balanceNanos;
+
+    /** An input for which nothing was to be done. It spares idle topics the walk of all ranges. */
+    @Nullable IdleInput finalInput;
+
+    TopicState(long nowNanos) {
+      layoutNanos = nowNanos;
+      balanceNanos = nowNanos;
+    }
+  }
+
+  private final Services services;
+  private final ScalingConfig scaling;
+  private final PlacementConfig placement;
+  private final Planner planner;
+  private final long startNanos;
+  private final Map<Long, TopicState> statesByTopicId = new HashMap<>();
+
+  Autoscaler(Services services, Planner planner) {
+    this.services = services;
+    this.scaling = services.config().scaling();
+    this.placement = services.config().placement();
+    this.planner = planner;
+    this.startNanos = services.getElapsedNanos();
+  }
+
+  void onTopicDeleted(long topicId) {
+    statesByTopicId.remove(topicId);
+  }
+
+  void evaluateTopic(Topic topic) {
+    if (!topic.getSettings().getAutoscale()) {
+      return;
+    }
+    long nowNanos = services.getElapsedNanos();
+    TopicState state =
+        statesByTopicId.computeIfAbsent(topic.getTopicId(), id -> new TopicState(nowNanos));
+    IdleInput input =
+        new IdleInput(topic.getChangeCount(), services.brokers().getView().getLeaderCandidateIds());
+    if (planner.isIdle(topic) && input.equals(state.finalInput)) {
+      return;
+    }
+    List<RangeLoad> ranges = planner.getPlannableRanges(topic);
+    boolean isForcing = !topic.getUnfinishedForcedRequests().isEmpty();
+    boolean holdsLayout = ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+    // A new coordinator has seen no load yet, which does not prove that there is none.
+    boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
+    boolean mayMove =
+        !isForcing
+            && !holdsLayout
+            && nowNanos - state.layoutNanos >= placement.layoutIntervalNanos()
+            && planner.isSettled(topic);
+    boolean mayMerge =
+        !isForcing
+            && mayShrink
+            && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
+    // Moves come first and win any overlap: only they add capacity.
+    if (mayMove) {
+      submitMoves(topic, state, ranges, mayShrink);
+    }
+    submitRepartitions(topic, ranges, mayMerge, holdsLayout);
+    boolean isFinal =
+        mayMove
+            && mayMerge
+            && planner.isIdle(topic)
+            && ranges.size() == topic.getRangeCount()
+            && !planner.hasUnappliedPlan(topic);
+    state.finalInput = isFinal ? input : null;
+  }
+
+  private void submitMoves(
+      Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
+    long nowNanos = services.getElapsedNanos();
+    LayoutPolicy policy =
+        new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
+    Plan plan = policy.planLayout(ranges, topic.getCreatedRangeCount(), mayShrink);
+    if (plan.isEmpty() && nowNanos - state.balanceNanos >= placement.balanceIntervalNanos()) {
+      state.balanceNanos = nowNanos;
+      plan = policy.planBalance(ranges);
+    }
+    if (!plan.isEmpty()) {
+      state.layoutNanos = nowNanos;
+      state.balanceNanos = nowNanos;
+      planner.submitPlan(topic, plan, 0);
+    }
+  }
+
+  private void submitRepartitions(
+      Topic topic, List<RangeLoad> ranges, boolean mayMerge, boolean holdsLayout) {
+    int maxRangeCount = topic.getRangeCount();
+    int minRangeCount = topic.getRangeCount();
+    for (PendingOperation operation : topic.getPendingOperations()) {
+      if (operation.hasRepartition()) {
+        int parentCount = topic.getRanges(HashInterval.fromProto(operation.getInterval())).size();
+        maxRangeCount += operation.getRepartition().getRangeFirstsCount() - 1;
+        minRangeCount -= parentCount - 1;
+      }
+    }
+    double splitRate = topic.getSettings().getSplitRecordsPerSecond();
+    planner.submitPlan(
+        topic, ScalingPolicy.planSplits(ranges, splitRate, scaling.maxRangeCount() - maxRangeCount), 0);
+    if (mayMerge) {
+      Plan merges =
+          ScalingPolicy.planMerges(
+              ranges,
+              splitRate,
+              topic.getCreatedRangeCount(),
+              minRangeCount - topic.getCreatedRangeCount(),
+              LayoutPolicy.getNoiseRecordsPerSecond(placement));
+      planner.submitPlan(topic, holdsLayout ? Plan.ofRepartitions(merges.repartitions()) : merges, 0);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.rangelog.broker.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.policy.BrokerState;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines gossip about brokers with what this coordinator observes itself. Incarnations have no
+ * order, so a broker's identity is the one from whichever source changed last.
+ */
+final class BrokerDirectory {
+  private static final class Entry {
+    BrokerInfo gossip;
+    long diskId;
+    long incarnation;
+    long deadSinceNanos;
+    long suspectedUntilNanos = Long.MIN_VALUE;
+
+    /** It left a command unanswered, and has sent nothing since. */
+    boolean silent;
+
+    Entry(BrokerInfo gossip) {
+      this.gossip = gossip;
+    }
+  }
+
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final TreeMap<Integer, Entry> entries = new TreeMap<>();
+  private @Nullable ClusterView view;
+  private long endpointChangeCount;
+
+  BrokerDirectory(EventLoop loop, CoordinatorConfig config) {
+    this.loop = loop;
+    this.config = config;
+  }
+
+  /** Returns the brokers that are new, or whose liveness or identity changed in the gossip. */
+  List<BrokerInfo> updateGossip(List<BrokerInfo> brokers) {
+    List<BrokerInfo> changed = new ArrayList<>();
+    for (BrokerInfo broker : brokers) {
+      boolean isNew = !entries.containsKey(broker.getBrokerId());
+      Entry entry = entries.computeIfAbsent(broker.getBrokerId(), id -> new Entry(broker));
+      BrokerInfo previous = entry.gossip;
+      entry.gossip = broker;
+      boolean identityChanged =
+          isNew
+              || previous.incarnation() != broker.incarnation()
+              || previous.diskId() != broker.diskId();
+      if (identityChanged) {
+        setIdentity(entry, broker.diskId(), broker.incarnation());
+      }
+      if (isNew || previous.alive() != broker.alive()) {
+        entry.deadSinceNanos = loop.getMonotonicNanos();
+        entry.silent = false;
+      }
+      if (identityChanged || previous.alive() != broker.alive()) {
+        changed.add(broker);
+      }
+      if (isNew || !previous.endpoint().equals(broker.endpoint())) {
+        endpointChangeCount++;
+      }
+    }
+    view = null;
+    return changed;
+  }
+
+  void onHeard(BrokerIdentity sender) {
+    Entry entry = entries.get(sender.getBrokerId());
+    if (entry == null) {
+      return;
+    }
+    if (entry.diskId != sender.getDiskId() || entry.incarnation != sender.getIncarnation()) {
+      setIdentity(entry, sender.getDiskId(), sender.getIncarnation());
+    }
+    if (entry.silent) {
+      entry.silent = false;
+      view = null;
+    }
+  }
+
+  /** Keeps new leaderships away from a broker for a while, and all new replicas if it is silent. */
+  void suspect(int brokerId, boolean silent) {
+    Entry entry = entries.get(brokerId);
+    if (entry != null) {
+      entry.suspectedUntilNanos = loop.getMonotonicNanos() + config.seal().suspicionPenaltyNanos();
+      entry.silent |= silent;
+      view = null;
+    }
+  }
+
+  ClusterView getView() {
+    if (view == null) {
+      List<BrokerState> states = new ArrayList<>();
+      for (Entry entry : entries.values()) {
+        boolean suspected = loop.getMonotonicNanos() < entry.suspectedUntilNanos;
+        states.add(
+            new BrokerState(
+                entry.gossip.getBrokerId(),
+                entry.gossip.endpoint().getRack(),
+                entry.gossip.alive() && entry.incarnation != 0 && !(suspected && entry.silent),
+                suspected,
+                entry.gossip.load()));
+      }
+      view = new ClusterView(states, config.placement());
+    }
+    return view;
+  }
+
+  /** Returns whether the broker has been dead for so long that its copies count as lost. */
+  boolean isLost(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null
+        && !entry.gossip.alive()
+        && loop.getMonotonicNanos() - entry.deadSinceNanos >= config.maintenance().repairDelayNanos();
+  }
+
+  /** Returns {@code replica} with its broker's present disk, if the broker is alive. */
+  ReplicaId getCurrentReplica(ReplicaId replica) {
+    return getView().isAlive(replica.brokerId()) ? getReplicaId(replica.brokerId()) : replica;
+  }
+
+  /** The broker must be registered. */
+  ReplicaId getReplicaId(int brokerId) {
+    return new ReplicaId(brokerId, requireNonNull(entries.get(brokerId)).diskId);
+  }
+
+  /** Returns whether all the brokers are in this broker's copy of the registry, which may lag. */
+  boolean areRegistered(List<Integer> brokerIds) {
+    return entries.keySet().containsAll(brokerIds);
+  }
+
+  /** Returns the present endpoints of those brokers that are registered. */
+  List<BrokerEndpoint> getEndpoints(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .map(entries::get)
+        .filter(Objects::nonNull)
+        .map(entry -> entry.gossip.endpoint())
+        .toList();
+  }
+
+  long getEndpointChangeCount() {
+    return endpointChangeCount;
+  }
+
+  /** Returns a selector that knows where the topic's open streams are. */
+  ReplicaSelector createSelector(Topic topic) {
+    ReplicaSelector selector = new ReplicaSelector(getView(), config.placement());
+    topic.getOpenStreams().forEach(stream -> selector.addMemberships(stream.getBrokerIds(), 1));
+    return selector;
+  }
+
+  /** Binds a replica set, the leader first, to the brokers' present disks and incarnation. */
+  NewStream createMembers(List<Integer> brokerIds) {
+    return NewStream.newBuilder()
+        .addAllReplicas(ReplicaId.toProtos(brokerIds.stream().map(this::getReplicaId).toList()))
+        .setLeaderIncarnation(requireNonNull(entries.get(brokerIds.getFirst())).incarnation)
+        .build();
+  }
+
+  private void setIdentity(Entry entry, long diskId, long incarnation) {
+    if (entry.incarnation != incarnation) {
+      entry.suspectedUntilNanos = Long.MIN_VALUE;
+    }
+    entry.diskId = diskId;
+    entry.incarnation = incarnation;
+    view = null;
+  }
+}

@@ -1,0 +1,179 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Effects.DeletedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.proto.ReplicaStatus;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tells replicas that their streams are closed or deleted. Close is repeated until the replica is
+ * complete; after that the stream costs no message and no work.
+ */
+final class ClosureDriver {
+  private static final int MAX_RESENDS_PER_BROKER = 256;
+  private static final int MAX_DELETIONS_PER_PASS = 1024;
+
+  /** An idle open stream sends nothing that a repeated Delete could answer. */
+  private static final int OPEN_STREAM_DELETE_COUNT = 4;
+
+  private record Copy(long streamId, ReplicaId replica) {}
+
+  private record Deletion(DeletedStream stream, int remainingSendCount) {}
+
+  private final Services services;
+
+  /** The streams that each broker has not reported complete, the least recently sent first. */
+  private final Map<Integer, LinkedHashSet<Long>> incompleteIdsByBroker = new TreeMap<>();
+
+  /** Committed once per interval, so that they do not delay the commands of seals. */
+  private final Map<Copy, Boolean> uncommittedMarks = new LinkedHashMap<>();
+
+  private final ArrayDeque<Deletion> deletions = new ArrayDeque<>();
+
+  ClosureDriver(Services services) {
+    this.services = services;
+  }
+
+  /** Finds the closures that the previous coordinator left unfinished. */
+  void start() {
+    for (Topic topic : services.metadata().getTopics()) {
+      for (ClosedStream stream : topic.getClosedStreams().reversed()) {
+        if (!stream.isComplete()) {
+          getIncompleteReplicas(stream)
+              .forEach(replica -> getIncompleteIds(replica.brokerId()).add(stream.streamId()));
+        }
+      }
+    }
+  }
+
+  void onStreamChanged(ClosedStream stream) {
+    for (ReplicaId replica : getIncompleteReplicas(stream)) {
+      if (getIncompleteIds(replica.brokerId()).add(stream.streamId())) {
+        services.sender().sendClose(replica.brokerId(), stream);
+      }
+    }
+  }
+
+  void onStreamsDeleted(List<DeletedStream> streams) {
+    for (DeletedStream stream : streams) {
+      stream.replicas().forEach(copy -> getIncompleteIds(copy.brokerId()).remove(stream.streamId()));
+      if (stream.wasOpen()) {
+        deletions.addFirst(new Deletion(stream, OPEN_STREAM_DELETE_COUNT));
+      } else {
+        deletions.addLast(new Deletion(stream, 1));
+      }
+    }
+    if (!streams.isEmpty()) {
+      sendDeletes();
+    }
+  }
+
+  void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus.State state) {
+    boolean isComplete = state == ReplicaStatus.State.COMPLETE;
+    if (!isComplete && state != ReplicaStatus.State.INCOMPLETE) {
+      services.sender().sendClose(sender.brokerId(), stream);
+    } else if (stream.replicas().contains(sender)) {
+      if (isComplete) {
+        getIncompleteIds(sender.brokerId()).remove(stream.streamId());
+      } else {
+        getIncompleteIds(sender.brokerId()).add(stream.streamId());
+      }
+      Copy copy = new Copy(stream.streamId(), sender);
+      if (isComplete == stream.completeReplicas().contains(sender)) {
+        uncommittedMarks.remove(copy);
+      } else {
+        uncommittedMarks.put(copy, isComplete);
+      }
+    } else if (isRedundant(stream.streamId(), sender.brokerId())) {
+      // A deposed coordinator may not know that the broker has become a replica.
+      services.proposer().confirmLeadership(() -> deleteIfRedundant(stream, sender.brokerId()));
+    }
+  }
+
+  void onInterval() {
+    uncommittedMarks.forEach(
+        (copy, isComplete) ->
+            services
+                .proposer()
+                .propose(
+                    Change.newBuilder()
+                        .setMarkReplica(
+                            Change.MarkReplica.newBuilder()
+                                .setStreamId(copy.streamId)
+                                .setReplica(copy.replica.toProto())
+                                .setComplete(isComplete))));
+    uncommittedMarks.clear();
+    incompleteIdsByBroker.forEach(this::resendCloses);
+    sendDeletes();
+  }
+
+  private LinkedHashSet<Long> getIncompleteIds(int brokerId) {
+    return incompleteIdsByBroker.computeIfAbsent(brokerId, id -> new LinkedHashSet<>());
+  }
+
+  private List<ReplicaId> getIncompleteReplicas(ClosedStream stream) {
+    return stream.replicas().stream()
+        .filter(
+            replica ->
+                !uncommittedMarks.getOrDefault(
+                    new Copy(stream.streamId(), replica), stream.completeReplicas().contains(replica)))
+        .toList();
+  }
+
+  private void resendCloses(int brokerId, LinkedHashSet<Long> streamIds) {
+    if (!services.brokers().getView().isAlive(brokerId)) {
+      return;
+    }
+    for (int i = Math.min(streamIds.size(), MAX_RESENDS_PER_BROKER); i > 0; i--) {
+      ClosedStream stream = services.metadata().findClosedStream(streamIds.removeFirst());
+      if (stream != null
+          && ReplicaId.getBrokerIds(getIncompleteReplicas(stream)).contains(brokerId)) {
+        services.sender().sendClose(brokerId, stream);
+        streamIds.add(stream.streamId());
+      }
+    }
+  }
+
+  private void sendDeletes() {
+    ArrayDeque<Deletion> repeats = new ArrayDeque<>();
+    for (int i = Math.min(deletions.size(), MAX_DELETIONS_PER_PASS); i > 0; i--) {
+      Deletion deletion = deletions.removeFirst();
+      DeletedStream stream = deletion.stream;
+      for (ReplicaId replica : stream.replicas()) {
+        services.sender().sendDelete(replica.brokerId(), stream.streamId());
+      }
+      if (deletion.remainingSendCount > 1) {
+        repeats.add(new Deletion(stream, deletion.remainingSendCount - 1));
+      }
+    }
+    repeats.forEach(deletions::addFirst);
+  }
+
+  private void deleteIfRedundant(ClosedStream stream, int brokerId) {
+    if (isRedundant(stream.streamId(), brokerId)) {
+      services.sender().sendDelete(brokerId, stream.streamId());
+    }
+  }
+
+  /** Returns whether the broker is not a replica, and all replicas are complete and reachable. */
+  private boolean isRedundant(long streamId, int brokerId) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    BrokerDirectory brokers = services.brokers();
+    return stream != null
+        && stream.isComplete()
+        && stream.replicas().stream()
+            .allMatch(
+                replica ->
+                    replica.brokerId() != brokerId
+                        && brokers.getView().isAlive(replica.brokerId())
+                        && brokers.getCurrentReplica(replica).equals(replica));
+  }
+}

@@ -1,0 +1,189 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.StreamRoute;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
+final class CommandSender {
+  private static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+  private final ShardContext<?> context;
+  private final ShardMetadata metadata;
+  private final BrokerDirectory brokers;
+  private final CoalescedTask flushTask;
+  private final TreeMap<Integer, List<StreamCommand>> commandsByBroker = new TreeMap<>();
+
+  CommandSender(
+      ShardContext<?> context, EventLoop loop, ShardMetadata metadata, BrokerDirectory brokers) {
+    this.context = context;
+    this.metadata = metadata;
+    this.brokers = brokers;
+    this.flushTask = new CoalescedTask(loop, this::flush);
+  }
+
+  void sendAssign(OpenStream stream) {
+    StreamCommand.Assign.Builder assign =
+        StreamCommand.Assign.newBuilder()
+            .setVersion(stream.getAssignmentVersion())
+            .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
+    for (PendingOperation operation : stream.getOperations()) {
+      // The leader reads an operation once, so it must never see one that lacks a source.
+      if (!brokers.areRegistered(operation.getOpen().getSourceBrokerIdsList())) {
+        return;
+      }
+      assign.addOperations(convertOperation(stream, operation));
+    }
+    send(stream.getLeaderId(), stream, StreamCommand.newBuilder().setAssign(assign));
+  }
+
+  void sendFence(int brokerId, OpenStream stream) {
+    StreamCommand.Fence fence = StreamCommand.Fence.getDefaultInstance();
+    send(brokerId, stream, StreamCommand.newBuilder().setFence(fence));
+  }
+
+  void sendCopy(int brokerId, OpenStream stream, long throughPosition) {
+    StreamCommand.Copy.Builder copy =
+        StreamCommand.Copy.newBuilder().setThroughPosition(throughPosition);
+    send(brokerId, stream, StreamCommand.newBuilder().setCopy(copy));
+  }
+
+  void sendClose(int brokerId, ClosedStream stream) {
+    StreamClosure.Builder closure = StreamClosure.newBuilder().setEndPosition(stream.endPosition());
+    for (Run run : stream.runs()) {
+      closure.addRuns(
+          SealedRun.newBuilder()
+              .setInterval(run.interval().toProto())
+              .setStartPosition(run.startPosition())
+              .setEndPosition(run.endPosition()));
+    }
+    send(
+        brokerId,
+        createDescriptor(stream.streamId(), stream.topicId())
+            .setLeaderIncarnation(stream.leaderIncarnation()),
+        stream.replicas(),
+        StreamCommand.newBuilder().setClose(StreamCommand.Close.newBuilder().setClosure(closure)));
+  }
+
+  void sendDelete(int brokerId, long streamId) {
+    send(
+        brokerId,
+        StreamDescriptor.newBuilder().setStreamId(streamId),
+        List.of(),
+        StreamCommand.newBuilder().setDelete(StreamCommand.Delete.getDefaultInstance()));
+  }
+
+  private void send(int brokerId, OpenStream stream, StreamCommand.Builder command) {
+    send(
+        brokerId,
+        createDescriptor(stream.getStreamId(), stream.getTopic().getTopicId())
+            .setLeaderIncarnation(stream.getLeaderIncarnation()),
+        stream.getReplicas(),
+        command);
+  }
+
+  private void send(
+      int brokerId,
+      StreamDescriptor.Builder descriptor,
+      List<ReplicaId> replicas,
+      StreamCommand.Builder command) {
+    List<BrokerEndpoint> endpoints = brokers.getEndpoints(ReplicaId.getBrokerIds(replicas));
+    if (endpoints.size() < replicas.size()) {
+      // The local registry lags. Every command is repeated, so this is like a lost message.
+      return;
+    }
+    for (int i = 0; i < replicas.size(); i++) {
+      descriptor.addReplicas(
+          Replica.newBuilder().setEndpoint(endpoints.get(i)).setDiskId(replicas.get(i).diskId()));
+    }
+    commandsByBroker
+        .computeIfAbsent(brokerId, id -> new ArrayList<>())
+        .add(command.setStream(descriptor).build());
+    flushTask.request();
+  }
+
+  private static StreamDescriptor.Builder createDescriptor(long streamId, long topicId) {
+    return StreamDescriptor.newBuilder().setStreamId(streamId).setTopicId(topicId);
+  }
+
+  private Operation convertOperation(OpenStream stream, PendingOperation pending) {
+    Operation.Builder operation =
+        Operation.newBuilder()
+            .setOperationId(pending.getOperationId())
+            .setInterval(pending.getInterval());
+    switch (pending.getKindCase()) {
+      case PREPARE -> {
+        OpenStream source =
+            Objects.requireNonNull(metadata.findOpenStream(pending.getPrepare().getSourceStreamId()));
+        operation.getPrepareBuilder().addAllSources(brokers.getEndpoints(source.getBrokerIds()));
+      }
+      case OPEN -> {
+        Operation.Open.Builder open =
+            operation
+                .getOpenBuilder()
+                .setStartPosition(pending.getOpen().getStartPosition())
+                .addAllSources(brokers.getEndpoints(pending.getOpen().getSourceBrokerIdsList()));
+        stream
+            .getTopic()
+            .getRanges(HashInterval.fromProto(pending.getInterval()))
+            .forEach(range -> open.addRangeFirsts(range.interval().first()));
+      }
+      case END -> {
+        // If the target is already closed, the interval will reopen on this stream.
+        OpenStream target =
+            Objects.requireNonNullElse(
+                metadata.findOpenStream(pending.getEnd().getTargetStreamId()), stream);
+        operation
+            .getEndBuilder()
+            .setSuccessor(
+                StreamRoute.newBuilder()
+                    .setStreamId(target.getStreamId())
+                    .addAllReplicas(brokers.getEndpoints(target.getBrokerIds())));
+      }
+      case REPARTITION ->
+          operation
+              .getRepartitionBuilder()
+              .addAllRangeFirsts(pending.getRepartition().getRangeFirstsList());
+      case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + pending);
+    }
+    return operation.build();
+  }
+
+  private void flush() {
+    while (!commandsByBroker.isEmpty()) {
+      int brokerId = commandsByBroker.firstKey();
+      StreamCommands.Builder message = StreamCommands.newBuilder();
+      int sizeBytes = 0;
+      for (StreamCommand command : Objects.requireNonNull(commandsByBroker.remove(brokerId))) {
+        if (sizeBytes >= TARGET_MESSAGE_BYTES) {
+          context.sendCommands(brokerId, message.build());
+          message.clear();
+          sizeBytes = 0;
+        }
+        message.addCommands(command);
+        sizeBytes += command.getSerializedSize();
+      }
+      context.sendCommands(brokerId, message.build());
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a stream, has the longest log of a majority copied to a majority, and proposes the
+ * closure. A recovery ends only when its stream is closed, since a fence cannot be undone.
+ */
+final class RecoveryDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryDriver.class);
+
+  /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
+  private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
+
+  /** Why a recovery started. */
+  enum Cause {
+    REPLICA_STOPPED,
+    LEADER_DRAINING,
+    LEADER_DEAD,
+    LEADER_SILENT,
+    LEADER_ISOLATED
+  }
+
+  private record Reply(BrokerIdentity sender, long lastPosition, long lastRecordPosition) {}
+
+  private static final class Recovery {
+    final OpenStream stream;
+    final long startNanos;
+    final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
+    long sentNanos;
+    long copyPosition;
+    boolean proposed;
+
+    Recovery(OpenStream stream, long startNanos) {
+      this.stream = stream;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Services services;
+  private final SealConfig config;
+  private final PollTimer pollTimer;
+  private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
+
+  RecoveryDriver(Services services) {
+    this.services = services;
+    this.config = services.config().seal();
+    this.pollTimer = new PollTimer(services.loop(), config.resendIntervalNanos() / 2, this::poll);
+  }
+
+  boolean isRecovering(OpenStream stream) {
+    return recoveries.containsKey(stream.getStreamId());
+  }
+
+  void startRecovery(OpenStream stream, Cause cause) {
+    if (isRecovering(stream)) {
+      return;
+    }
+    LOG.info(
+        "Recovering stream {} of topic {} on brokers {}: {}",
+        Long.toHexString(stream.getStreamId()),
+        stream.getTopic().getName(),
+        stream.getBrokerIds(),
+        cause);
+    if (cause == Cause.LEADER_SILENT || cause == Cause.LEADER_ISOLATED) {
+      services.brokers().suspect(stream.getLeaderId(), cause == Cause.LEADER_SILENT);
+    }
+    Recovery recovery = new Recovery(stream, services.getElapsedNanos());
+    recoveries.put(stream.getStreamId(), recovery);
+    sendCommands(recovery);
+    pollTimer.ensureScheduled();
+    // Their ranges are healthy, and must not wait for a recovery that may lack a majority.
+    for (PendingOperation operation : stream.getOperations()) {
+      if (operation.hasPrepare()) {
+        services.proposer().propose(Changes.createDropHandoff(stream, operation));
+      }
+    }
+  }
+
+  /** Takes the FENCED or UNKNOWN status of a replica of a stream that is being recovered. */
+  void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
+    Recovery recovery = recoveries.get(status.getStreamId());
+    if (recovery == null || recovery.proposed) {
+      return;
+    }
+    // Another disk never saw the blocks that the descriptor's disk acknowledged.
+    if (status.getState() == ReplicaStatus.State.FENCED
+        && recovery.stream.getReplicas().contains(ReplicaId.fromIdentity(sender))) {
+      recovery.repliesByBrokerId.merge(
+          sender.getBrokerId(),
+          new Reply(sender, status.getLastPosition(), status.getLastRecordPosition()),
+          (old, next) -> next.lastPosition >= old.lastPosition ? next : old);
+      advance(recovery);
+    } else {
+      recovery.repliesByBrokerId.remove(sender.getBrokerId());
+    }
+  }
+
+  void onStreamEnded(long streamId) {
+    recoveries.remove(streamId);
+  }
+
+  private void advance(Recovery recovery) {
+    int majorityCount = recovery.stream.getMajorityCount();
+    List<Reply> replies = new ArrayList<>(recovery.repliesByBrokerId.values());
+    if (replies.size() < majorityCount) {
+      return;
+    }
+    // Every majority holds each committed block. The one with the shortest logs needs the least
+    // copying, and lets the recovery finish if the holder of a longer log fails.
+    replies.sort(Comparator.comparingLong(Reply::lastPosition));
+    Reply longest = replies.get(majorityCount - 1);
+    long holderCount =
+        replies.stream().filter(reply -> reply.lastPosition >= longest.lastPosition).count();
+    if (holderCount >= majorityCount) {
+      recovery.proposed = true;
+      services
+          .proposer()
+          .propose(
+              Change.newBuilder()
+                  .setRecoverStream(
+                      Change.RecoverStream.newBuilder()
+                          .setStreamId(recovery.stream.getStreamId())
+                          .setEndPosition(longest.lastPosition)
+                          .setLastRecordPosition(longest.lastRecordPosition)
+                          .setSuccessor(selectSuccessor(recovery, longest.lastPosition))));
+    } else if (recovery.copyPosition != longest.lastPosition) {
+      recovery.copyPosition = longest.lastPosition;
+      sendCommands(recovery);
+    }
+  }
+
+  /** A majority of the successor has just replied, whatever the gossip says about it. */
+  private NewStream selectSuccessor(Recovery recovery, long endPosition) {
+    OpenStream stream = recovery.stream;
+    List<Reply> survivors = rankSurvivors(recovery, endPosition);
+    List<Integer> survivorIds = survivors.stream().map(reply -> reply.sender.getBrokerId()).toList();
+    // A missing reply may only be slower than the majority's.
+    boolean timedOut =
+        services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
+    List<Integer> failedIds =
+        stream.getBrokerIds().stream()
+            .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
+            .toList();
+    ReplicaSelector selector = services.brokers().createSelector(stream.getTopic());
+    List<Integer> brokerIds =
+        selector.selectReplicas(
+            survivorIds.subList(0, stream.getMajorityCount()), stream.getBrokerIds(), failedIds);
+    return services.brokers().createMembers(brokerIds).toBuilder()
+        .setLeaderIncarnation(survivors.getFirst().sender.getIncarnation())
+        .build();
+  }
+
+  /** Returns the replies, the best leader first. */
+  private List<Reply> rankSurvivors(Recovery recovery, long endPosition) {
+    ClusterView cluster = services.brokers().getView();
+    List<Integer> otherLeaderIds =
+        recovery.stream.getTopic().getOpenStreams().stream()
+            .filter(other -> !isRecovering(other))
+            .map(OpenStream::getLeaderId)
+            .toList();
+    List<Reply> survivors = new ArrayList<>(recovery.repliesByBrokerId.values());
+    // Ties are broken at random, so that the streams of one failed leader spread.
+    Collections.shuffle(survivors, services.loop().getRandom());
+    survivors.sort(
+        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.sender.getBrokerId()))
+            .thenComparing(reply -> cluster.isSuspected(reply.sender.getBrokerId()))
+            .thenComparing(reply -> cluster.isSlow(reply.sender.getBrokerId()))
+            .thenComparing(reply -> reply.lastPosition < endPosition)
+            .thenComparing(reply -> reply.sender.getBrokerId() != recovery.stream.getLeaderId())
+            .thenComparingInt(
+                reply -> Collections.frequency(otherLeaderIds, reply.sender.getBrokerId())));
+    return survivors;
+  }
+
+  private boolean poll() {
+    long nowNanos = services.getElapsedNanos();
+    for (Recovery recovery : recoveries.values()) {
+      long intervalNanos =
+          Math.clamp(
+              (nowNanos - recovery.startNanos) / MAX_RESEND_BACKOFF_FACTOR,
+              config.resendIntervalNanos(),
+              config.resendIntervalNanos() * MAX_RESEND_BACKOFF_FACTOR);
+      if (!recovery.proposed && nowNanos - recovery.sentNanos >= intervalNanos) {
+        sendCommands(recovery);
+      }
+    }
+    return !recoveries.isEmpty();
+  }
+
+  private void sendCommands(Recovery recovery) {
+    recovery.sentNanos = services.getElapsedNanos();
+    for (int brokerId : recovery.stream.getBrokerIds()) {
+      Reply reply = recovery.repliesByBrokerId.get(brokerId);
+      if (reply == null) {
+        services.sender().sendFence(brokerId, recovery.stream);
+      } else if (reply.lastPosition < recovery.copyPosition) {
+        services.sender().sendCopy(brokerId, recovery.stream, recovery.copyPosition);
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.ReplicaSelector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Restores the replication factor of closed streams, a few at a time and the fewest surviving
+ * copies first. A lost replica stays listed until its replacement is complete, since it may return
+ * with the only copy.
+ */
+final class RepairDriver {
+  private record Candidate(int survivingCount, long streamId) {}
+
+  private record BrokerCondition(ReplicaId replica, boolean alive, boolean usable, boolean lost) {}
+
+  private final Services services;
+  private final MaintenanceConfig config;
+  private final TreeSet<Candidate> candidates =
+      new TreeSet<>(
+          Comparator.comparingInt(Candidate::survivingCount).thenComparingLong(Candidate::streamId));
+  private final Map<Long, Long> startNanosByStreamId = new LinkedHashMap<>();
+
+  /** The history is scanned only when these change. */
+  private List<BrokerCondition> scannedConditions = List.of();
+
+  RepairDriver(Services services) {
+    this.services = services;
+    this.config = services.config().maintenance();
+  }
+
+  void onStreamChanged(ClosedStream stream) {
+    boolean isCopying =
+        stream.replicas().stream()
+            .anyMatch(replica -> isAlive(replica) && !stream.completeReplicas().contains(replica));
+    if (!isCopying) {
+      startNanosByStreamId.remove(stream.streamId());
+    }
+    addIfDegraded(stream);
+    startRepairs();
+  }
+
+  void onInterval() {
+    BrokerDirectory brokers = services.brokers();
+    ClusterView cluster = brokers.getView();
+    List<BrokerCondition> conditions =
+        cluster.getBrokerIds().stream()
+            .map(
+                id ->
+                    new BrokerCondition(
+                        brokers.getReplicaId(id),
+                        cluster.isAlive(id),
+                        cluster.isUsable(id),
+                        brokers.isLost(id)))
+            .toList();
+    if (!conditions.equals(scannedConditions)) {
+      scannedConditions = conditions;
+      candidates.clear();
+      for (Topic topic : services.metadata().getTopics()) {
+        topic.getClosedStreams().forEach(this::addIfDegraded);
+      }
+    }
+    // A copy that is stuck or was deleted must not hold its slot.
+    long minStartNanos = services.getElapsedNanos() - config.repairDelayNanos();
+    startNanosByStreamId
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue() < minStartNanos
+                    || services.metadata().findClosedStream(entry.getKey()) == null);
+    startRepairs();
+  }
+
+  private void addIfDegraded(ClosedStream stream) {
+    boolean isDegraded = stream.replicas().size() != getExpectedCount(stream);
+    for (ReplicaId replica : stream.replicas()) {
+      isDegraded |=
+          services.brokers().isLost(replica.brokerId())
+              || !services.brokers().getCurrentReplica(replica).equals(replica);
+    }
+    if (isDegraded) {
+      candidates.add(new Candidate(getSurvivors(stream).size(), stream.streamId()));
+    }
+  }
+
+  private void startRepairs() {
+    while (startNanosByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
+      ClosedStream stream = services.metadata().findClosedStream(candidates.removeFirst().streamId);
+      if (stream == null) {
+        continue;
+      }
+      // A stream that cannot be improved now becomes a candidate again when it or a broker changes.
+      List<ReplicaId> replicas = planReplicas(stream);
+      if (!replicas.equals(stream.replicas())) {
+        startNanosByStreamId.put(stream.streamId(), services.getElapsedNanos());
+        services
+            .proposer()
+            .propose(
+                Change.newBuilder()
+                    .setReplaceReplicas(
+                        Change.ReplaceReplicas.newBuilder()
+                            .setStreamId(stream.streamId())
+                            .addAllExpectedReplicas(ReplicaId.toProtos(stream.replicas()))
+                            .addAllReplicas(ReplicaId.toProtos(replicas))));
+      }
+    }
+  }
+
+  private List<ReplicaId> planReplicas(ClosedStream stream) {
+    BrokerDirectory brokers = services.brokers();
+    int expectedCount = getExpectedCount(stream);
+    List<ReplicaId> survivors = getSurvivors(stream);
+    if (survivors.size() >= expectedCount) {
+      return survivors.subList(0, expectedCount);
+    }
+    List<ReplicaId> replicas =
+        new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
+    List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
+    List<Integer> retainedIds = listedIds.stream().filter(id -> !brokers.isLost(id)).toList();
+    if (!survivors.isEmpty() && retainedIds.size() < expectedCount) {
+      new ReplicaSelector(brokers.getView(), services.config().placement())
+          .selectUsableBroker(retainedIds, List.of(), listedIds)
+          .ifPresent(
+              brokerId -> {
+                replicas.removeIf(
+                    replica ->
+                        brokers.isLost(replica.brokerId())
+                            && !stream.completeReplicas().contains(replica));
+                replicas.add(brokers.getReplicaId(brokerId));
+              });
+    }
+    return replicas;
+  }
+
+  /** A lagging copy of the registry must not lower the replica count. */
+  private int getExpectedCount(ClosedStream stream) {
+    return Math.max(
+        services.brokers().getView().getReplicationFactor(),
+        Math.min(ClusterView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+  }
+
+  private List<ReplicaId> getSurvivors(ClosedStream stream) {
+    return stream.completeReplicas().stream().filter(this::isAlive).toList();
+  }
+
+  private boolean isAlive(ReplicaId replica) {
+    return services.brokers().getView().isAlive(replica.brokerId())
+        && services.brokers().getCurrentReplica(replica).equals(replica);
+  }
+}

@@ -1,0 +1,49 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Retention;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+
+/** Proposes the deletion of expired streams, and commits the elapsed time that retention needs. */
+final class RetentionDriver {
+  private static final int MAX_DELETIONS_PER_TOPIC = 1024;
+
+  /** A coordinator change loses at most this fraction of a short retention. */
+  private static final int CLOCK_COMMITS_PER_RETENTION = 8;
+
+  private final Services services;
+  private int proposalCount;
+
+  RetentionDriver(Services services) {
+    this.services = services;
+  }
+
+  void onInterval() {
+    if (proposalCount > 0 || services.metadata().getTopics().isEmpty()) {
+      return;
+    }
+    long elapsedNanos = services.getElapsedNanos();
+    long wallClockNanos = services.loop().getWallClockNanos();
+    long commitIntervalNanos = services.config().maintenance().clockCommitIntervalNanos();
+    for (Topic topic : services.metadata().getTopics()) {
+      commitIntervalNanos =
+          Math.min(commitIntervalNanos, topic.getRetentionNanos() / CLOCK_COMMITS_PER_RETENTION);
+      for (ClosedStream stream :
+          Retention.findExpiredStreams(
+              topic, elapsedNanos, wallClockNanos, MAX_DELETIONS_PER_TOPIC)) {
+        propose(
+            Change.newBuilder()
+                .setExpireStream(Change.ExpireStream.newBuilder().setStreamId(stream.streamId())));
+      }
+    }
+    if (elapsedNanos - services.metadata().getElapsedNanos() >= commitIntervalNanos) {
+      propose(Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()));
+    }
+  }
+
+  private void propose(Change.Builder change) {
+    proposalCount++;
+    services.proposer().propose(change, () -> proposalCount--);
+  }
+}

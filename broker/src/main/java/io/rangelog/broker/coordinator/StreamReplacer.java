@@ -1,0 +1,188 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.HealingPolicy;
+import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Replaces whole streams by handoffs: to improve a replica set, or at the size or age limit. */
+final class StreamReplacer {
+  private static final int ROLLS_PER_RETENTION = 4;
+  private static final int MAX_ROLLS_PER_INTERVAL = 64;
+
+  /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
+  private static final int MIN_AGE_INTERVALS = 2;
+
+  /** A follower that failed on a live broker is tried again after this many replacement delays. */
+  private static final int RETRY_DELAY_FACTOR = 3;
+
+  private final Services services;
+  private final MaintenanceConfig config;
+  private final AssignmentDriver assignments;
+  private final RecoveryDriver recoveries;
+  private final FailureDetector detector;
+  private final Planner planner;
+
+  /** Since when each stream has had a better replica set. */
+  private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
+
+  /** Since when each stream's leader has been draining. */
+  private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
+
+  private int remainingReplacementCount;
+  private int remainingRollCount;
+
+  StreamReplacer(
+      Services services,
+      AssignmentDriver assignments,
+      RecoveryDriver recoveries,
+      FailureDetector detector,
+      Planner planner) {
+    this.services = services;
+    this.config = services.config().maintenance();
+    this.assignments = assignments;
+    this.recoveries = recoveries;
+    this.detector = detector;
+    this.planner = planner;
+  }
+
+  void resetBudgets() {
+    remainingReplacementCount = config.maxReplacementsPerInterval();
+    remainingRollCount = MAX_ROLLS_PER_INTERVAL;
+  }
+
+  void onStreamEnded(long streamId) {
+    improvableNanosByStreamId.remove(streamId);
+    drainNanosByStreamId.remove(streamId);
+  }
+
+  /** Moves the topic's streams off draining brokers, without delay or pacing. */
+  void drainStreams(Topic topic) {
+    ClusterView cluster = services.brokers().getView();
+    for (OpenStream stream : topic.getOpenStreams()) {
+      if (stream.getBrokerIds().stream().noneMatch(cluster::isDraining)) {
+        continue;
+      }
+      if (isDrainOverdue(stream)) {
+        recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
+      } else if (isReplaceable(stream)) {
+        findBetterReplicas(stream, services.brokers().createSelector(topic))
+            .ifPresent(brokerIds -> replaceStream(stream, brokerIds));
+      }
+    }
+  }
+
+  /** Starts the topic's paced replacements and its rolls. */
+  void replaceStreams(Topic topic) {
+    ReplicaSelector selector = services.brokers().createSelector(topic);
+    for (OpenStream stream : topic.getOpenStreams()) {
+      selector.addMemberships(stream.getBrokerIds(), -1);
+      Optional<List<Integer>> brokerIds =
+          planHealing(stream, selector).or(() -> planRoll(stream, selector));
+      brokerIds.ifPresent(ids -> replaceStream(stream, ids));
+      selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
+    }
+  }
+
+  private Optional<List<Integer>> planHealing(OpenStream stream, ReplicaSelector selector) {
+    Optional<List<Integer>> better = findBetterReplicas(stream, selector);
+    if (better.isEmpty()) {
+      improvableNanosByStreamId.remove(stream.getStreamId());
+      return better;
+    }
+    long nowNanos = services.getElapsedNanos();
+    long sinceNanos = improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
+    if (nowNanos - sinceNanos < config.replacementDelayNanos()
+        || remainingReplacementCount == 0
+        || !isReplaceable(stream)) {
+      return Optional.empty();
+    }
+    remainingReplacementCount--;
+    return better;
+  }
+
+  private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
+    long maxAgeNanos =
+        Math.min(config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
+    long ageNanos = getAgeNanos(stream);
+    LeaderStatus status = assignments.getStatus(stream);
+    if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
+        || (ageNanos < maxAgeNanos && status.getSizeBytes() < config.rollSizeBytes())) {
+      return Optional.empty();
+    }
+    if (status.getLastRecordPosition() == 0) {
+      // The only report of a short burst may have been lost.
+      assignments.refreshStatus(stream, maxAgeNanos);
+      return Optional.empty();
+    }
+    if (remainingRollCount == 0 || !isReplaceable(stream)) {
+      return Optional.empty();
+    }
+    remainingRollCount--;
+    // Choosing the followers anew lets brokers that have joined take their share.
+    Topic topic = stream.getTopic();
+    boolean keepsFollowers = !topic.getSettings().getAutoscale() || isLayoutHeld(topic);
+    return Optional.of(
+        selector.selectReplicas(
+            List.of(stream.getLeaderId()),
+            keepsFollowers ? stream.getBrokerIds() : List.of(),
+            detector.getFailedFollowerIds(stream)));
+  }
+
+  private Optional<List<Integer>> findBetterReplicas(OpenStream stream, ReplicaSelector selector) {
+    ClusterView cluster = services.brokers().getView();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    // An operator may have chosen a set with a poor rack spread.
+    if (failedIds.isEmpty()
+        && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
+        && isLayoutHeld(stream.getTopic())) {
+      return Optional.empty();
+    }
+    boolean mayRetryFailed =
+        getAgeNanos(stream) >= RETRY_DELAY_FACTOR * config.replacementDelayNanos();
+    return new HealingPolicy(cluster, selector, services.loop().getRandom())
+        .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed);
+  }
+
+  /** A handoff pauses nothing, but a broker that is about to stop cannot wait long for one. */
+  private boolean isDrainOverdue(OpenStream stream) {
+    ClusterView cluster = services.brokers().getView();
+    if (!cluster.isDraining(stream.getLeaderId())
+        || stream.getBrokerIds().stream().noneMatch(cluster::isLeaderCandidate)) {
+      return false;
+    }
+    long nowNanos = services.getElapsedNanos();
+    return nowNanos - drainNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos)
+        >= services.config().seal().quorumTimeoutNanos();
+  }
+
+  private boolean isReplaceable(OpenStream stream) {
+    return stream.getOperations().isEmpty()
+        && stream.getOwnedIntervals().stream().noneMatch(stream.getTopic()::hasPendingOperation)
+        && assignments.isAvailable(stream);
+  }
+
+  private boolean isLayoutHeld(Topic topic) {
+    return ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+  }
+
+  private long getAgeNanos(OpenStream stream) {
+    return services.getElapsedNanos() - stream.getOpenElapsedNanos();
+  }
+
+  private void replaceStream(OpenStream stream, List<Integer> brokerIds) {
+    Move.Target target = new Move.ToBrokers(brokerIds);
+    List<Move> moves =
+        stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();
+    planner.submitPlan(stream.getTopic(), Plan.ofMoves(moves), 0);
+  }
+}

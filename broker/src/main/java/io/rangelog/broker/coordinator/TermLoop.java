@@ -1,0 +1,49 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.runtime.EventLoop;
+import java.util.random.RandomGenerator;
+
+/** The control loop for the length of one term: no task runs after {@link #stop}. */
+final class TermLoop implements EventLoop {
+  private final EventLoop loop;
+  private boolean stopped;
+
+  TermLoop(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return loop.getMonotonicNanos();
+  }
+
+  @Override
+  public long getWallClockNanos() {
+    return loop.getWallClockNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return loop.getRandom();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> runUnlessStopped(task));
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, () -> runUnlessStopped(task));
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    if (!stopped) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Effects;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Routes the events of one term of shard leadership to the parts that act on them. */
+final class TopicCoordinator implements ShardCoordinator {
+  private final ShardContext<Effects> context;
+  private final TermLoop loop;
+  private final ShardMetadata metadata;
+  private final Services services;
+  private final RecoveryDriver recoveries;
+  private final AssignmentDriver assignments;
+  private final FailureDetector detector;
+  private final ClosureDriver closures;
+  private final RepairDriver repairs;
+  private final RetentionDriver retention;
+  private final Planner planner;
+  private final StreamReplacer replacer;
+  private final ForcedRequestDriver forcedRequests;
+  private final Autoscaler autoscaler;
+  private final RouteRequests routeRequests;
+  private final AdminRequests adminRequests;
+
+  TopicCoordinator(ShardContext<Effects> context, CoordinatorConfig config, ShardMetadata metadata) {
+    this.context = context;
+    this.metadata = metadata;
+    loop = new TermLoop(context.getLoop());
+    BrokerDirectory brokers = new BrokerDirectory(loop, config);
+    services =
+        new Services(
+            config,
+            loop,
+            metadata,
+            new ChangeProposer(context, loop, metadata.getElapsedNanos(), this::onEffects),
+            brokers,
+            new CommandSender(context, loop, metadata, brokers));
+    recoveries = new RecoveryDriver(services);
+    assignments = new AssignmentDriver(services, recoveries);
+    detector = new FailureDetector(services, assignments, recoveries);
+    closures = new ClosureDriver(services);
+    repairs = new RepairDriver(services);
+    retention = new RetentionDriver(services);
+    planner = new Planner(services, assignments);
+    replacer = new StreamReplacer(services, assignments, recoveries, detector, planner);
+    forcedRequests = new ForcedRequestDriver(services, planner);
+    autoscaler = new Autoscaler(services, planner);
+    routeRequests = new RouteRequests(services);
+    adminRequests = new AdminRequests(services, planner);
+  }
+
+  void start() {
+    closures.start();
+    // Every broker is new to this term, so each open stream is either probed or recovered.
+    onBrokersChanged();
+    loop.scheduleRepeating(services.config().maintenance().intervalNanos(), this::onInterval);
+  }
+
+  @Override
+  public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    Optional<String> error =
+        RequestValidator.findError(request, services.config().scaling().maxRangeCount());
+    if (error.isPresent()) {
+      responder.accept(Responses.createFailure(StatusCode.INVALID_ARGUMENT, error.get()));
+    } else if (request.hasGetRoutes() || request.hasLocate()) {
+      routeRequests.onRequest(request, responder);
+    } else {
+      adminRequests.onRequest(request, responder);
+    }
+  }
+
+  @Override
+  public void onReports(StreamReports reports) {
+    BrokerIdentity sender = reports.getSender();
+    if (!services.brokers().areRegistered(List.of(sender.getBrokerId()))) {
+      // The local registry lags. Reports are repeated.
+      return;
+    }
+    services.brokers().onHeard(sender);
+    reports.getLeaderStatusesList().forEach(status -> onLeaderStatus(sender, status));
+    reports.getReplicaStatusesList().forEach(status -> onReplicaStatus(sender, status));
+  }
+
+  @Override
+  public void onBrokersChanged() {
+    List<BrokerInfo> changedBrokers = services.brokers().updateGossip(context.getBrokers());
+    detector.onBrokersChanged(changedBrokers);
+    metadata.getTopics().forEach(this::startUrgentPlans);
+  }
+
+  @Override
+  public void stop() {
+    loop.stop();
+  }
+
+  private void onLeaderStatus(BrokerIdentity sender, LeaderStatus status) {
+    OpenStream stream = metadata.findOpenStream(status.getStreamId());
+    if (stream == null) {
+      onEndedStreamReport(sender, status.getStreamId(), ReplicaStatus.State.STATE_UNSPECIFIED);
+    } else if (sender.getBrokerId() == stream.getLeaderId()
+        && sender.getIncarnation() == stream.getLeaderIncarnation()) {
+      assignments.onLeaderStatus(stream, status);
+      detector.onLeaderStatus(stream, status);
+      planner.onLoad(stream.getTopic(), status.getLoad());
+    }
+  }
+
+  private void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
+    OpenStream stream = metadata.findOpenStream(status.getStreamId());
+    if (stream == null) {
+      onEndedStreamReport(sender, status.getStreamId(), status.getState());
+    } else {
+      detector.onReplicaStatus(stream, sender, status);
+    }
+  }
+
+  /** A stream that is neither closed nor deleted was created by a later coordinator. */
+  private void onEndedStreamReport(BrokerIdentity sender, long streamId, ReplicaStatus.State state) {
+    ClosedStream stream = metadata.findClosedStream(streamId);
+    if (stream != null) {
+      closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), state);
+    } else if (metadata.isStreamDeleted(streamId)) {
+      services.sender().sendDelete(sender.getBrokerId(), streamId);
+    }
+  }
+
+  private void onEffects(Effects effects) {
+    // Close precedes the successor's Assign: replicas derive their producer state coverage from it.
+    for (long streamId : effects.closedStreamIds()) {
+      onStreamEnded(streamId);
+      ClosedStream stream = metadata.findClosedStream(streamId);
+      if (stream != null) {
+        closures.onStreamChanged(stream);
+        repairs.onStreamChanged(stream);
+      }
+    }
+    for (long streamId : effects.assignedStreamIds()) {
+      OpenStream stream = metadata.findOpenStream(streamId);
+      if (stream != null) {
+        assignments.onAssignmentChanged(stream);
+      }
+    }
+    effects.deletedStreams().forEach(stream -> onStreamEnded(stream.streamId()));
+    closures.onStreamsDeleted(effects.deletedStreams());
+    for (long topicId : effects.changedTopicIds()) {
+      Topic topic = metadata.findTopic(topicId);
+      if (topic != null) {
+        startUrgentPlans(topic);
+      } else {
+        planner.onTopicDeleted(topicId);
+        autoscaler.onTopicDeleted(topicId);
+        routeRequests.onTopicDeleted(topicId);
+      }
+    }
+  }
+
+  private void onStreamEnded(long streamId) {
+    recoveries.onStreamEnded(streamId);
+    assignments.onStreamEnded(streamId);
+    detector.onStreamEnded(streamId);
+    replacer.onStreamEnded(streamId);
+  }
+
+  /** Starts the plans that someone is waiting for. */
+  private void startUrgentPlans(Topic topic) {
+    if (!planner.hasUnappliedPlan(topic)) {
+      replacer.drainStreams(topic);
+      forcedRequests.advanceRequests(topic);
+    }
+  }
+
+  private void onInterval() {
+    // Loads change without a notification.
+    onBrokersChanged();
+    replacer.resetBudgets();
+    for (Topic topic : metadata.getTopics()) {
+      detector.refreshFaults(topic);
+      if (!planner.hasUnappliedPlan(topic)) {
+        forcedRequests.abandonStalledRequests(topic);
+        replacer.replaceStreams(topic);
+        autoscaler.evaluateTopic(topic);
+      }
+    }
+    closures.onInterval();
+    repairs.onInterval();
+    retention.onInterval();
+  }
+}

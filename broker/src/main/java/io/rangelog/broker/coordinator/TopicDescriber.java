@@ -1,0 +1,99 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.SealLog;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicState;
+import java.util.List;
+
+/** Builds the operator's view of a topic. */
+final class TopicDescriber {
+  /** A week of history does not fit in a frame, so only the latest closed streams are listed. */
+  private static final int MAX_CLOSED_STREAM_COUNT = 10_000;
+
+  /** Leaves room for the envelope of a forwarded response. */
+  private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - 1024;
+
+  private final Planner planner;
+
+  TopicDescriber(Planner planner) {
+    this.planner = planner;
+  }
+
+  ControlResponse describeTopic(Topic topic, boolean includeRanges) {
+    SealLog seals = topic.getSealLog();
+    TopicState.Builder state =
+        TopicState.newBuilder()
+            .setName(topic.getName())
+            .setTopicId(topic.getTopicId())
+            .setSettings(topic.getSettings())
+            .setRangeCount(topic.getRangeCount())
+            .setSplitCount(seals.getSplitCount())
+            .setMergeCount(seals.getMergeCount())
+            .setHandoffCount(seals.getHandoffCount())
+            .setRecoveryCount(seals.getRecoveryCount())
+            .setPendingOperationCount(topic.getPendingOperations().size())
+            .setOpenStreamCount(topic.getOpenStreams().size());
+    if (includeRanges) {
+      topic.getRanges().forEach(range -> state.addRanges(describeRange(topic, range)));
+      addStreams(topic, state);
+    }
+    ControlResponse response = ControlResponse.newBuilder().setTopicState(state).build();
+    if (response.getSerializedSize() > MAX_RESPONSE_BYTES) {
+      return Responses.createFailure(
+          StatusCode.INVALID_ARGUMENT,
+          "the %d ranges of topic '%s' exceed the response limit of %d bytes; omit include_ranges"
+              .formatted(topic.getRangeCount(), topic.getName(), MAX_RESPONSE_BYTES));
+    }
+    return response;
+  }
+
+  private TopicState.Range describeRange(Topic topic, Range range) {
+    RangeLoad load = planner.getLoad(topic, range);
+    return TopicState.Range.newBuilder()
+        .setInterval(range.interval().toProto())
+        .addAllParents(range.parents().stream().map(HashInterval::toProto).toList())
+        .setSegmentStartPosition(range.segmentStartPosition())
+        .setStreamId(load.streamId())
+        .setRecordsPerSecond(load.recordsPerSecond())
+        .build();
+  }
+
+  private static void addStreams(Topic topic, TopicState.Builder state) {
+    List<ClosedStream> latestClosed =
+        topic.getClosedStreams().reversed().stream().limit(MAX_CLOSED_STREAM_COUNT).toList();
+    for (ClosedStream stream : latestClosed.reversed()) {
+      state.addStreams(
+          describeStream(stream.streamId(), stream.replicas(), stream.runs()).setClosed(true));
+    }
+    for (OpenStream stream : topic.getOpenStreams()) {
+      state.addStreams(
+          describeStream(stream.getStreamId(), stream.getReplicas(), stream.getSealedRuns()));
+    }
+  }
+
+  private static TopicState.Stream.Builder describeStream(
+      long streamId, List<ReplicaId> replicas, List<Run> sealedRuns) {
+    TopicState.Stream.Builder stream =
+        TopicState.Stream.newBuilder()
+            .setStreamId(streamId)
+            .addAllReplicaBrokerIds(ReplicaId.getBrokerIds(replicas));
+    for (Run run : sealedRuns) {
+      stream.addSealedRuns(
+          TopicState.Run.newBuilder()
+              .setInterval(run.interval().toProto())
+              .setStartPosition(run.startPosition())
+              .setEndPosition(run.endPosition()));
+    }
+    return stream;
+  }
+}

@@ -1,0 +1,72 @@
+package io.rangelog.broker.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.metadata.proto.Change;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the changes to closed streams: completion, repair and retention. */
+final class HistoryChanges {
+  private final ShardMetadata metadata;
+  private final StreamEditor editor;
+  private final long wallClockNanos;
+
+  HistoryChanges(ShardMetadata metadata, StreamEditor editor, long wallClockNanos) {
+    this.metadata = metadata;
+    this.editor = editor;
+    this.wallClockNanos = wallClockNanos;
+  }
+
+  void markReplica(Change.MarkReplica change) {
+    ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (stream == null) {
+      return;
+    }
+    ReplicaId replica = ReplicaId.fromProto(change.getReplica());
+    List<ReplicaId> complete = new ArrayList<>(stream.completeReplicas());
+    complete.remove(replica);
+    if (change.getComplete()) {
+      complete.add(replica);
+    }
+    updateStream(stream.withReplicas(stream.replicas(), complete));
+  }
+
+  void replaceReplicas(Change.ReplaceReplicas change) {
+    ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (stream != null
+        && stream.replicas().equals(ReplicaId.fromProtos(change.getExpectedReplicasList()))) {
+      updateStream(
+          stream.withReplicas(
+              ReplicaId.fromProtos(change.getReplicasList()), stream.completeReplicas()));
+    }
+  }
+
+  void expireStream(Change.ExpireStream change) {
+    ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (stream == null) {
+      return;
+    }
+    Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
+    // Checked here too, because the retention may have been raised since the proposal.
+    if (!Retention.isExpired(topic, stream, metadata.elapsedNanos, wallClockNanos)) {
+      return;
+    }
+    for (Run run : stream.runs()) {
+      topic.runIndex.remove(run);
+      // Positions above the last record are empty, so a caught-up cursor does not expire (I2).
+      long floor = Math.min(run.endPosition(), run.lastRecordPosition());
+      if (floor > run.startPosition()) {
+        topic.floors.update(run.interval(), 0L, previous -> Math.max(previous, floor));
+      }
+    }
+    topic.getSealLog().trimBefore(stream.endPosition());
+    editor.deleteStream(topic, stream.streamId(), stream.replicas());
+    topic.closedStreams.remove(stream.streamId());
+  }
+
+  private void updateStream(ClosedStream stream) {
+    requireNonNull(metadata.findTopic(stream.topicId())).closedStreams.put(stream.streamId(), stream);
+    editor.getEffects().closedStreamIds().add(stream.streamId());
+  }
+}

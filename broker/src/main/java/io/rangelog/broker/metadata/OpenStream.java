@@ -1,0 +1,101 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A stream that may still commit blocks. Its replicas and leader never change. */
+public final class OpenStream {
+  private final long streamId;
+  private final Topic topic;
+  private final List<ReplicaId> replicas;
+  private final long leaderIncarnation;
+  private final long openElapsedNanos;
+
+  final TreeMap<Long, PendingOperation> operations = new TreeMap<>();
+
+  /** For each owned hash, the position after which the stream owns it. */
+  final IntervalMap<Long> ownershipStarts = new IntervalMap<>();
+
+  final List<Run> sealedRuns = new ArrayList<>();
+  long assignmentVersion;
+
+  OpenStream(
+      long streamId,
+      Topic topic,
+      List<ReplicaId> replicas,
+      long leaderIncarnation,
+      long openElapsedNanos) {
+    this.streamId = streamId;
+    this.topic = topic;
+    this.replicas = replicas;
+    this.leaderIncarnation = leaderIncarnation;
+    this.openElapsedNanos = openElapsedNanos;
+  }
+
+  public long getStreamId() {
+    return streamId;
+  }
+
+  public Topic getTopic() {
+    return topic;
+  }
+
+  /** Returns the replicas, the leader first. */
+  public List<ReplicaId> getReplicas() {
+    return replicas;
+  }
+
+  public List<Integer> getBrokerIds() {
+    return ReplicaId.getBrokerIds(replicas);
+  }
+
+  public int getLeaderId() {
+    return replicas.getFirst().brokerId();
+  }
+
+  public int getMajorityCount() {
+    return replicas.size() / 2 + 1;
+  }
+
+  public long getLeaderIncarnation() {
+    return leaderIncarnation;
+  }
+
+  public long getOpenElapsedNanos() {
+    return openElapsedNanos;
+  }
+
+  public long getAssignmentVersion() {
+    return assignmentVersion;
+  }
+
+  /** Returns the pending operations, the oldest first. */
+  public Collection<PendingOperation> getOperations() {
+    return Collections.unmodifiableCollection(operations.values());
+  }
+
+  public @Nullable PendingOperation findOperation(long operationId) {
+    return operations.get(operationId);
+  }
+
+  /** Returns the owned intervals, each with the position after which it is owned. */
+  public List<IntervalMap.Entry<Long>> getOwnershipStarts() {
+    return ownershipStarts.getEntries();
+  }
+
+  public List<HashInterval> getOwnedIntervals() {
+    return ownershipStarts.findIntervals(start -> true).getIntervals();
+  }
+
+  /** Returns what the stream owned earlier and has handed off. */
+  public List<Run> getSealedRuns() {
+    return Collections.unmodifiableList(sealedRuns);
+  }
+}

@@ -1,0 +1,118 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a topic's sealed runs by hash and position, in time logarithmic in the history's length.
+ *
+ * <p>It is a binary trie of buddy intervals. A run is stored at the smallest one that contains it.
+ * The runs of a node all contain the node's middle hash, so by I1 they are disjoint in position and
+ * one lookup per node finds the only run that can contain a given position.
+ */
+final class RunIndex {
+  private record Search(HashInterval interval, long position) {}
+
+  private static final class Node {
+    final HashInterval interval;
+    final TreeMap<Long, Run> runsByEnd = new TreeMap<>();
+    @Nullable Node lower;
+    @Nullable Node upper;
+
+    Node(HashInterval interval) {
+      this.interval = interval;
+    }
+  }
+
+  private final Node root = new Node(HashInterval.ALL);
+
+  void add(Run run) {
+    if (run.isEmpty()) {
+      return;
+    }
+    Node node = root;
+    while (!node.interval.equals(run.interval())) {
+      if (node.interval.getLowerHalf().contains(run.interval())) {
+        node = node.lower = node.lower != null ? node.lower : new Node(node.interval.getLowerHalf());
+      } else if (node.interval.getUpperHalf().contains(run.interval())) {
+        node = node.upper = node.upper != null ? node.upper : new Node(node.interval.getUpperHalf());
+      } else {
+        break;
+      }
+    }
+    Run previous = node.runsByEnd.put(run.endPosition(), run);
+    if (previous != null) {
+      throw new IllegalStateException("I1 violated: " + run + " overlaps " + previous);
+    }
+  }
+
+  void remove(Run run) {
+    removeFromSubtree(root, run);
+  }
+
+  /**
+   * Puts the location of the records after {@code position} into {@code locations}, skipping the
+   * gaps that retention left.
+   *
+   * @param active where the sealed history of all of {@code interval} ends
+   */
+  void locate(
+      HashInterval interval, long position, Location active, IntervalMap<Location> locations) {
+    ArrayDeque<Search> searches = new ArrayDeque<>(List.of(new Search(interval, position)));
+    while (!searches.isEmpty()) {
+      Search search = searches.removeFirst();
+      if (search.position() >= active.position()) {
+        locations.put(search.interval(), active);
+        continue;
+      }
+      List<Run> candidates = new ArrayList<>();
+      collectCandidates(root, search, candidates);
+      List<HashInterval> located = new ArrayList<>();
+      long nextBoundary = active.position();
+      for (Run run : candidates) {
+        boolean containsPosition = run.startPosition() <= search.position();
+        nextBoundary =
+            Math.min(nextBoundary, containsPosition ? run.endPosition() : run.startPosition());
+        if (containsPosition && run.interval().overlaps(search.interval())) {
+          HashInterval part = run.interval().intersect(search.interval());
+          locations.put(part, new Location(search.position(), run.streamId(), false));
+          located.add(part);
+        }
+      }
+      for (HashInterval gap :
+          IntervalSet.of(search.interval()).subtract(IntervalSet.copyOf(located))) {
+        searches.add(new Search(gap, nextBoundary));
+      }
+    }
+  }
+
+  private static void collectCandidates(@Nullable Node node, Search search, List<Run> candidates) {
+    if (node == null || !node.interval.overlaps(search.interval())) {
+      return;
+    }
+    collectCandidates(node.lower, search, candidates);
+    Map.Entry<Long, Run> next = node.runsByEnd.higherEntry(search.position());
+    if (next != null) {
+      candidates.add(next.getValue());
+    }
+    collectCandidates(node.upper, search, candidates);
+  }
+
+  /** Returns {@code node}, or null if its subtree has become empty. */
+  private static @Nullable Node removeFromSubtree(@Nullable Node node, Run run) {
+    if (node == null || !node.interval.contains(run.interval())) {
+      return node;
+    }
+    node.runsByEnd.remove(run.endPosition(), run);
+    node.lower = removeFromSubtree(node.lower, run);
+    node.upper = removeFromSubtree(node.upper, run);
+    return node.runsByEnd.isEmpty() && node.lower == null && node.upper == null ? null : node;
+  }
+}

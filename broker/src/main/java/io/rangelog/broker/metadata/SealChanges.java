@@ -1,0 +1,257 @@
+package io.rangelog.broker.metadata;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.SealList.Seal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies the steps of the three seals: split or merge, handoff, and recovery. */
+final class SealChanges {
+  private record Reopening(long startPosition, List<Integer> sourceBrokerIds) {}
+
+  private final ShardMetadata metadata;
+  private final StreamEditor editor;
+
+  SealChanges(ShardMetadata metadata, StreamEditor editor) {
+    this.metadata = metadata;
+    this.editor = editor;
+  }
+
+  void startRepartition(Change.StartRepartition change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    HashInterval interval = HashInterval.fromProto(change.getInterval());
+    if (topic == null
+        || !canStartPlan(topic, interval)
+        || !topic.ownerStreamIds.getIntervalAt(interval.first()).contains(interval)) {
+      return;
+    }
+    boolean isOneRange = topic.getRangeAt(interval.first()).interval().equals(interval);
+    boolean isSplit = change.getRangeFirstsCount() > 1;
+    if (isOneRange == isSplit) {
+      editor.addOperation(
+          topic.getOwner(interval.first()),
+          editor
+              .createOperation(interval, change.getForcedKey())
+              .setRepartition(
+                  PendingOperation.Repartition.newBuilder()
+                      .addAllRangeFirsts(change.getRangeFirstsList())));
+    }
+  }
+
+  void startHandoff(Change.StartHandoff change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    if (topic == null) {
+      return;
+    }
+    OpenStream target = topic.openStreams.get(change.getTargetStreamId());
+    if (target == null && !change.hasNewStream()) {
+      return;
+    }
+    for (Interval interval : change.getIntervalsList()) {
+      for (IntervalMap.Entry<Long> run :
+          topic.ownerStreamIds.getEntries(HashInterval.fromProto(interval))) {
+        if (run.value() == change.getTargetStreamId() || !canStartPlan(topic, run.interval())) {
+          continue;
+        }
+        if (target == null) {
+          target = editor.createStream(topic, change.getNewStream());
+        }
+        editor.addOperation(
+            target,
+            editor
+                .createOperation(run.interval(), change.getForcedKey())
+                .setPrepare(PendingOperation.Prepare.newBuilder().setSourceStreamId(run.value())));
+      }
+    }
+  }
+
+  void dropHandoff(Change.DropHandoff change) {
+    OpenStream target = metadata.findOpenStream(change.getTargetStreamId());
+    PendingOperation prepare = target == null ? null : target.findOperation(change.getOperationId());
+    if (target != null
+        && prepare != null
+        && prepare.hasPrepare()
+        && !prepare.getPrepare().getEnding()) {
+      editor.removeOperation(target, prepare);
+      editor.closeIfUnused(target);
+    }
+  }
+
+  void completeOperation(Change.CompleteOperation change) {
+    // A recovery removes the stream's operations, so sealed metadata overrides their markers.
+    OpenStream stream = metadata.findOpenStream(change.getStreamId());
+    PendingOperation operation =
+        stream == null ? null : stream.findOperation(change.getOperationId());
+    if (stream == null || operation == null) {
+      return;
+    }
+    switch (operation.getKindCase()) {
+      case PREPARE -> assignEnd(stream, operation);
+      case END -> sealHandoff(stream, operation, change);
+      case OPEN -> editor.removeOperation(stream, operation);
+      case REPARTITION -> sealRepartition(stream, operation, change.getPosition());
+      case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + operation);
+    }
+  }
+
+  void recoverStream(Change.RecoverStream change) {
+    OpenStream stream = metadata.findOpenStream(change.getStreamId());
+    if (stream == null) {
+      return;
+    }
+    Topic topic = stream.getTopic();
+    IntervalMap<Reopening> reopenings = computeReopenings(stream, change);
+    for (PendingOperation operation : List.copyOf(stream.getOperations())) {
+      editor.removeOperation(stream, operation);
+    }
+    dropHandoffsFrom(stream);
+    if (!reopenings.isEmpty()) {
+      OpenStream successor = editor.createStream(topic, change.getSuccessor());
+      for (IntervalMap.Entry<Reopening> entry : reopenings.getEntries()) {
+        HashInterval interval = entry.interval();
+        long position = entry.value().startPosition();
+        editor.sealOwnership(stream, interval, position, change.getLastRecordPosition());
+        editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
+        int rangeCount = topic.getRanges(interval).size();
+        topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
+      }
+    }
+    editor.closeStream(stream, change.getEndPosition());
+  }
+
+  /**
+   * One plan per range keeps a plan's marker behind the open markers of its parents. Without that,
+   * a segment could be sealed below its own start.
+   */
+  private static boolean canStartPlan(Topic topic, HashInterval interval) {
+    return topic.isAligned(interval) && !topic.hasPendingOperation(interval);
+  }
+
+  private void assignEnd(OpenStream target, PendingOperation prepare) {
+    if (prepare.getPrepare().getEnding()) {
+      return;
+    }
+    target.operations.put(
+        prepare.getOperationId(),
+        prepare.toBuilder().setPrepare(prepare.getPrepare().toBuilder().setEnding(true)).build());
+    editor.addOperation(
+        requireNonNull(metadata.findOpenStream(prepare.getPrepare().getSourceStreamId())),
+        editor
+            .createOperation(HashInterval.fromProto(prepare.getInterval()), prepare.getForcedKey())
+            .setEnd(
+                PendingOperation.End.newBuilder()
+                    .setTargetStreamId(target.getStreamId())
+                    .setPrepareOperationId(prepare.getOperationId())));
+  }
+
+  private void sealHandoff(OpenStream source, PendingOperation end, Change.CompleteOperation change) {
+    Topic topic = source.getTopic();
+    HashInterval interval = HashInterval.fromProto(end.getInterval());
+    long position = change.getPosition();
+    OpenStream target = metadata.findOpenStream(end.getEnd().getTargetStreamId());
+    editor.removeOperation(source, end);
+    if (target != null) {
+      editor.removeOperation(
+          target, requireNonNull(target.findOperation(end.getEnd().getPrepareOperationId())));
+    }
+    // The end marker is irrevocable, so the interval needs a successor even without its target.
+    OpenStream successor = target == null || change.getAbandonTarget() ? source : target;
+    editor.sealOwnership(source, interval, position, change.getLastRecordPosition());
+    editor.openSegments(successor, interval, position, source.getBrokerIds(), end.getForcedKey());
+    boolean moved = successor.getStreamId() != source.getStreamId();
+    int movedCount = moved ? topic.getRanges(interval).size() : 0;
+    topic.getSealLog().append(Seal.Kind.HANDOFF, interval, position, movedCount);
+    recordForcedProgress(topic, end, ForceOperations.Kind.HANDOFF, movedCount);
+    editor.closeIfUnused(source);
+    if (target != null) {
+      editor.closeIfUnused(target);
+    }
+  }
+
+  private void sealRepartition(OpenStream stream, PendingOperation operation, long position) {
+    Topic topic = stream.getTopic();
+    HashInterval interval = HashInterval.fromProto(operation.getInterval());
+    List<HashInterval> parents = topic.getRanges(interval).stream().map(Range::interval).toList();
+    parents.forEach(parent -> topic.rangesByFirst.remove(parent.first()));
+    List<Long> firsts = operation.getRepartition().getRangeFirstsList();
+    for (int i = 0; i < firsts.size(); i++) {
+      long last = i + 1 < firsts.size() ? firsts.get(i + 1) - 1 : interval.last();
+      topic.putRange(new Range(new HashInterval(firsts.get(i), last), parents, position));
+    }
+    editor.removeOperation(stream, operation);
+    boolean isSplit = firsts.size() > 1;
+    int count = Math.abs(firsts.size() - parents.size());
+    topic.getSealLog().append(isSplit ? Seal.Kind.SPLIT : Seal.Kind.MERGE, interval, position, count);
+    recordForcedProgress(
+        topic, operation, isSplit ? ForceOperations.Kind.SPLIT : ForceOperations.Kind.MERGE, count);
+  }
+
+  private static IntervalMap<Reopening> computeReopenings(
+      OpenStream stream, Change.RecoverStream change) {
+    // The successor's own replicas come first: the old leader is probably unreachable.
+    List<Integer> oldBrokerIds = stream.getBrokerIds();
+    List<Integer> survivorIds =
+        new ArrayList<>(
+            ReplicaId.getBrokerIds(ReplicaId.fromProtos(change.getSuccessor().getReplicasList())));
+    survivorIds.retainAll(oldBrokerIds);
+    List<Integer> replicaSources = concatenateDistinct(survivorIds, oldBrokerIds);
+    // Before an Open is confirmed, the producer state may exist only on that Open's sources.
+    IntervalMap<List<Integer>> inheritedSources = new IntervalMap<>();
+    for (PendingOperation operation : stream.getOperations()) {
+      if (operation.hasOpen()) {
+        inheritedSources.put(
+            HashInterval.fromProto(operation.getInterval()),
+            concatenateDistinct(replicaSources, operation.getOpen().getSourceBrokerIdsList()));
+      }
+    }
+    IntervalMap<Reopening> reopenings = new IntervalMap<>();
+    for (HashInterval interval : stream.getOwnedIntervals()) {
+      for (Range range : stream.getTopic().getRanges(interval)) {
+        // A segment whose open marker is not in the recovered log may start above the log's end.
+        long position = Math.max(range.segmentStartPosition(), change.getEndPosition());
+        List<Integer> sources =
+            requireNonNullElse(inheritedSources.get(range.interval().first()), replicaSources);
+        reopenings.put(range.interval(), new Reopening(position, sources));
+      }
+    }
+    return reopenings;
+  }
+
+  private void dropHandoffsFrom(OpenStream source) {
+    for (OpenStream target : List.copyOf(source.getTopic().getOpenStreams())) {
+      for (PendingOperation operation : List.copyOf(target.getOperations())) {
+        if (operation.getPrepare().getSourceStreamId() == source.getStreamId()) {
+          editor.removeOperation(target, operation);
+          editor.closeIfUnused(target);
+        }
+      }
+    }
+  }
+
+  private void recordForcedProgress(
+      Topic topic, PendingOperation operation, ForceOperations.Kind kind, int count) {
+    ForcedRequest request = topic.findForcedRequest(operation.getForcedKey());
+    if (request != null && request.getOperations().getKind() == kind && count > 0) {
+      topic.forcedRequests.put(
+          request.getIdempotencyKey(),
+          request.toBuilder()
+              .setRemainingCount(Math.max(0, request.getRemainingCount() - count))
+              .setProgressElapsedNanos(metadata.elapsedNanos)
+              .build());
+    }
+  }
+
+  private static List<Integer> concatenateDistinct(List<Integer> first, List<Integer> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+}

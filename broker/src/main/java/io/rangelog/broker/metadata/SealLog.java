@@ -1,0 +1,93 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.SealList.Seal;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** A topic's seal counters and its latest seals, for operators and benchmarks. */
+public final class SealLog {
+  private static final int MAX_SEAL_COUNT = 1 << 14;
+
+  private final ArrayDeque<Seal> seals;
+  private long lastSealNumber;
+  private long splitCount;
+  private long mergeCount;
+  private long handoffCount;
+  private long recoveryCount;
+
+  SealLog(Snapshot.SealLog snapshot) {
+    seals = new ArrayDeque<>(snapshot.getSealsList());
+    lastSealNumber = snapshot.getLastSealNumber();
+    splitCount = snapshot.getSplitCount();
+    mergeCount = snapshot.getMergeCount();
+    handoffCount = snapshot.getHandoffCount();
+    recoveryCount = snapshot.getRecoveryCount();
+  }
+
+  /** Returns the number of binary splits, so a split into 8 ranges counts 7. */
+  public long getSplitCount() {
+    return splitCount;
+  }
+
+  /** Returns the number of binary merges. */
+  public long getMergeCount() {
+    return mergeCount;
+  }
+
+  /** Returns the number of ranges that were handed off. */
+  public long getHandoffCount() {
+    return handoffCount;
+  }
+
+  /** Returns the number of ranges that were sealed by a recovery. */
+  public long getRecoveryCount() {
+    return recoveryCount;
+  }
+
+  public List<Seal> getSealsAfter(long sealNumber) {
+    return seals.reversed().stream()
+        .takeWhile(seal -> seal.getSealNumber() > sealNumber)
+        .toList()
+        .reversed();
+  }
+
+  void append(Seal.Kind kind, HashInterval interval, long position, int count) {
+    switch (kind) {
+      case SPLIT -> splitCount += count;
+      case MERGE -> mergeCount += count;
+      case HANDOFF -> handoffCount += count;
+      case RECOVERY -> recoveryCount += count;
+      case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("seal kind " + kind);
+    }
+    if (seals.size() == MAX_SEAL_COUNT) {
+      seals.removeFirst();
+    }
+    seals.add(
+        Seal.newBuilder()
+            .setSealNumber(++lastSealNumber)
+            .setKind(kind)
+            .setInterval(interval.toProto())
+            .setPosition(position)
+            .build());
+  }
+
+  /** Drops the oldest seals below {@code position}, so that a quiet topic's log stays short. */
+  void trimBefore(long position) {
+    while (!seals.isEmpty() && seals.getFirst().getPosition() < position) {
+      seals.removeFirst();
+    }
+  }
+
+  Snapshot.SealLog toProto() {
+    return Snapshot.SealLog.newBuilder()
+        .setLastSealNumber(lastSealNumber)
+        .setSplitCount(splitCount)
+        .setMergeCount(mergeCount)
+        .setHandoffCount(handoffCount)
+        .setRecoveryCount(recoveryCount)
+        .addAllSeals(seals)
+        .build();
+  }
+}

@@ -1,0 +1,128 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.broker.metadata.proto.DeletedTopic;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.ShardIds;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of one topic shard. */
+public final class ShardMetadata {
+  /** The version of commands and snapshots. */
+  public static final int FORMAT_VERSION = 1;
+
+  private final int shard;
+
+  final TreeMap<String, Topic> topicsByName = new TreeMap<>();
+  final Map<Long, Topic> topicsById = new HashMap<>();
+  final Map<Long, Topic> topicsByStreamId = new HashMap<>();
+  final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
+  long elapsedNanos;
+  long lastStreamNumber;
+  long lastOperationId;
+
+  public ShardMetadata(int shard) {
+    this.shard = shard;
+  }
+
+  public Effects apply(Command command) {
+    checkFormatVersion("command", command.getFormatVersion());
+    elapsedNanos = Math.max(elapsedNanos, command.getElapsedNanos());
+    StreamEditor editor = new StreamEditor(this, command.getWallClockNanos());
+    TopicChanges topics = new TopicChanges(this, editor);
+    SealChanges seals = new SealChanges(this, editor);
+    HistoryChanges history = new HistoryChanges(this, editor, command.getWallClockNanos());
+    for (Change change : command.getChangesList()) {
+      switch (change.getKindCase()) {
+        case CREATE_TOPIC -> topics.createTopic(change.getCreateTopic());
+        case ALTER_TOPIC -> topics.alterTopic(change.getAlterTopic());
+        case DELETE_TOPIC -> topics.deleteTopic(change.getDeleteTopic());
+        case ADD_FORCED_REQUEST -> topics.addForcedRequest(change.getAddForcedRequest());
+        case ABANDON_FORCED_REQUEST ->
+            topics.abandonForcedRequest(change.getAbandonForcedRequest());
+        case START_REPARTITION -> seals.startRepartition(change.getStartRepartition());
+        case START_HANDOFF -> seals.startHandoff(change.getStartHandoff());
+        case DROP_HANDOFF -> seals.dropHandoff(change.getDropHandoff());
+        case COMPLETE_OPERATION -> seals.completeOperation(change.getCompleteOperation());
+        case RECOVER_STREAM -> seals.recoverStream(change.getRecoverStream());
+        case MARK_REPLICA -> history.markReplica(change.getMarkReplica());
+        case REPLACE_REPLICAS -> history.replaceReplicas(change.getReplaceReplicas());
+        case EXPIRE_STREAM -> history.expireStream(change.getExpireStream());
+        case ADVANCE_CLOCK -> {}
+        // Skipping it would let this member diverge from those that know the change.
+        case KIND_NOT_SET -> throw new MalformedDataException("unknown metadata change: " + change);
+      }
+    }
+    return editor.getEffects();
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns the monotonic time that the shard's coordinators have accumulated and committed. */
+  public long getElapsedNanos() {
+    return elapsedNanos;
+  }
+
+  /** Returns the topics in name order. */
+  public Collection<Topic> getTopics() {
+    return Collections.unmodifiableCollection(topicsByName.values());
+  }
+
+  public @Nullable Topic findTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  public @Nullable Topic findTopic(long topicId) {
+    return topicsById.get(topicId);
+  }
+
+  /** Returns the latest deleted topics, the oldest first. */
+  public List<DeletedTopic> getDeletedTopics() {
+    return List.copyOf(deletedTopics);
+  }
+
+  public @Nullable OpenStream findOpenStream(long streamId) {
+    Topic topic = topicsByStreamId.get(streamId);
+    return topic == null ? null : topic.openStreams.get(streamId);
+  }
+
+  public @Nullable ClosedStream findClosedStream(long streamId) {
+    Topic topic = topicsByStreamId.get(streamId);
+    return topic == null ? null : topic.closedStreams.get(streamId);
+  }
+
+  /**
+   * Returns whether the stream existed and was deleted. Stream IDs come from a counter, so true is
+   * final even if this state is stale.
+   */
+  public boolean isStreamDeleted(long streamId) {
+    long streamNumber = ShardIds.getLocalId(streamId);
+    return ShardIds.getShard(streamId) == shard
+        && streamNumber >= 1
+        && streamNumber <= lastStreamNumber
+        && !topicsByStreamId.containsKey(streamId);
+  }
+
+  void addTopic(Topic topic) {
+    topicsByName.put(topic.getName(), topic);
+    topicsById.put(topic.getTopicId(), topic);
+  }
+
+  static void checkFormatVersion(String subject, int formatVersion) {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "metadata %s has format version %d, expected %d"
+              .formatted(subject, formatVersion, FORMAT_VERSION));
+    }
+  }
+}

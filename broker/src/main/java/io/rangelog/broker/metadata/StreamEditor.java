@@ -1,0 +1,145 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.ShardIds;
+import java.util.List;
+
+/** The primitive edits that the changes of one command are made of. It records their effects. */
+final class StreamEditor {
+  private final ShardMetadata metadata;
+  private final long wallClockNanos;
+  private final Effects effects = Effects.createEmpty();
+
+  StreamEditor(ShardMetadata metadata, long wallClockNanos) {
+    this.metadata = metadata;
+    this.wallClockNanos = wallClockNanos;
+  }
+
+  Effects getEffects() {
+    return effects;
+  }
+
+  OpenStream createStream(Topic topic, NewStream members) {
+    OpenStream stream =
+        new OpenStream(
+            ShardIds.createId(metadata.getShard(), ++metadata.lastStreamNumber),
+            topic,
+            ReplicaId.fromProtos(members.getReplicasList()),
+            members.getLeaderIncarnation(),
+            metadata.elapsedNanos);
+    topic.openStreams.put(stream.getStreamId(), stream);
+    metadata.topicsByStreamId.put(stream.getStreamId(), topic);
+    return stream;
+  }
+
+  /** Returns an operation without a kind, and with a new ID. */
+  PendingOperation.Builder createOperation(HashInterval interval, long forcedKey) {
+    return PendingOperation.newBuilder()
+        .setOperationId(++metadata.lastOperationId)
+        .setInterval(interval.toProto())
+        .setStartElapsedNanos(metadata.elapsedNanos)
+        .setForcedKey(forcedKey);
+  }
+
+  void addOperation(OpenStream stream, PendingOperation.Builder operation) {
+    stream.operations.put(operation.getOperationId(), operation.build());
+    stream.getTopic().pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), true);
+    raiseVersion(stream);
+  }
+
+  void removeOperation(OpenStream stream, PendingOperation operation) {
+    stream.operations.remove(operation.getOperationId());
+    // The End of an ending handoff outlives its Prepare if the target is recovered.
+    if (!operation.getPrepare().getEnding()) {
+      stream.getTopic().pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), null);
+    }
+    raiseVersion(stream);
+  }
+
+  /** Starts a segment on {@code stream} for each range of {@code interval}. */
+  void openSegments(
+      OpenStream stream,
+      HashInterval interval,
+      long startPosition,
+      List<Integer> sourceBrokerIds,
+      long forcedKey) {
+    Topic topic = stream.getTopic();
+    for (Range range : topic.getRanges(interval)) {
+      topic.putRange(new Range(range.interval(), range.parents(), startPosition));
+    }
+    topic.setOwner(interval, stream, startPosition);
+    addOperation(
+        stream,
+        createOperation(interval, forcedKey)
+            .setOpen(
+                PendingOperation.Open.newBuilder()
+                    .setStartPosition(startPosition)
+                    .addAllSourceBrokerIds(startPosition == 0 ? List.of() : sourceBrokerIds)));
+  }
+
+  /** Ends the ownership of {@code interval}. The caller must open the successors at once (I1). */
+  void sealOwnership(
+      OpenStream stream, HashInterval interval, long endPosition, long lastRecordPosition) {
+    for (IntervalMap.Entry<Long> start : stream.ownershipStarts.getEntries(interval)) {
+      Run run =
+          new Run(
+              stream.getStreamId(),
+              start.interval(),
+              start.value(),
+              endPosition,
+              lastRecordPosition);
+      stream.sealedRuns.add(run);
+      stream.getTopic().runIndex.add(run);
+    }
+    stream.ownershipStarts.put(interval, null);
+  }
+
+  /** Closes a stream without segments and operations at its last end marker, which is committed. */
+  void closeIfUnused(OpenStream stream) {
+    if (stream.ownershipStarts.isEmpty() && stream.operations.isEmpty()) {
+      closeStream(stream, stream.sealedRuns.stream().mapToLong(Run::endPosition).max().orElse(0));
+    }
+  }
+
+  void closeStream(OpenStream stream, long endPosition) {
+    Topic topic = stream.getTopic();
+    topic.openStreams.remove(stream.getStreamId());
+    topic.closedStreams.put(
+        stream.getStreamId(),
+        new ClosedStream(
+            stream.getStreamId(),
+            topic.getTopicId(),
+            stream.getReplicas(),
+            List.of(),
+            stream.getLeaderIncarnation(),
+            endPosition,
+            List.copyOf(stream.sealedRuns),
+            metadata.elapsedNanos,
+            wallClockNanos));
+    effects.closedStreamIds().add(stream.getStreamId());
+    markChanged(topic);
+  }
+
+  /** Removes a stream from the shard's index. The caller removes it from {@code topic}. */
+  void deleteStream(Topic topic, long streamId, List<ReplicaId> replicas) {
+    metadata.topicsByStreamId.remove(streamId);
+    boolean wasOpen = topic.openStreams.containsKey(streamId);
+    effects
+        .deletedStreams()
+        .add(new Effects.DeletedStream(streamId, replicas, wasOpen));
+  }
+
+  void raiseVersion(OpenStream stream) {
+    stream.assignmentVersion++;
+    effects.assignedStreamIds().add(stream.getStreamId());
+    markChanged(stream.getTopic());
+  }
+
+  void markChanged(Topic topic) {
+    topic.changeCount++;
+    effects.changedTopicIds().add(topic.getTopicId());
+  }
+}

@@ -1,0 +1,207 @@
+package io.rangelog.broker.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedCollection;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The ranges, streams and sealed history of one topic. */
+public final class Topic {
+  private final String name;
+  private final long topicId;
+  private final long createKey;
+  private final int createdRangeCount;
+  private final SealLog sealLog;
+
+  TopicSettings settings;
+  final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
+  final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
+  final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
+  final IntervalMap<Long> floors = new IntervalMap<>();
+  final LinkedHashMap<Long, ForcedRequest> forcedRequests = new LinkedHashMap<>();
+
+  // Derived from the streams, and therefore not part of a snapshot.
+  final IntervalMap<Long> ownerStreamIds = new IntervalMap<>();
+  final IntervalMap<Boolean> pendingIntervals = new IntervalMap<>();
+  final RunIndex runIndex = new RunIndex();
+  long changeCount;
+
+  Topic(
+      String name,
+      long topicId,
+      long createKey,
+      TopicSettings settings,
+      int createdRangeCount,
+      SealLog sealLog) {
+    this.name = name;
+    this.topicId = topicId;
+    this.createKey = createKey;
+    this.settings = settings;
+    this.createdRangeCount = createdRangeCount;
+    this.sealLog = sealLog;
+    floors.put(HashInterval.ALL, 0L);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public long getTopicId() {
+    return topicId;
+  }
+
+  /** Returns the idempotency key of the request that created the topic. */
+  public long getCreateKey() {
+    return createKey;
+  }
+
+  public TopicSettings getSettings() {
+    return settings;
+  }
+
+  public long getRetentionNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(settings.getRetentionMillis());
+  }
+
+  public int getCreatedRangeCount() {
+    return createdRangeCount;
+  }
+
+  public SealLog getSealLog() {
+    return sealLog;
+  }
+
+  /** Returns a number, local to this process, that grows with each change of the active state. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  public int getRangeCount() {
+    return rangesByFirst.size();
+  }
+
+  /** Returns the live ranges in hash order. */
+  public Collection<Range> getRanges() {
+    return Collections.unmodifiableCollection(rangesByFirst.values());
+  }
+
+  /** Returns the live ranges that start within {@code interval}, in hash order. */
+  public List<Range> getRanges(HashInterval interval) {
+    return List.copyOf(
+        rangesByFirst.subMap(interval.first(), true, interval.last(), true).values());
+  }
+
+  public Range getRangeAt(long hash) {
+    return requireNonNull(rangesByFirst.floorEntry(hash)).getValue();
+  }
+
+  /** Returns the stream of the active segment that contains {@code hash}. */
+  public OpenStream getOwner(long hash) {
+    return requireNonNull(openStreams.get(requireNonNull(ownerStreamIds.get(hash))));
+  }
+
+  /** Returns the active runs in hash order, each with the ID of its stream. */
+  public List<IntervalMap.Entry<Long>> getActiveRuns() {
+    return ownerStreamIds.getEntries();
+  }
+
+  /** Returns whether any range of {@code interval} is part of a plan or an unconfirmed Open. */
+  public boolean hasPendingOperation(HashInterval interval) {
+    return pendingIntervals.get(interval.first()) != null
+        || !pendingIntervals.getIntervalAt(interval.first()).contains(interval.last());
+  }
+
+  public List<PendingOperation> getPendingOperations() {
+    return openStreams.values().stream().flatMap(stream -> stream.getOperations().stream()).toList();
+  }
+
+  public Collection<OpenStream> getOpenStreams() {
+    return Collections.unmodifiableCollection(openStreams.values());
+  }
+
+  /** Returns the retained closed streams in the order of closing. */
+  public SequencedCollection<ClosedStream> getClosedStreams() {
+    return Collections.unmodifiableSequencedCollection(closedStreams.sequencedValues());
+  }
+
+  /** Returns a copy of all retained sealed runs, of open and closed streams. */
+  public List<Run> getSealedRuns() {
+    List<Run> runs = new ArrayList<>();
+    closedStreams.values().forEach(stream -> runs.addAll(stream.runs()));
+    openStreams.values().forEach(stream -> runs.addAll(stream.sealedRuns));
+    return runs;
+  }
+
+  /** Returns, for the whole hash space, a position at or above each deleted record (I2). */
+  public List<IntervalMap.Entry<Long>> getFloors() {
+    return floors.getEntries();
+  }
+
+  /** Returns the unfinished and the latest finished forced requests, the oldest first. */
+  public Collection<ForcedRequest> getForcedRequests() {
+    return Collections.unmodifiableCollection(forcedRequests.values());
+  }
+
+  public List<ForcedRequest> getUnfinishedForcedRequests() {
+    return forcedRequests.values().stream().filter(Topic::isUnfinished).toList();
+  }
+
+  public @Nullable ForcedRequest findForcedRequest(long idempotencyKey) {
+    return forcedRequests.get(idempotencyKey);
+  }
+
+  /** Returns the locations of the records after {@code position}. They cover {@code interval}. */
+  public List<IntervalMap.Entry<Location>> locate(HashInterval interval, long position) {
+    IntervalMap<Location> locations = new IntervalMap<>();
+    IntervalMap<Long> searchPositions = new IntervalMap<>();
+    for (IntervalMap.Entry<Long> floor : floors.getEntries(interval)) {
+      if (position != Location.EARLIEST_POSITION && position < floor.value()) {
+        locations.put(floor.interval(), new Location(position, 0, true));
+      } else {
+        searchPositions.put(floor.interval(), Math.max(position, floor.value()));
+      }
+    }
+    for (IntervalMap.Entry<Long> search : searchPositions.getEntries()) {
+      for (IntervalMap.Entry<Long> run : ownerStreamIds.getEntries(search.interval())) {
+        OpenStream owner = getOwner(run.interval().first());
+        for (IntervalMap.Entry<Long> start : owner.ownershipStarts.getEntries(run.interval())) {
+          Location active =
+              new Location(Math.max(start.value(), search.value()), owner.getStreamId(), false);
+          runIndex.locate(start.interval(), search.value(), active, locations);
+        }
+      }
+    }
+    return locations.getEntries();
+  }
+
+  static boolean isUnfinished(ForcedRequest request) {
+    return request.getRemainingCount() > 0 && !request.getAbandoned();
+  }
+
+  /** Returns whether {@code interval} consists of whole ranges. */
+  boolean isAligned(HashInterval interval) {
+    return rangesByFirst.containsKey(interval.first())
+        && getRangeAt(interval.last()).interval().last() == interval.last();
+  }
+
+  void putRange(Range range) {
+    rangesByFirst.put(range.interval().first(), range);
+  }
+
+  void setOwner(HashInterval interval, OpenStream stream, long startPosition) {
+    ownerStreamIds.put(interval, stream.getStreamId());
+    stream.ownershipStarts.put(interval, startPosition);
+  }
+}

@@ -1,0 +1,137 @@
+package io.rangelog.broker.metadata;
+
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.DeletedTopic;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.protocol.HashInterval;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies the changes that administrators request. */
+final class TopicChanges {
+  private static final int MAX_DELETED_TOPIC_COUNT = 1024;
+  private static final int MAX_FORCED_REQUEST_COUNT = 256;
+
+  private final ShardMetadata metadata;
+  private final StreamEditor editor;
+
+  TopicChanges(ShardMetadata metadata, StreamEditor editor) {
+    this.metadata = metadata;
+    this.editor = editor;
+  }
+
+  void createTopic(Change.CreateTopic change) {
+    long key = change.getIdempotencyKey();
+    boolean isLateRetry =
+        key != 0 && metadata.deletedTopics.stream().anyMatch(old -> old.getCreateKey() == key);
+    if (isLateRetry
+        || metadata.findTopic(change.getName()) != null
+        || metadata.findTopic(change.getTopicId()) != null) {
+      return;
+    }
+    Topic topic =
+        new Topic(
+            change.getName(),
+            change.getTopicId(),
+            key,
+            change.getSettings(),
+            change.getRangeCount(),
+            new SealLog(Snapshot.SealLog.getDefaultInstance()));
+    metadata.addTopic(topic);
+    List<HashInterval> intervals = new ArrayList<>();
+    divideInterval(HashInterval.ALL, change.getRangeCount(), intervals);
+    intervals.forEach(interval -> topic.putRange(new Range(interval, List.of(), 0)));
+    int streamCount = change.getStreamsCount();
+    for (int i = 0; i < streamCount; i++) {
+      int firstIndex = (int) ((long) intervals.size() * i / streamCount);
+      int lastIndex = (int) ((long) intervals.size() * (i + 1) / streamCount) - 1;
+      HashInterval run =
+          new HashInterval(intervals.get(firstIndex).first(), intervals.get(lastIndex).last());
+      editor.openSegments(editor.createStream(topic, change.getStreams(i)), run, 0, List.of(), 0);
+    }
+  }
+
+  void alterTopic(Change.AlterTopic change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    if (topic != null) {
+      topic.settings = topic.settings.toBuilder().mergeFrom(change.getSettings()).build();
+      // An assignment carries the retention.
+      topic.openStreams.values().forEach(editor::raiseVersion);
+    }
+  }
+
+  void deleteTopic(Change.DeleteTopic change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    long key = change.getIdempotencyKey();
+    // A retry by name must not delete a topic that was created under that name meanwhile.
+    if (topic == null
+        || (key != 0 && metadata.deletedTopics.stream().anyMatch(old -> old.getDeleteKey() == key))) {
+      return;
+    }
+    for (OpenStream stream : topic.openStreams.values()) {
+      editor.deleteStream(topic, stream.getStreamId(), stream.getReplicas());
+    }
+    for (ClosedStream stream : topic.closedStreams.values()) {
+      editor.deleteStream(topic, stream.streamId(), stream.replicas());
+    }
+    metadata.topicsByName.remove(topic.getName());
+    metadata.topicsById.remove(topic.getTopicId());
+    if (metadata.deletedTopics.size() == MAX_DELETED_TOPIC_COUNT) {
+      metadata.deletedTopics.removeFirst();
+    }
+    metadata.deletedTopics.add(
+        DeletedTopic.newBuilder()
+            .setName(topic.getName())
+            .setTopicId(topic.getTopicId())
+            .setCreateKey(topic.getCreateKey())
+            .setDeleteKey(key)
+            .build());
+    editor.markChanged(topic);
+  }
+
+  void addForcedRequest(Change.AddForcedRequest change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    if (topic == null || topic.forcedRequests.containsKey(change.getIdempotencyKey())) {
+      return;
+    }
+    if (topic.forcedRequests.size() >= MAX_FORCED_REQUEST_COUNT) {
+      topic.forcedRequests.values().stream()
+          .filter(request -> !Topic.isUnfinished(request))
+          .findFirst()
+          .ifPresent(oldest -> topic.forcedRequests.remove(oldest.getIdempotencyKey()));
+    }
+    if (topic.forcedRequests.size() < MAX_FORCED_REQUEST_COUNT) {
+      topic.forcedRequests.put(
+          change.getIdempotencyKey(),
+          ForcedRequest.newBuilder()
+              .setIdempotencyKey(change.getIdempotencyKey())
+              .setOperations(change.getOperations())
+              .setRemainingCount(change.getOperations().getCount())
+              .setProgressElapsedNanos(metadata.elapsedNanos)
+              .build());
+      editor.markChanged(topic);
+    }
+  }
+
+  void abandonForcedRequest(Change.AbandonForcedRequest change) {
+    Topic topic = metadata.findTopic(change.getTopicId());
+    ForcedRequest request =
+        topic == null ? null : topic.findForcedRequest(change.getIdempotencyKey());
+    if (topic != null && request != null && Topic.isUnfinished(request)) {
+      topic.forcedRequests.put(
+          request.getIdempotencyKey(), request.toBuilder().setAbandoned(true).build());
+      editor.markChanged(topic);
+    }
+  }
+
+  /** Appends {@code count} buddy intervals whose depths differ by at most one. */
+  private static void divideInterval(HashInterval interval, int count, List<HashInterval> parts) {
+    if (count == 1) {
+      parts.add(interval);
+    } else {
+      divideInterval(interval.getLowerHalf(), count - count / 2, parts);
+      divideInterval(interval.getUpperHalf(), count / 2, parts);
+    }
+  }
+}

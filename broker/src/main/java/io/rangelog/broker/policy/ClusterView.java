@@ -1,0 +1,145 @@
+package io.rangelog.broker.policy;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** An immutable classification of the registered brokers. */
+public final class ClusterView {
+  public static final int MAX_REPLICATION_FACTOR = 3;
+
+  private static final int OUTLIER_FACTOR = 4;
+
+  // Rough costs relative to one led record. They only rank the candidates for a new leadership.
+  private static final double REPLICATED_BYTE_COST = 1.0 / 1024;
+  private static final double DELIVERED_BYTE_COST = 1.0 / 4096;
+  private static final double LED_STREAM_COST = 10;
+
+  private final TreeMap<Integer, BrokerState> brokers = new TreeMap<>();
+  private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
+  private final List<Integer> leaderCandidateIds = new ArrayList<>();
+  private final long slowWriteDelayNanos;
+
+  public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
+    brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
+    // A delay of 0 means that the broker has not written lately, which says nothing of its disk.
+    long[] delays =
+        brokerStates.stream()
+            .filter(BrokerState::alive)
+            .mapToLong(broker -> broker.load().writeDelayNanos())
+            .filter(delay -> delay > 0)
+            .sorted()
+            .toArray();
+    long medianDelay = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+    slowWriteDelayNanos = Math.max(config.slowWriteDelayNanos(), OUTLIER_FACTOR * medianDelay);
+    for (BrokerState broker : brokers.values()) {
+      if (isUsable(broker.brokerId())) {
+        usableIdsByRack
+            .computeIfAbsent(broker.rack(), rack -> new ArrayList<>())
+            .add(broker.brokerId());
+        if (!broker.suspected()) {
+          leaderCandidateIds.add(broker.brokerId());
+        }
+      }
+    }
+  }
+
+  public int getReplicationFactor() {
+    return Math.min(MAX_REPLICATION_FACTOR, brokers.size());
+  }
+
+  public Collection<Integer> getBrokerIds() {
+    return Collections.unmodifiableSet(brokers.keySet());
+  }
+
+  public boolean isAlive(int brokerId) {
+    return getBroker(brokerId).alive();
+  }
+
+  public int countAlive(Collection<Integer> brokerIds) {
+    return (int) brokerIds.stream().filter(this::isAlive).count();
+  }
+
+  public boolean isSuspected(int brokerId) {
+    return getBroker(brokerId).suspected();
+  }
+
+  public boolean isDraining(int brokerId) {
+    return getLoad(brokerId).draining();
+  }
+
+  public boolean isSlow(int brokerId) {
+    return getLoad(brokerId).writeDelayNanos() > slowWriteDelayNanos;
+  }
+
+  /** Returns whether the broker should hold replicas of open streams. */
+  public boolean isUsable(int brokerId) {
+    return isAlive(brokerId) && !isDraining(brokerId) && !isSlow(brokerId);
+  }
+
+  public boolean isLeaderCandidate(int brokerId) {
+    return isUsable(brokerId) && !isSuspected(brokerId);
+  }
+
+  public List<Integer> getLeaderCandidateIds() {
+    return Collections.unmodifiableList(leaderCandidateIds);
+  }
+
+  public String getRack(int brokerId) {
+    return getBroker(brokerId).rack();
+  }
+
+  public int countRacks(Collection<Integer> brokerIds) {
+    return (int) brokerIds.stream().map(this::getRack).distinct().count();
+  }
+
+  public BrokerLoad getLoad(int brokerId) {
+    return getBroker(brokerId).load();
+  }
+
+  /** Returns the broker's total load, deliveries included, in led records per second. */
+  public double getCost(int brokerId) {
+    BrokerLoad load = getLoad(brokerId);
+    return load.ledRecordsPerSecond()
+        + load.replicatedBytesPerSecond() * REPLICATED_BYTE_COST
+        + load.deliveredBytesPerSecond() * DELIVERED_BYTE_COST
+        + load.ledStreamCount() * LED_STREAM_COST;
+  }
+
+  /**
+   * Returns up to {@code count} leader candidates outside {@code excludedIds}: the least loaded of
+   * a random sample of twice that size. The sample keeps the coordinators of all shards, which
+   * share one stale view, from choosing the same broker.
+   */
+  public List<Integer> selectLeaders(
+      int count, Collection<Integer> excludedIds, RandomGenerator random) {
+    List<Integer> candidates = new ArrayList<>(leaderCandidateIds);
+    candidates.removeAll(excludedIds);
+    Collections.shuffle(candidates, random);
+    return candidates.stream()
+        .limit(2L * count)
+        .sorted(Comparator.comparingDouble(this::getCost))
+        .limit(count)
+        .toList();
+  }
+
+  /** Returns the racks that have a usable broker, in name order. */
+  List<String> getUsableRacks() {
+    return List.copyOf(usableIdsByRack.keySet());
+  }
+
+  List<Integer> getUsableBrokerIds(String rack) {
+    return usableIdsByRack.getOrDefault(rack, List.of());
+  }
+
+  /** The local copy of the registry may lag behind the metadata, so an unknown ID is not alive. */
+  private BrokerState getBroker(int brokerId) {
+    BrokerState broker = brokers.get(brokerId);
+    return broker != null ? broker : new BrokerState(brokerId, "", false, false, BrokerLoad.NONE);
+  }
+}

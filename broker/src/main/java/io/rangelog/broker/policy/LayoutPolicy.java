@@ -1,0 +1,251 @@
+package io.rangelog.broker.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides which broker leads which ranges of a topic. The target layout gives each leader exactly
+ * one run of equal load and keeps the present leaders in their hash order. A plan is the difference
+ * to that layout, so it mostly shifts the boundaries between runs, and churn cannot accumulate
+ * fragments. Input ranges are in hash order; the layout skips any gaps between them.
+ */
+public final class LayoutPolicy {
+  /** The hysteresis: a topic gives up leaders only below this fraction of the load per leader. */
+  private static final double SHRINK_FRACTION = 0.5;
+
+  /** Differences below this fraction of the load per leader are noise. */
+  private static final double NOISE_FRACTION = 0.1;
+
+  /** One leader's run in the target layout. */
+  private record Slot(Move.Target target, double weight) {}
+
+  private final PlacementConfig config;
+  private final ClusterView cluster;
+  private final RandomGenerator random;
+
+  public LayoutPolicy(PlacementConfig config, ClusterView cluster, RandomGenerator random) {
+    this.config = config;
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  public static int getMinLeaderCount(PlacementConfig config, int createdRangeCount) {
+    return Math.ceilDiv(createdRangeCount, config.createdRangesPerLeader());
+  }
+
+  /** Returns the load that is too small to affect the balance between leaders. */
+  public static double getNoiseRecordsPerSecond(PlacementConfig config) {
+    return NOISE_FRACTION * config.recordsPerSecondPerLeader();
+  }
+
+  /**
+   * Plans the moves to the target layout if the topic has too few or too many leaders, a leader has
+   * several runs, or the load is uneven.
+   *
+   * @param mayShrink false while the load estimates are too young to prove that a topic is quiet
+   */
+  public Plan planLayout(List<RangeLoad> ranges, int createdRangeCount, boolean mayShrink) {
+    if (ranges.isEmpty()) {
+      return Plan.EMPTY;
+    }
+    List<List<RangeLoad>> runs = groupRuns(ranges);
+    List<Integer> leaderIds = runs.stream().map(run -> run.getFirst().leaderId()).distinct().toList();
+    int expectedCount = computeLeaderCount(ranges, createdRangeCount, leaderIds.size(), mayShrink);
+    List<Integer> addedIds =
+        cluster.selectLeaders(Math.max(0, expectedCount - leaderIds.size()), leaderIds, random);
+    int slotCount = Math.min(expectedCount, leaderIds.size() + addedIds.size());
+    double[] weights = computeWeights(ranges, slotCount);
+    int[] slotSizes = divideEvenly(weights, slotCount);
+    int[] runSizes = runs.stream().mapToInt(List::size).toArray();
+    double[] runWeights = sumGroups(weights, runSizes);
+    if (runs.size() == slotCount
+        && leaderIds.size() == slotCount
+        && !isWorthRebalancing(runWeights, sumGroups(weights, slotSizes))) {
+      return Plan.EMPTY;
+    }
+    List<Move.Target> targets = orderTargets(runs, runWeights, slotCount, addedIds);
+    List<Move> moves = new ArrayList<>();
+    int rangeIndex = 0;
+    for (int slot = 0; slot < slotCount; slot++) {
+      for (RangeLoad range : ranges.subList(rangeIndex, rangeIndex + slotSizes[slot])) {
+        if (!targets.get(slot).equals(new Move.ToStream(range.streamId()))) {
+          Move.appendCoalesced(moves, range.interval(), targets.get(slot));
+        }
+      }
+      rangeIndex += slotSizes[slot];
+    }
+    return Plan.ofMoves(moves);
+  }
+
+  /**
+   * Balances brokers across topics, by moving whole runs from overloaded brokers to brokers that
+   * lead none of {@code ranges}. All coordinators act on the same gossip, so a run moves only with
+   * the probability at which they together remove half of its broker's excess.
+   */
+  public Plan planBalance(List<RangeLoad> ranges) {
+    List<List<RangeLoad>> runs = groupRuns(ranges);
+    List<Integer> excludedIds =
+        new ArrayList<>(runs.stream().map(run -> run.getFirst().leaderId()).toList());
+    double meanRate =
+        cluster.getLeaderCandidateIds().stream().mapToDouble(this::getLedRate).average().orElse(0);
+    List<Move> moves = new ArrayList<>();
+    for (List<RangeLoad> run : runs) {
+      double brokerRate = getLedRate(run.getFirst().leaderId());
+      double runRate = run.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
+      if (runRate == 0
+          || brokerRate <= meanRate * (1 + config.imbalanceTolerance() / 2)
+          || random.nextDouble() >= (brokerRate - meanRate) / brokerRate / 2) {
+        continue;
+      }
+      // The destination must end up clearly below the source's present load, or the run would
+      // move back.
+      double maxRate =
+          Math.min(meanRate, brokerRate - 1.5 * runRate - 2 * getNoiseRecordsPerSecond(config));
+      List<Integer> unsuitableIds = new ArrayList<>(excludedIds);
+      cluster.getLeaderCandidateIds().stream()
+          .filter(id -> getLedRate(id) > maxRate)
+          .forEach(unsuitableIds::add);
+      List<Integer> destination = cluster.selectLeaders(1, unsuitableIds, random);
+      if (!destination.isEmpty()) {
+        excludedIds.addAll(destination);
+        Move.Target target = new Move.ToBrokers(destination);
+        run.forEach(range -> Move.appendCoalesced(moves, range.interval(), target));
+      }
+    }
+    return Plan.ofMoves(moves);
+  }
+
+  /** Groups consecutive ranges of one stream. */
+  static List<List<RangeLoad>> groupRuns(List<RangeLoad> ranges) {
+    List<List<RangeLoad>> runs = new ArrayList<>();
+    int firstIndex = 0;
+    for (int i = 1; i <= ranges.size(); i++) {
+      if (i == ranges.size() || ranges.get(i).streamId() != ranges.get(firstIndex).streamId()) {
+        runs.add(ranges.subList(firstIndex, i));
+        firstIndex = i;
+      }
+    }
+    return runs;
+  }
+
+  private double getLedRate(int brokerId) {
+    return cluster.getLoad(brokerId).ledRecordsPerSecond();
+  }
+
+  private int computeLeaderCount(
+      List<RangeLoad> ranges, int createdRangeCount, int currentCount, boolean mayShrink) {
+    double rate = ranges.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
+    double peakRate = ranges.stream().mapToDouble(RangeLoad::peakRecordsPerSecond).sum();
+    double ratePerLeader = config.recordsPerSecondPerLeader();
+    int minCount =
+        Math.max(getMinLeaderCount(config, createdRangeCount), (int) Math.ceil(rate / ratePerLeader));
+    int maxCount = (int) Math.ceil(peakRate / (ratePerLeader * SHRINK_FRACTION));
+    // Shrinking by at least a quarter turns a slow decline into few layouts.
+    boolean shrinks = mayShrink && maxCount <= currentCount * 0.75;
+    return Math.min(ranges.size(), Math.max(minCount, shrinks ? maxCount : currentCount));
+  }
+
+  /**
+   * Returns each range's load plus a term proportional to its width, which divides an idle topic by
+   * hash and hides the noise of a quiet one. A weight is capped at one leader's share, because the
+   * excess of a hot key cannot be moved and must not mask the imbalance of the rest.
+   */
+  private double[] computeWeights(List<RangeLoad> ranges, int slotCount) {
+    double widthWeight = getNoiseRecordsPerSecond(config) * slotCount;
+    double[] weights =
+        ranges.stream()
+            .mapToDouble(
+                range ->
+                    range.recordsPerSecond() + Math.scalb(widthWeight, -range.interval().getDepth()))
+            .toArray();
+    double[] sorted = weights.clone();
+    Arrays.sort(sorted);
+    double remainingWeight = Arrays.stream(sorted).sum();
+    int cappedCount = 0;
+    while (cappedCount < slotCount - 1
+        && sorted[sorted.length - 1 - cappedCount] > remainingWeight / (slotCount - cappedCount)) {
+      remainingWeight -= sorted[sorted.length - 1 - cappedCount++];
+    }
+    double share = remainingWeight / (slotCount - cappedCount);
+    return Arrays.stream(weights).map(weight -> Math.min(weight, share)).toArray();
+  }
+
+  /** Returns the sizes of {@code groupCount} non-empty consecutive groups of similar weight. */
+  private static int[] divideEvenly(double[] weights, int groupCount) {
+    int[] sizes = new int[groupCount];
+    double remainingWeight = Arrays.stream(weights).sum();
+    int index = 0;
+    for (int group = 0; group < groupCount - 1; group++) {
+      double share = remainingWeight / (groupCount - group);
+      int endIndex = weights.length - (groupCount - group - 1);
+      double weight = 0;
+      do {
+        weight += weights[index++];
+        sizes[group]++;
+      } while (index < endIndex && weight + weights[index] / 2 < share);
+      remainingWeight -= weight;
+    }
+    sizes[groupCount - 1] = weights.length - index;
+    return sizes;
+  }
+
+  private static double[] sumGroups(double[] weights, int[] groupSizes) {
+    double[] sums = new double[groupSizes.length];
+    int index = 0;
+    for (int group = 0; group < groupSizes.length; group++) {
+      sums[group] = Arrays.stream(weights, index, index + groupSizes[group]).sum();
+      index += groupSizes[group];
+    }
+    return sums;
+  }
+
+  private boolean isWorthRebalancing(double[] currentWeights, double[] targetWeights) {
+    double currentMax = Arrays.stream(currentWeights).max().orElseThrow();
+    double targetMax = Arrays.stream(targetWeights).max().orElseThrow();
+    return currentMax > targetMax * (1 + config.imbalanceTolerance());
+  }
+
+  /** Returns the stream for each slot, in hash order, so that few ranges change their stream. */
+  private static List<Move.Target> orderTargets(
+      List<List<RangeLoad>> runs, double[] runWeights, int slotCount, List<Integer> addedIds) {
+    // Each leader stays where its heaviest run is. The lightest leaders are dropped.
+    Map<Integer, Integer> runIndexByLeader = new LinkedHashMap<>();
+    for (int i = 0; i < runs.size(); i++) {
+      runIndexByLeader.merge(
+          runs.get(i).getFirst().leaderId(),
+          i,
+          (old, next) -> runWeights[next] > runWeights[old] ? next : old);
+    }
+    List<Integer> keptIndexes =
+        runIndexByLeader.values().stream()
+            .sorted(Comparator.comparingDouble(index -> -runWeights[index]))
+            .limit(slotCount)
+            .sorted()
+            .toList();
+    // A slot weighs as much as the runs up to the next kept one, which it would have to absorb.
+    List<Slot> slots = new ArrayList<>();
+    for (int i = 0; i < keptIndexes.size(); i++) {
+      int endIndex = i + 1 < keptIndexes.size() ? keptIndexes.get(i + 1) : runs.size();
+      slots.add(
+          new Slot(
+              new Move.ToStream(runs.get(keptIndexes.get(i)).getFirst().streamId()),
+              Arrays.stream(runWeights, i == 0 ? 0 : keptIndexes.get(i), endIndex).sum()));
+    }
+    for (int leaderId : addedIds) {
+      Slot heaviest = slots.stream().max(Comparator.comparingDouble(Slot::weight)).orElseThrow();
+      int index = slots.indexOf(heaviest);
+      // The first kept run may follow runs that lost their leader, which the new one then takes.
+      boolean insertsBefore = index == 0 && keptIndexes.getFirst() > 0;
+      slots.set(index, new Slot(heaviest.target, heaviest.weight / 2));
+      slots.add(
+          insertsBefore ? index : index + 1,
+          new Slot(new Move.ToBrokers(List.of(leaderId)), heaviest.weight / 2));
+    }
+    return slots.stream().map(Slot::target).toList();
+  }
+}

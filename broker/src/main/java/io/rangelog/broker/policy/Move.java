@@ -1,0 +1,32 @@
+package io.rangelog.broker.policy;
+
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+
+/** A handoff of the whole ranges in {@code interval}. */
+public record Move(HashInterval interval, Target target) {
+  /** The stream that takes the interval. Moves of one plan with equal targets share a stream. */
+  public sealed interface Target {}
+
+  /** A stream that is open. */
+  public record ToStream(long streamId) implements Target {}
+
+  /**
+   * A new stream.
+   *
+   * @param brokerIds the leader and any followers; {@link ReplicaSelector} adds the rest
+   */
+  public record ToBrokers(List<Integer> brokerIds) implements Target {}
+
+  /** Appends a move to {@code moves}, or extends the last one if the two are adjacent. */
+  static void appendCoalesced(List<Move> moves, HashInterval interval, Target target) {
+    Move last = moves.isEmpty() ? null : moves.getLast();
+    if (last != null && last.target.equals(target) && last.interval.last() + 1 == interval.first()) {
+      moves.set(
+          moves.size() - 1,
+          new Move(new HashInterval(last.interval.first(), interval.last()), target));
+    } else {
+      moves.add(new Move(interval, target));
+    }
+  }
+}
