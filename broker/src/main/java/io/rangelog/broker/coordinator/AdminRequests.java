@@ -56,7 +56,8 @@ final class AdminRequests {
     }
   }
 
-  private ControlResponse readTopic(ControlRequest request, Function<Topic, ControlResponse> reader) {
+  private ControlResponse readTopic(
+      ControlRequest request, Function<Topic, ControlResponse> reader) {
     Topic topic = Responses.findTopic(services.metadata(), request);
     return topic == null ? Responses.createTopicNotFound(request) : reader.apply(topic);
   }
@@ -68,13 +69,16 @@ final class AdminRequests {
 
   private ControlResponse listTopics() {
     List<String> names = services.metadata().getTopics().stream().map(Topic::getName).toList();
-    return ControlResponse.newBuilder().setTopicList(TopicList.newBuilder().addAllNames(names)).build();
+    return ControlResponse.newBuilder()
+        .setTopicList(TopicList.newBuilder().addAllNames(names))
+        .build();
   }
 
   private static ControlResponse listSeals(Topic topic, ControlRequest request) {
     long afterSealNumber = request.getListSeals().getAfterSealNumber();
     return ControlResponse.newBuilder()
-        .setSealList(SealList.newBuilder().addAllSeals(topic.getSealLog().getSealsAfter(afterSealNumber)))
+        .setSealList(
+            SealList.newBuilder().addAllSeals(topic.getSealLog().getSealsAfter(afterSealNumber)))
         .build();
   }
 
@@ -120,7 +124,8 @@ final class AdminRequests {
     PlacementConfig placement = services.config().placement();
     ReplicaSelector selector = new ReplicaSelector(cluster, placement);
     int leaderCount = LayoutPolicy.getMinLeaderCount(placement, change.getRangeCount());
-    for (int leaderId : cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
+    for (int leaderId :
+        cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
       List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
       selector.addMemberships(brokerIds, 1);
       change.addStreams(services.brokers().createMembers(brokerIds));
@@ -130,7 +135,8 @@ final class AdminRequests {
   private Optional<ControlResponse> findCreateOutcome(ControlRequest request, long topicId) {
     long key = request.getIdempotencyKey();
     Topic topic = services.metadata().findTopic(request.getTopicName());
-    if (topic != null && (topic.getTopicId() == topicId || (key != 0 && topic.getCreateKey() == key))) {
+    if (topic != null
+        && (topic.getTopicId() == topicId || (key != 0 && topic.getCreateKey() == key))) {
       return Optional.of(describer.describeTopic(topic, false));
     }
     Optional<ControlResponse> deleted = findDeletedTopic(key, DeletedTopic::getCreateKey);
@@ -139,7 +145,8 @@ final class AdminRequests {
     }
     return Optional.of(
         createFailure(
-            StatusCode.TOPIC_ALREADY_EXISTS, "topic '%s' already exists".formatted(topic.getName())));
+            StatusCode.TOPIC_ALREADY_EXISTS,
+            "topic '%s' already exists".formatted(topic.getName())));
   }
 
   private void alterTopic(ControlRequest request, Consumer<ControlResponse> responder) {
@@ -179,17 +186,21 @@ final class AdminRequests {
             () -> responder.accept(lastState));
   }
 
-  private Optional<ControlResponse> findDeletedTopic(long key, ToLongFunction<DeletedTopic> getKey) {
+  private Optional<ControlResponse> findDeletedTopic(
+      long key, ToLongFunction<DeletedTopic> getKey) {
     return services.metadata().getDeletedTopics().stream()
         .filter(topic -> key != 0 && getKey.applyAsLong(topic) == key)
         .findFirst()
-        .map(topic -> TopicState.newBuilder().setName(topic.getName()).setTopicId(topic.getTopicId()))
+        .map(
+            topic ->
+                TopicState.newBuilder().setName(topic.getName()).setTopicId(topic.getTopicId()))
         .map(state -> ControlResponse.newBuilder().setTopicState(state).build());
   }
 
   private void forceOperations(ControlRequest request, Consumer<ControlResponse> responder) {
     long key = request.getIdempotencyKey();
-    Runnable sendProgress = () -> responder.accept(readTopic(request, topic -> getProgress(topic, key)));
+    Runnable sendProgress =
+        () -> responder.accept(readTopic(request, topic -> getProgress(topic, key)));
     Topic topic = Responses.findTopic(services.metadata(), request);
     if (topic == null || topic.findForcedRequest(key) != null) {
       sendProgress.run();

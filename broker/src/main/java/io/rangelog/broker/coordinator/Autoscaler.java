@@ -122,7 +122,9 @@ final class Autoscaler {
     }
     double splitRate = topic.getSettings().getSplitRecordsPerSecond();
     planner.submitPlan(
-        topic, ScalingPolicy.planSplits(ranges, splitRate, scaling.maxRangeCount() - maxRangeCount), 0);
+        topic,
+        ScalingPolicy.planSplits(ranges, splitRate, scaling.maxRangeCount() - maxRangeCount),
+        0);
     if (mayMerge) {
       Plan merges =
           ScalingPolicy.planMerges(
@@ -131,7 +133,8 @@ final class Autoscaler {
               topic.getCreatedRangeCount(),
               minRangeCount - topic.getCreatedRangeCount(),
               LayoutPolicy.getNoiseRecordsPerSecond(placement));
-      planner.submitPlan(topic, holdsLayout ? Plan.ofRepartitions(merges.repartitions()) : merges, 0);
+      planner.submitPlan(
+          topic, holdsLayout ? Plan.ofRepartitions(merges.repartitions()) : merges, 0);
     }
   }
 }

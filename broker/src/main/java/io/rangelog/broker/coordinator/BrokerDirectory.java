@@ -126,7 +126,8 @@ final class BrokerDirectory {
     Entry entry = entries.get(brokerId);
     return entry != null
         && !entry.gossip.alive()
-        && loop.getMonotonicNanos() - entry.deadSinceNanos >= config.maintenance().repairDelayNanos();
+        && loop.getMonotonicNanos() - entry.deadSinceNanos
+            >= config.maintenance().repairDelayNanos();
   }
 
   /** Returns {@code replica} with its broker's present disk, if the broker is alive. */

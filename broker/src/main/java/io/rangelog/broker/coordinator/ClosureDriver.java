@@ -64,7 +64,9 @@ final class ClosureDriver {
 
   void onStreamsDeleted(List<DeletedStream> streams) {
     for (DeletedStream stream : streams) {
-      stream.replicas().forEach(copy -> getIncompleteIds(copy.brokerId()).remove(stream.streamId()));
+      stream
+          .replicas()
+          .forEach(copy -> getIncompleteIds(copy.brokerId()).remove(stream.streamId()));
       if (stream.wasOpen()) {
         deletions.addFirst(new Deletion(stream, OPEN_STREAM_DELETE_COUNT));
       } else {
@@ -124,7 +126,8 @@ final class ClosureDriver {
         .filter(
             replica ->
                 !uncommittedMarks.getOrDefault(
-                    new Copy(stream.streamId(), replica), stream.completeReplicas().contains(replica)))
+                    new Copy(stream.streamId(), replica),
+                    stream.completeReplicas().contains(replica)))
         .toList();
   }
 

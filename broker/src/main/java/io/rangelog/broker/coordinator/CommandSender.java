@@ -134,7 +134,8 @@ final class CommandSender {
     switch (pending.getKindCase()) {
       case PREPARE -> {
         OpenStream source =
-            Objects.requireNonNull(metadata.findOpenStream(pending.getPrepare().getSourceStreamId()));
+            Objects.requireNonNull(
+                metadata.findOpenStream(pending.getPrepare().getSourceStreamId()));
         operation.getPrepareBuilder().addAllSources(brokers.getEndpoints(source.getBrokerIds()));
       }
       case OPEN -> {

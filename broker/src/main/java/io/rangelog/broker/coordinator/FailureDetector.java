@@ -68,7 +68,8 @@ final class FailureDetector {
       return;
     }
     long nowNanos = services.getElapsedNanos();
-    long lossNanos = quorumLossNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
+    long lossNanos =
+        quorumLossNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
     if (nowNanos - lossNanos >= config.quorumTimeoutNanos()) {
       recoveries.startRecovery(stream, Cause.LEADER_ISOLATED);
     }

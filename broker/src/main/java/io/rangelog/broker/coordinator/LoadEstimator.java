@@ -33,7 +33,8 @@ final class LoadEstimator {
       long timeNanos,
       long holdUntilNanos) {
     Estimate halve(HashInterval half) {
-      return new Estimate(half, rate / 2, hottestKeyRate / 2, peakRate / 2, timeNanos, holdUntilNanos);
+      return new Estimate(
+          half, rate / 2, hottestKeyRate / 2, peakRate / 2, timeNanos, holdUntilNanos);
     }
 
     Estimate add(Estimate other) {
@@ -82,7 +83,8 @@ final class LoadEstimator {
     double oldWeight = computeDecay(durationNanos, config.rateTimeConstantNanos());
     double ratePerRecord = (1 - oldWeight) * NANOS_PER_SECOND / durationNanos;
     long holdUntilNanos =
-        nowNanos + Math.min((long) (HOLD_DURATIONS * durationNanos), config.rateTimeConstantNanos());
+        nowNanos
+            + Math.min((long) (HOLD_DURATIONS * durationNanos), config.rateTimeConstantNanos());
     samples.forEach(
         (interval, sample) -> {
           Estimate old = computeEstimate(interval, nowNanos);
@@ -92,7 +94,12 @@ final class LoadEstimator {
           estimatesByFirst.put(
               interval.first(),
               new Estimate(
-                  interval, rate, hottestKeyRate, Math.max(old.peakRate, rate), nowNanos, holdUntilNanos));
+                  interval,
+                  rate,
+                  hottestKeyRate,
+                  Math.max(old.peakRate, rate),
+                  nowNanos,
+                  holdUntilNanos));
         });
   }
 

@@ -75,7 +75,8 @@ final class Planner {
    * do not count, so that one unavailable range does not freeze the others.
    */
   boolean isSettled(Topic topic) {
-    long minStartNanos = services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
+    long minStartNanos =
+        services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
     return !hasUnappliedPlan(topic)
         && topic.getOpenStreams().stream()
             .noneMatch(

@@ -151,7 +151,8 @@ final class RecoveryDriver {
   private NewStream selectSuccessor(Recovery recovery, long endPosition) {
     OpenStream stream = recovery.stream;
     List<Reply> survivors = rankSurvivors(recovery, endPosition);
-    List<Integer> survivorIds = survivors.stream().map(reply -> reply.sender.getBrokerId()).toList();
+    List<Integer> survivorIds =
+        survivors.stream().map(reply -> reply.sender.getBrokerId()).toList();
     // A missing reply may only be slower than the majority's.
     boolean timedOut =
         services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
@@ -180,7 +181,8 @@ final class RecoveryDriver {
     // Ties are broken at random, so that the streams of one failed leader spread.
     Collections.shuffle(survivors, services.loop().getRandom());
     survivors.sort(
-        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.sender.getBrokerId()))
+        Comparator.<Reply, Boolean>comparing(
+                reply -> cluster.isDraining(reply.sender.getBrokerId()))
             .thenComparing(reply -> cluster.isSuspected(reply.sender.getBrokerId()))
             .thenComparing(reply -> cluster.isSlow(reply.sender.getBrokerId()))
             .thenComparing(reply -> reply.lastPosition < endPosition)

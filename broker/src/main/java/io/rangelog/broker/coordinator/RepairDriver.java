@@ -27,7 +27,8 @@ final class RepairDriver {
   private final MaintenanceConfig config;
   private final TreeSet<Candidate> candidates =
       new TreeSet<>(
-          Comparator.comparingInt(Candidate::survivingCount).thenComparingLong(Candidate::streamId));
+          Comparator.comparingInt(Candidate::survivingCount)
+              .thenComparingLong(Candidate::streamId));
   private final Map<Long, Long> startNanosByStreamId = new LinkedHashMap<>();
 
   /** The history is scanned only when these change. */

@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** Checks client requests. Each method returns the message for INVALID_ARGUMENT, if there is one. */
+/**
+ * Checks client requests. Each method returns the message for INVALID_ARGUMENT, if there is one.
+ */
 final class RequestValidator {
   private static final int MAX_NAME_LENGTH = 249;
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
@@ -85,7 +87,8 @@ final class RequestValidator {
     }
     int rangeCount = request.getCreateTopic().getRangeCount();
     if (rangeCount < 0 || rangeCount > maxRangeCount) {
-      return Optional.of("range count %d is not between 1 and %d".formatted(rangeCount, maxRangeCount));
+      return Optional.of(
+          "range count %d is not between 1 and %d".formatted(rangeCount, maxRangeCount));
     }
     return findSettingsError(request.getCreateTopic().getSettings());
   }
@@ -132,7 +135,8 @@ final class RequestValidator {
     if (request.getIdempotencyKey() == 0) {
       return Optional.of("ForceOperations needs an idempotency_key other than 0");
     }
-    if (kind == ForceOperations.Kind.KIND_UNSPECIFIED || kind == ForceOperations.Kind.UNRECOGNIZED) {
+    if (kind == ForceOperations.Kind.KIND_UNSPECIFIED
+        || kind == ForceOperations.Kind.UNRECOGNIZED) {
       return Optional.of("operation kind %d is unknown".formatted(operations.getKindValue()));
     }
     if (operations.getCount() < 1) {
@@ -142,7 +146,8 @@ final class RequestValidator {
       return Optional.of("key_hash and target_broker_ids apply only to HANDOFF, not to " + kind);
     }
     if (operations.hasKeyHash() && operations.getCount() != 1) {
-      return Optional.of("count is %d, but key_hash selects 1 range".formatted(operations.getCount()));
+      return Optional.of(
+          "count is %d, but key_hash selects 1 range".formatted(operations.getCount()));
     }
     if (targetIds.size() > ClusterView.MAX_REPLICATION_FACTOR
         || targetIds.stream().distinct().count() < targetIds.size()) {

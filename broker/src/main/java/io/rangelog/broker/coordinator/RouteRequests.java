@@ -92,7 +92,9 @@ final class RouteRequests {
     Routes.Builder routes = Routes.newBuilder().setTopicId(topic.getTopicId());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
-          Routes.Run.newBuilder().setInterval(run.interval().toProto()).setLeaderAddress(run.value()));
+          Routes.Run.newBuilder()
+              .setInterval(run.interval().toProto())
+              .setLeaderAddress(run.value()));
     }
     return ControlResponse.newBuilder().setRoutes(routes).build();
   }
@@ -118,7 +120,9 @@ final class RouteRequests {
       if (response.getLocationsCount() > MAX_LOCATION_COUNT) {
         return Responses.createFailure(
             StatusCode.INVALID_ARGUMENT,
-            "Locate yields more than " + MAX_LOCATION_COUNT + " locations; request fewer intervals");
+            "Locate yields more than "
+                + MAX_LOCATION_COUNT
+                + " locations; request fewer intervals");
       }
     }
     if (response.getStreamsList().stream().anyMatch(route -> route.getReplicasCount() == 0)) {

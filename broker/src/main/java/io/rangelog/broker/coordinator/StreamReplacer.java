@@ -100,7 +100,8 @@ final class StreamReplacer {
       return better;
     }
     long nowNanos = services.getElapsedNanos();
-    long sinceNanos = improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
+    long sinceNanos =
+        improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
     if (nowNanos - sinceNanos < config.replacementDelayNanos()
         || remainingReplacementCount == 0
         || !isReplaceable(stream)) {
@@ -112,7 +113,8 @@ final class StreamReplacer {
 
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
     long maxAgeNanos =
-        Math.min(config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
+        Math.min(
+            config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
     long ageNanos = getAgeNanos(stream);
     LeaderStatus status = assignments.getStatus(stream);
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()

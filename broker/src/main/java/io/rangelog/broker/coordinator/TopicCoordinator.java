@@ -39,7 +39,8 @@ final class TopicCoordinator implements ShardCoordinator {
   private final RouteRequests routeRequests;
   private final AdminRequests adminRequests;
 
-  TopicCoordinator(ShardContext<Effects> context, CoordinatorConfig config, ShardMetadata metadata) {
+  TopicCoordinator(
+      ShardContext<Effects> context, CoordinatorConfig config, ShardMetadata metadata) {
     this.context = context;
     this.metadata = metadata;
     loop = new TermLoop(context.getLoop());
@@ -132,7 +133,8 @@ final class TopicCoordinator implements ShardCoordinator {
   }
 
   /** A stream that is neither closed nor deleted was created by a later coordinator. */
-  private void onEndedStreamReport(BrokerIdentity sender, long streamId, ReplicaStatus.State state) {
+  private void onEndedStreamReport(
+      BrokerIdentity sender, long streamId, ReplicaStatus.State state) {
     ClosedStream stream = metadata.findClosedStream(streamId);
     if (stream != null) {
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), state);

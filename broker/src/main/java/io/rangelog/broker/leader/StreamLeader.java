@@ -353,7 +353,6 @@ public final class StreamLeader implements ReplicaRole {
     LeaderStatus.Builder status =
         LeaderStatus.newBuilder()
             .setStreamId(replica.getStreamId())
-            .setTopicId(replica.getTopicId())
             .setAssignmentVersion(operations.getVersion())
             .addAllCompletions(operations.getCompletions())
             .setSizeBytes(sizeBytes)

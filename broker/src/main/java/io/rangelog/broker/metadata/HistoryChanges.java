@@ -66,7 +66,9 @@ final class HistoryChanges {
   }
 
   private void updateStream(ClosedStream stream) {
-    requireNonNull(metadata.findTopic(stream.topicId())).closedStreams.put(stream.streamId(), stream);
+    requireNonNull(metadata.findTopic(stream.topicId()))
+        .closedStreams
+        .put(stream.streamId(), stream);
     editor.getEffects().closedStreamIds().add(stream.streamId());
   }
 }

@@ -29,7 +29,9 @@ public final class Retention {
                 .filter(PendingOperation::hasOpen)
                 .map(PendingOperation::getInterval)
                 .toList());
-    return expired.stream().filter(stream -> getIntervals(stream).intersect(opening).isEmpty()).toList();
+    return expired.stream()
+        .filter(stream -> getIntervals(stream).intersect(opening).isEmpty())
+        .toList();
   }
 
   /** Both clocks must agree, so that a wall clock step deletes nothing early. */

@@ -40,9 +40,11 @@ final class RunIndex {
     Node node = root;
     while (!node.interval.equals(run.interval())) {
       if (node.interval.getLowerHalf().contains(run.interval())) {
-        node = node.lower = node.lower != null ? node.lower : new Node(node.interval.getLowerHalf());
+        node =
+            node.lower = node.lower != null ? node.lower : new Node(node.interval.getLowerHalf());
       } else if (node.interval.getUpperHalf().contains(run.interval())) {
-        node = node.upper = node.upper != null ? node.upper : new Node(node.interval.getUpperHalf());
+        node =
+            node.upper = node.upper != null ? node.upper : new Node(node.interval.getUpperHalf());
       } else {
         break;
       }

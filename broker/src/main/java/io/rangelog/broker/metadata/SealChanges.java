@@ -77,7 +77,8 @@ final class SealChanges {
 
   void dropHandoff(Change.DropHandoff change) {
     OpenStream target = metadata.findOpenStream(change.getTargetStreamId());
-    PendingOperation prepare = target == null ? null : target.findOperation(change.getOperationId());
+    PendingOperation prepare =
+        target == null ? null : target.findOperation(change.getOperationId());
     if (target != null
         && prepare != null
         && prepare.hasPrepare()
@@ -154,7 +155,8 @@ final class SealChanges {
                     .setPrepareOperationId(prepare.getOperationId())));
   }
 
-  private void sealHandoff(OpenStream source, PendingOperation end, Change.CompleteOperation change) {
+  private void sealHandoff(
+      OpenStream source, PendingOperation end, Change.CompleteOperation change) {
     Topic topic = source.getTopic();
     HashInterval interval = HashInterval.fromProto(end.getInterval());
     long position = change.getPosition();
@@ -191,7 +193,9 @@ final class SealChanges {
     editor.removeOperation(stream, operation);
     boolean isSplit = firsts.size() > 1;
     int count = Math.abs(firsts.size() - parents.size());
-    topic.getSealLog().append(isSplit ? Seal.Kind.SPLIT : Seal.Kind.MERGE, interval, position, count);
+    topic
+        .getSealLog()
+        .append(isSplit ? Seal.Kind.SPLIT : Seal.Kind.MERGE, interval, position, count);
     recordForcedProgress(
         topic, operation, isSplit ? ForceOperations.Kind.SPLIT : ForceOperations.Kind.MERGE, count);
   }

@@ -127,9 +127,7 @@ final class StreamEditor {
   void deleteStream(Topic topic, long streamId, List<ReplicaId> replicas) {
     metadata.topicsByStreamId.remove(streamId);
     boolean wasOpen = topic.openStreams.containsKey(streamId);
-    effects
-        .deletedStreams()
-        .add(new Effects.DeletedStream(streamId, replicas, wasOpen));
+    effects.deletedStreams().add(new Effects.DeletedStream(streamId, replicas, wasOpen));
   }
 
   void raiseVersion(OpenStream stream) {

@@ -124,7 +124,9 @@ public final class Topic {
   }
 
   public List<PendingOperation> getPendingOperations() {
-    return openStreams.values().stream().flatMap(stream -> stream.getOperations().stream()).toList();
+    return openStreams.values().stream()
+        .flatMap(stream -> stream.getOperations().stream())
+        .toList();
   }
 
   public Collection<OpenStream> getOpenStreams() {

@@ -66,7 +66,8 @@ final class TopicChanges {
     long key = change.getIdempotencyKey();
     // A retry by name must not delete a topic that was created under that name meanwhile.
     if (topic == null
-        || (key != 0 && metadata.deletedTopics.stream().anyMatch(old -> old.getDeleteKey() == key))) {
+        || (key != 0
+            && metadata.deletedTopics.stream().anyMatch(old -> old.getDeleteKey() == key))) {
       return;
     }
     for (OpenStream stream : topic.openStreams.values()) {

@@ -38,13 +38,15 @@ public final class ForcedPolicy {
       TreeSet<Long> firsts =
           firstsByRange.computeIfAbsent(
               part.range.interval(), interval -> new TreeSet<>(Long::compareUnsigned));
-      for (HashInterval half : List.of(part.interval.getLowerHalf(), part.interval.getUpperHalf())) {
+      for (HashInterval half :
+          List.of(part.interval.getLowerHalf(), part.interval.getUpperHalf())) {
         firsts.add(half.first());
         parts.add(new Part(half, part.range));
       }
     }
     List<Repartition> splits = new ArrayList<>();
-    firstsByRange.forEach((range, firsts) -> splits.add(new Repartition(range, List.copyOf(firsts))));
+    firstsByRange.forEach(
+        (range, firsts) -> splits.add(new Repartition(range, List.copyOf(firsts))));
     return Plan.ofRepartitions(splits);
   }
 

@@ -54,7 +54,8 @@ public final class LayoutPolicy {
       return Plan.EMPTY;
     }
     List<List<RangeLoad>> runs = groupRuns(ranges);
-    List<Integer> leaderIds = runs.stream().map(run -> run.getFirst().leaderId()).distinct().toList();
+    List<Integer> leaderIds =
+        runs.stream().map(run -> run.getFirst().leaderId()).distinct().toList();
     int expectedCount = computeLeaderCount(ranges, createdRangeCount, leaderIds.size(), mayShrink);
     List<Integer> addedIds =
         cluster.selectLeaders(Math.max(0, expectedCount - leaderIds.size()), leaderIds, random);
@@ -143,7 +144,8 @@ public final class LayoutPolicy {
     double peakRate = ranges.stream().mapToDouble(RangeLoad::peakRecordsPerSecond).sum();
     double ratePerLeader = config.recordsPerSecondPerLeader();
     int minCount =
-        Math.max(getMinLeaderCount(config, createdRangeCount), (int) Math.ceil(rate / ratePerLeader));
+        Math.max(
+            getMinLeaderCount(config, createdRangeCount), (int) Math.ceil(rate / ratePerLeader));
     int maxCount = (int) Math.ceil(peakRate / (ratePerLeader * SHRINK_FRACTION));
     // Shrinking by at least a quarter turns a slow decline into few layouts.
     boolean shrinks = mayShrink && maxCount <= currentCount * 0.75;
@@ -161,7 +163,8 @@ public final class LayoutPolicy {
         ranges.stream()
             .mapToDouble(
                 range ->
-                    range.recordsPerSecond() + Math.scalb(widthWeight, -range.interval().getDepth()))
+                    range.recordsPerSecond()
+                        + Math.scalb(widthWeight, -range.interval().getDepth()))
             .toArray();
     double[] sorted = weights.clone();
     Arrays.sort(sorted);

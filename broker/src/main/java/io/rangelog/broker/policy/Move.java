@@ -21,7 +21,9 @@ public record Move(HashInterval interval, Target target) {
   /** Appends a move to {@code moves}, or extends the last one if the two are adjacent. */
   static void appendCoalesced(List<Move> moves, HashInterval interval, Target target) {
     Move last = moves.isEmpty() ? null : moves.getLast();
-    if (last != null && last.target.equals(target) && last.interval.last() + 1 == interval.first()) {
+    if (last != null
+        && last.target.equals(target)
+        && last.interval.last() + 1 == interval.first()) {
       moves.set(
           moves.size() - 1,
           new Move(new HashInterval(last.interval.first(), interval.last()), target));
