@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
@@ -31,7 +32,7 @@ final class ClosureDriver {
   private final Services services;
 
   /** The streams that each broker has not reported complete, the least recently sent first. */
-  private final Map<Integer, LinkedHashSet<Long>> incompleteIdsByBroker = new TreeMap<>();
+  private final Map<Integer, SequencedSet<Long>> incompleteIdsByBroker = new TreeMap<>();
 
   /** Committed once per interval, so that they do not delay the commands of seals. */
   private final Map<Copy, Boolean> uncommittedMarks = new LinkedHashMap<>();
@@ -117,7 +118,7 @@ final class ClosureDriver {
     sendDeletes();
   }
 
-  private LinkedHashSet<Long> getIncompleteIds(int brokerId) {
+  private SequencedSet<Long> getIncompleteIds(int brokerId) {
     return incompleteIdsByBroker.computeIfAbsent(brokerId, id -> new LinkedHashSet<>());
   }
 
@@ -131,7 +132,7 @@ final class ClosureDriver {
         .toList();
   }
 
-  private void resendCloses(int brokerId, LinkedHashSet<Long> streamIds) {
+  private void resendCloses(int brokerId, SequencedSet<Long> streamIds) {
     if (!services.brokers().getView().isAlive(brokerId)) {
       return;
     }

@@ -1,0 +1,141 @@
+package io.rangelog.broker;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.ClusterNode;
+import io.rangelog.broker.cluster.ControlPlane;
+import io.rangelog.broker.cluster.DataPlane;
+import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.Storage;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One running broker. It lives as long as its runtime, and is safe to kill at any moment. */
+public final class Broker {
+  private final BrokerConfig config;
+  private final BrokerRuntime runtime;
+  private final Storage storage;
+  private final DeliveryService delivery;
+  private final ClusterNode clusterNode;
+
+  // Null until the control plane has confirmed the disk (I8).
+  private volatile @Nullable DataNode dataNode;
+
+  private Broker(
+      BrokerConfig config,
+      BrokerRuntime runtime,
+      Storage storage,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    this.config = config;
+    this.runtime = runtime;
+    this.storage = storage;
+    delivery = new DeliveryService(config.dataPlane(), runtime.deliveryLoops(), storage);
+    clusterNode =
+        new ClusterNode(
+            config.cluster(),
+            runtime.controlLoop(),
+            runtime.network(),
+            storage,
+            new DataLoopAdapter(),
+            shardFactory);
+  }
+
+  /** Recovers the data directory, which blocks, then listens and joins the cluster. */
+  public static Broker start(BrokerConfig config, BrokerRuntime runtime) {
+    Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
+    return start(config, runtime, storage, shard -> new TopicShard(shard, config.coordinator()));
+  }
+
+  /** Starts a broker whose storage and shard state machines the caller creates and can inspect. */
+  public static Broker start(
+      BrokerConfig config,
+      BrokerRuntime runtime,
+      Storage storage,
+      IntFunction<ShardStateMachine<?>> shardFactory) {
+    Broker broker = new Broker(config, runtime, storage, shardFactory);
+    runtime.network().listen(config.cluster().listenAddress(), broker::admit);
+    broker.clusterNode.start();
+    return broker;
+  }
+
+  private Network.Admission admit(Hello hello) {
+    DataNode node = dataNode;
+    return switch (hello.getKind()) {
+      case CLIENT_CONTROL, PEER_CONTROL -> clusterNode.admit(hello);
+      case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer();
+      case CLIENT_PRODUCE -> node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello);
+      case PEER_REPLICATION, PEER_TRANSFER -> {
+        if (node == null) {
+          yield refuseWhileStarting();
+        }
+        yield hello.getClusterId() == node.getClusterId()
+            ? acceptOnDataLoop(node, hello)
+            : refuse(StatusCode.WRONG_CLUSTER, "the broker belongs to another cluster");
+      }
+      case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          refuse(StatusCode.INVALID_ARGUMENT, "unknown connection kind " + hello.getKindValue());
+    };
+  }
+
+  private Network.Admission acceptOnDataLoop(DataNode node, Hello hello) {
+    return new Network.Accept(
+        runtime.dataLoop(), connection -> node.acceptConnection(hello, connection));
+  }
+
+  private static Network.Admission refuseWhileStarting() {
+    return refuse(StatusCode.UNAVAILABLE, "the broker is starting");
+  }
+
+  private static Network.Admission refuse(StatusCode code, String message) {
+    return new Network.Refuse(Failure.newBuilder().setCode(code).setMessage(message).build());
+  }
+
+  /** Moves the control plane's calls to the data loop. */
+  private final class DataLoopAdapter implements DataPlane {
+    @Override
+    public void start(long clusterId, BrokerIdentity identity, ControlPlane controlPlane) {
+      DataContext context =
+          new DataContext(
+              config.dataPlane(),
+              runtime.dataLoop(),
+              runtime.network(),
+              storage,
+              clusterId,
+              identity,
+              controlPlane);
+      runtime
+          .dataLoop()
+          .execute(
+              () -> {
+                DataNode node = new DataNode(context, delivery);
+                node.start();
+                dataNode = node;
+              });
+    }
+
+    @Override
+    public void onCommands(StreamCommands commands) {
+      runtime
+          .dataLoop()
+          .execute(
+              () ->
+                  commands.getCommandsList().forEach(Objects.requireNonNull(dataNode)::onCommand));
+    }
+
+    @Override
+    public BrokerLoad getLoad() {
+      DataNode node = dataNode;
+      return node == null ? BrokerLoad.NONE : node.getLoad();
+    }
+  }
+}
