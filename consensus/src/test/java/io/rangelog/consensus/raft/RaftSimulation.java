@@ -217,14 +217,17 @@ final class RaftSimulation {
     }
   }
 
-  /** A window of two entries can take long to drain a backlog. It must advance in one term. */
+  /**
+   * A window of two entries can take long to drain a backlog. It must keep advancing, with at most
+   * one election: the backlog may end in the leader's own removal.
+   */
   private void waitForBacklog() {
     long term = getMaxTerm();
     long previousCount;
     do {
       previousCount = getTotalEntryCount();
       cluster.runForMillis(200);
-    } while (getTotalEntryCount() > previousCount && getMaxTerm() == term);
+    } while (getTotalEntryCount() > previousCount && getMaxTerm() <= term + 1);
   }
 
   private long getMaxTerm() {

@@ -33,9 +33,13 @@ class RaftSimulationTest {
     if (!failures.isEmpty()) {
       Map.Entry<Long, Throwable> first = failures.entrySet().iterator().next();
       throw new AssertionError(
-          ("%d of %d seeds failed; replay with: mvn -pl consensus test -Dtest=RaftSimulationTest"
+          ("%d of %d seeds failed: %s; replay with: mvn -pl consensus test -Dtest=RaftSimulationTest"
                   + " -Draft.seedCount=1 -Draft.firstSeed=%d")
-              .formatted(failures.size(), seedCount, first.getKey()),
+              .formatted(
+                  failures.size(),
+                  seedCount,
+                  failures.keySet().stream().limit(20).toList(),
+                  first.getKey()),
           first.getValue());
     }
     if (seedCount >= 100) {
@@ -48,6 +52,11 @@ class RaftSimulationTest {
               "SNAPSHOT_CHUNK",
               "TIMEOUT_NOW");
     }
+  }
+
+  @Test
+  void convergesWhenBacklogEndsInRemovalOfLeader() {
+    assertThat(new RaftSimulation(8130).run()).containsKey("removal of the leader");
   }
 
   @Test

@@ -137,6 +137,7 @@ class SwimSimulationTest {
             });
   }
 
+  /** Traffic and payload age at 1,000 members level off only with -Dswim.steadySeconds=90. */
   @Test
   void thousandMembersKeepTrafficFlatAndSurviveRackLoss() {
     long smallClusterTraffic = measureSteadyState(SwimCluster.createConverged(1, 90));
