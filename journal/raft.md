@@ -75,5 +75,5 @@ Planted bugs, and the seeds on which the simulation failed:
 | A read skips the confirmation round | 39 of 500 |
 | The disk ID is ignored | 284 of 500 |
 
-The 500 seeds of the regular test miss two of them, so each also has a scripted test, which the
+The 300 seeds of the regular test miss two of them, so each also has a scripted test, which the
 patches `mutations/raft-*.patch` name.

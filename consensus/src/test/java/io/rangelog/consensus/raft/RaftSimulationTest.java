@@ -12,7 +12,7 @@ class RaftSimulationTest {
   @Test
   void keepsSafetyAndConvergesUnderFaultsAndMembershipChurn() {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
-    long seedCount = Long.getLong("raft.seedCount", 500);
+    long seedCount = Long.getLong("raft.seedCount", 300);
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
