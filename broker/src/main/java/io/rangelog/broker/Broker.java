@@ -68,6 +68,23 @@ public final class Broker {
     return broker;
   }
 
+  /**
+   * Prepares a graceful stop: the coordinators move this broker's leaderships and, where other
+   * brokers can take them, its follower roles. Runs {@code onDrained} on one of the broker's loops,
+   * after which the caller ends the process. Any thread may call this.
+   */
+  public void drain(Runnable onDrained) {
+    clusterNode.transferLeaderships(
+        () -> {
+          DataNode node = dataNode;
+          if (node == null) {
+            onDrained.run();
+          } else {
+            runtime.dataLoop().execute(() -> node.waitUntilDrained(onDrained));
+          }
+        });
+  }
+
   private Network.Admission admit(Hello hello) {
     DataNode node = dataNode;
     return switch (hello.getKind()) {

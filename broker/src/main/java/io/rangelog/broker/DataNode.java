@@ -24,6 +24,8 @@ import io.rangelog.runtime.ConnectionHandler;
 
 /** Wires the parts that run on the data loop, and dispatches commands and connections to them. */
 final class DataNode {
+  private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
+
   private final DataContext context;
   private final TransferClient transferClient;
   private final ProducerStates producerStates;
@@ -58,6 +60,28 @@ final class DataNode {
   /** Any thread may call this. */
   BrokerLoad getLoad() {
     return loadSampler.getLoad();
+  }
+
+  /** Waits until no stream is active here, or until none has left for the drain timeout. */
+  void waitUntilDrained(Runnable onDrained) {
+    checkDrained(onDrained, Long.MAX_VALUE, 0);
+  }
+
+  private void checkDrained(Runnable onDrained, long lowestRoleCount, long unchangedNanos) {
+    // A leadership counts twice, so that turning it into a follower role is progress.
+    long roleCount = replicas.countActiveReplicas() + leaderServices.totals().getLeaderCount();
+    if (roleCount == 0 || unchangedNanos >= DRAIN_TIMEOUT_NANOS) {
+      onDrained.run();
+      return;
+    }
+    long nextUnchangedNanos =
+        roleCount < lowestRoleCount ? 0 : unchangedNanos + DataPlaneConfig.TICK_NANOS;
+    context
+        .loop()
+        .schedule(
+            DataPlaneConfig.TICK_NANOS,
+            () ->
+                checkDrained(onDrained, Math.min(roleCount, lowestRoleCount), nextUnchangedNanos));
   }
 
   ConnectionHandler acceptConnection(Hello hello, Connection connection) {

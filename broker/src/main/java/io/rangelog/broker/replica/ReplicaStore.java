@@ -110,6 +110,10 @@ public final class ReplicaStore {
     syncTask.request();
   }
 
+  public long countActiveReplicas() {
+    return incompleteReplicas.stream().filter(replica -> replica.getRole() != null).count();
+  }
+
   public long getAppendedBytes() {
     return appendedBytes;
   }
