@@ -41,6 +41,16 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
       <!-- The *IT classes start broker processes, and run in "mvn verify". -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>

@@ -1,0 +1,61 @@
+package io.rangelog.cli;
+
+import io.rangelog.cli.admin.ClusterCommand;
+import io.rangelog.cli.admin.TopicCommand;
+import io.rangelog.cli.broker.BrokerCommand;
+import io.rangelog.cli.common.Durations;
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.cli.records.ConsumeCommand;
+import io.rangelog.cli.records.CursorCommand;
+import io.rangelog.cli.records.ProduceCommand;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point and the command tree. */
+@Command(
+    name = "rangelog",
+    description = "A log broker whose key ranges split, merge and move unnoticed by clients.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    versionProvider = Main.VersionProvider.class)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(executeCommand(StandardStreams.openProcessStreams(), arguments));
+  }
+
+  /** Runs one command and returns its exit code. */
+  public static int executeCommand(StandardStreams streams, String... arguments) {
+    ErrorReporter errorReporter = new ErrorReporter(streams.error());
+    return new CommandLine(new Main())
+        .addSubcommand(new DemoCommand(streams))
+        .addSubcommand(new ClusterCommand(streams))
+        .addSubcommand(new TopicCommand(streams))
+        .addSubcommand(new ProduceCommand(streams))
+        .addSubcommand(new ConsumeCommand(streams))
+        .addSubcommand(new CursorCommand(streams))
+        .addSubcommand(new BrokerCommand())
+        .addSubcommand(new BenchCommand(streams))
+        .registerConverter(Duration.class, Durations::parseDuration)
+        .setExpandAtFiles(false)
+        .setOut(new PrintWriter(streams.output(), true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(streams.error(), true, StandardCharsets.UTF_8))
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter)
+        .execute(arguments);
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"rangelog " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

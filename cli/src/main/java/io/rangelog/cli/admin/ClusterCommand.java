@@ -1,0 +1,74 @@
+package io.rangelog.cli.admin;
+
+import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.CommandException;
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rangelog cluster}. */
+@Command(name = "cluster", description = "Starts and stops a local cluster, or shows any cluster.")
+public final class ClusterCommand {
+  private final StandardStreams streams;
+
+  public ClusterCommand(StandardStreams streams) {
+    this.streams = streams;
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Starts the brokers of a directory that are not running, waits until the cluster serves,"
+              + " and prints its bootstrap addresses. Omitted options keep their previous values.")
+  void startCluster(@Mixin LaunchOptions options) throws IOException, InterruptedException {
+    LocalCluster cluster = options.openCluster();
+    boolean isNewCluster = cluster.getBrokers().isEmpty();
+    try {
+      cluster.startBrokers(options.getBrokerCount(cluster));
+      cluster.waitUntilReady();
+    } catch (IOException e) {
+      // The brokers of an existing cluster may be serving clients, so they stay.
+      if (isNewCluster) {
+        cluster.close();
+      }
+      throw new CommandException("CLUSTER_NOT_READY", e);
+    }
+    streams.error().println("The cluster is ready. Brokers: " + cluster.getBrokers().size());
+    streams.printLine(cluster.getBootstrap());
+  }
+
+  @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")
+  void stopCluster(
+      @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Cluster directory.")
+          Path directory)
+      throws IOException {
+    LocalCluster.open(directory).stopBrokers();
+    streams.error().println("The cluster is stopped.");
+  }
+
+  @Command(name = "status", description = "Shows the brokers and metadata shards of a cluster.")
+  void showStatus(
+      @Mixin ReportOptions report,
+      @Option(
+              names = "--dir",
+              paramLabel = "DIR",
+              description = "Take the bootstrap addresses from a local cluster's directory.")
+          @Nullable Path directory,
+      @Mixin ClientOptions clientOptions)
+      throws IOException {
+    ClientConfig.Builder config =
+        directory == null
+            ? clientOptions.createConfigBuilder()
+            : clientOptions.createConfigBuilder(LocalCluster.open(directory).getBootstrap());
+    try (RangelogClient client = RangelogClient.connect(config.build())) {
+      report.printReport(Reports.describeCluster(client.getAdmin().getClusterStatus()), streams);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.rangelog.cli.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.bench.cluster.LocalClusterSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster up}. */
+final class LaunchOptions {
+  private static final int DEFAULT_BROKER_COUNT = 3;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Cluster directory.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "Broker count (default: 3). A higher count than before adds brokers.")
+  private @Nullable Integer brokerCount;
+
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "Broker i is in rack i mod N (default: 3).")
+  private @Nullable Integer rackCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Broker i listens on port P + i (default: free ports).")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--fsync-delay",
+      paramLabel = "DURATION",
+      description = "Added to every fsync, to simulate a slower disk (default: 0).")
+  private @Nullable Duration fsyncDelay;
+
+  @Option(
+      names = "--cores-per-broker",
+      paramLabel = "N",
+      description = "Pin each broker to N cores with taskset (default: 0, no pinning).")
+  private @Nullable Integer coresPerBroker;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For the broker JVMs, such as --jvm-option=-Xmx1g. Repeatable.")
+  private @Nullable List<String> jvmOptions;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A property for the brokers' configuration files. Repeatable.")
+  private @Nullable Map<String, String> brokerProperties;
+
+  LocalCluster openCluster() throws IOException {
+    LocalClusterSettings previous =
+        LocalCluster.containsCluster(directory)
+            ? LocalCluster.open(directory).getSettings()
+            : LocalClusterSettings.createDefault();
+    return LocalCluster.open(
+        directory,
+        new LocalClusterSettings(
+            requireNonNullElse(rackCount, previous.rackCount()),
+            requireNonNullElse(basePort, previous.basePort()),
+            requireNonNullElse(fsyncDelay, previous.fsyncDelay()),
+            requireNonNullElse(coresPerBroker, previous.coresPerBroker()),
+            requireNonNullElse(jvmOptions, previous.jvmOptions()),
+            requireNonNullElse(brokerProperties, previous.brokerProperties())));
+  }
+
+  int getBrokerCount(LocalCluster cluster) {
+    int existingCount = cluster.getBrokers().size();
+    return requireNonNullElse(brokerCount, existingCount > 0 ? existingCount : DEFAULT_BROKER_COUNT);
+  }
+}

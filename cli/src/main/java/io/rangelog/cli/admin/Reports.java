@@ -1,0 +1,128 @@
+package io.rangelog.cli.admin;
+
+import io.rangelog.cli.common.Durations;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Defines the fields of the operator reports. IDs and positions are strings, because many JSON
+ * readers round 64-bit integers.
+ */
+final class Reports {
+  private Reports() {}
+
+  static ObjectNode describeCluster(ClusterStatus status) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    report.put("clusterId", formatId(status.getClusterId()));
+    report.put("brokerCount", status.getBrokersCount());
+    report.put(
+        "aliveBrokerCount",
+        status.getBrokersList().stream().filter(ClusterStatus.Broker::getAlive).count());
+    ArrayNode brokers = report.putArray("brokers");
+    for (ClusterStatus.Broker broker : status.getBrokersList()) {
+      brokers
+          .addObject()
+          .put("id", broker.getEndpoint().getBrokerId())
+          .put("rack", broker.getEndpoint().getRack())
+          .put("address", broker.getEndpoint().getAddress())
+          .put("alive", broker.getAlive());
+    }
+    ArrayNode shards = report.putArray("shards");
+    for (ClusterStatus.Shard shard : status.getShardsList()) {
+      ObjectNode row = shards.addObject().put("shard", shard.getShard());
+      if (shard.hasCoordinatorBrokerId()) {
+        row.put("coordinator", shard.getCoordinatorBrokerId());
+      } else {
+        row.putNull("coordinator");
+      }
+      shard.getMemberBrokerIdsList().forEach(row.putArray("members")::add);
+    }
+    return report;
+  }
+
+  static ObjectNode describeTopic(TopicState topic, boolean includeRanges) {
+    TopicSettings settings = topic.getSettings();
+    ObjectNode report =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("name", topic.getName())
+            .put("id", formatId(topic.getTopicId()))
+            .put(
+                "retention",
+                Durations.formatDuration(Duration.ofMillis(settings.getRetentionMillis())))
+            .put("splitRate", settings.getSplitRecordsPerSecond())
+            .put("autoscale", settings.getAutoscale())
+            .put("rangeCount", topic.getRangeCount())
+            .put("splitCount", topic.getSplitCount())
+            .put("mergeCount", topic.getMergeCount())
+            .put("handoffCount", topic.getHandoffCount())
+            .put("recoveryCount", topic.getRecoveryCount())
+            .put("pendingOperationCount", topic.getPendingOperationCount())
+            .put("openStreamCount", topic.getOpenStreamCount());
+    if (includeRanges) {
+      addRanges(topic, report.putArray("ranges"));
+      addSealedRuns(topic, report.putArray("sealedRuns"));
+    }
+    return report;
+  }
+
+  private static void addRanges(TopicState topic, ArrayNode rows) {
+    Map<Long, List<Integer>> replicasByStreamId = new HashMap<>();
+    for (TopicState.Stream stream : topic.getStreamsList()) {
+      replicasByStreamId.put(stream.getStreamId(), stream.getReplicaBrokerIdsList());
+    }
+    for (TopicState.Range range : topic.getRangesList()) {
+      ObjectNode row =
+          rows.addObject()
+              .put("interval", formatInterval(range.getInterval()))
+              .put("recordsPerSecond", Math.round(range.getRecordsPerSecond()))
+              .put("segmentStart", formatPosition(range.getSegmentStartPosition()))
+              .put("stream", formatId(range.getStreamId()));
+      replicasByStreamId
+          .getOrDefault(range.getStreamId(), List.of())
+          .forEach(row.putArray("replicas")::add);
+      range.getParentsList().stream()
+          .map(Reports::formatInterval)
+          .forEach(row.putArray("parents")::add);
+    }
+  }
+
+  private static void addSealedRuns(TopicState topic, ArrayNode rows) {
+    for (TopicState.Stream stream : topic.getStreamsList()) {
+      for (TopicState.Run run : stream.getSealedRunsList()) {
+        ObjectNode row =
+            rows.addObject()
+                .put("interval", formatInterval(run.getInterval()))
+                .put("start", formatPosition(run.getStartPosition()))
+                .put("end", formatPosition(run.getEndPosition()))
+                .put("stream", formatId(stream.getStreamId()))
+                .put("streamClosed", stream.getClosed());
+        stream.getReplicaBrokerIdsList().forEach(row.putArray("replicas")::add);
+      }
+    }
+  }
+
+  private static String formatId(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  private static String formatInterval(Interval interval) {
+    return HashInterval.fromProto(interval).toString();
+  }
+
+  private static String formatPosition(long position) {
+    return Instant.ofEpochSecond(0, position).toString();
+  }
+}

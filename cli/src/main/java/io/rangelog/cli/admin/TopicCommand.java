@@ -1,0 +1,182 @@
+package io.rangelog.cli.admin;
+
+import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.Admin;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rangelog topic}. */
+@Command(name = "topic", description = "Creates, inspects and changes topics.")
+public final class TopicCommand {
+  private final StandardStreams streams;
+
+  public TopicCommand(StandardStreams streams) {
+    this.streams = streams;
+  }
+
+  @Command(name = "create", description = "Creates a topic.")
+  void createTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--ranges",
+              paramLabel = "N",
+              description = "Initial range count. Automatic merges never go below it.")
+          @Nullable Integer rangeCount,
+      @Mixin SettingsOptions settings,
+      @Mixin ClientOptions client) {
+    int requestedCount = rangeCount == null ? 0 : requirePositive("--ranges", rangeCount);
+    changeTopic(
+        client, "Created", admin -> admin.createTopic(name, requestedCount, settings.toSettings()));
+  }
+
+  @Command(name = "list", description = "Prints the topic names.")
+  void listTopics(@Mixin ReportOptions report, @Mixin ClientOptions client) throws IOException {
+    report.printList(callAdmin(client, Admin::listTopics), streams);
+  }
+
+  @Command(name = "describe", description = "Prints a topic's settings and counters.")
+  void describeTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--ranges", description = "Add ranges, segments, replicas and lineage.")
+          boolean includeRanges,
+      @Mixin ReportOptions report,
+      @Mixin ClientOptions client)
+      throws IOException {
+    TopicState topic = callAdmin(client, admin -> admin.describeTopic(name, includeRanges));
+    report.printReport(Reports.describeTopic(topic, includeRanges), streams);
+  }
+
+  @Command(name = "alter", description = "Changes the given settings of a topic.")
+  void alterTopic(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin SettingsOptions settings,
+      @Mixin ClientOptions client) {
+    if (settings.toSettings().equals(TopicSettings.getDefaultInstance())) {
+      throw new IllegalArgumentException("pass --retention, --split-rate or --[no-]autoscale");
+    }
+    changeTopic(client, "Altered", admin -> admin.alterTopic(name, settings.toSettings()));
+  }
+
+  @Command(name = "delete", description = "Deletes a topic and its records.")
+  void deleteTopic(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client) {
+    changeTopic(client, "Deleted", admin -> admin.deleteTopic(name));
+  }
+
+  @Command(name = "split", description = "Forces splits, and returns when they are done.")
+  void splitRanges(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin CountOption count,
+      @Mixin ClientOptions client) {
+    ForceOperations operations = count.createOperations(ForceOperations.Kind.SPLIT).build();
+    changeTopic(client, "Split", admin -> admin.forceOperations(name, operations));
+  }
+
+  @Command(name = "merge", description = "Forces merges, and returns when they are done.")
+  void mergeRanges(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin CountOption count,
+      @Mixin ClientOptions client) {
+    ForceOperations operations = count.createOperations(ForceOperations.Kind.MERGE).build();
+    changeTopic(client, "Merged", admin -> admin.forceOperations(name, operations));
+  }
+
+  @Command(
+      name = "handoff",
+      description = "Moves ranges to other brokers, and returns when they are moved.")
+  void handOffRanges(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin CountOption count,
+      @Option(names = "--key", paramLabel = "KEY", description = "Move the range of this key.")
+          @Nullable String key,
+      @Option(
+              names = "--to",
+              paramLabel = "BROKER_ID",
+              split = ",",
+              description = "The new replicas, leader first (default: chosen by load).")
+          @Nullable List<Integer> targetBrokerIds,
+      @Mixin ClientOptions client) {
+    ForceOperations.Builder operations = count.createOperations(ForceOperations.Kind.HANDOFF);
+    if (key != null) {
+      operations.setKeyHash(Hashes.hashKey(key.getBytes(StandardCharsets.UTF_8)));
+    }
+    if (targetBrokerIds != null) {
+      operations.addAllTargetBrokerIds(targetBrokerIds);
+    }
+    changeTopic(client, "Moved ranges of", admin -> admin.forceOperations(name, operations.build()));
+  }
+
+  private void changeTopic(ClientOptions client, String verb, Function<Admin, TopicState> change) {
+    TopicState topic = callAdmin(client, change);
+    streams.error().printf("%s topic %s. Ranges: %d%n", verb, topic.getName(), topic.getRangeCount());
+  }
+
+  private static <T> T callAdmin(ClientOptions options, Function<Admin, T> call) {
+    try (RangelogClient client = options.connectClient()) {
+      return call.apply(client.getAdmin());
+    }
+  }
+
+  private static int requirePositive(String optionName, int value) {
+    if (value < 1) {
+      throw new IllegalArgumentException(optionName + " must be at least 1, but is " + value);
+    }
+    return value;
+  }
+
+  static final class CountOption {
+    @Option(names = "--count", paramLabel = "N", description = "Operation count (default: 1).")
+    private int count = 1;
+
+    ForceOperations.Builder createOperations(ForceOperations.Kind kind) {
+      return ForceOperations.newBuilder().setKind(kind).setCount(requirePositive("--count", count));
+    }
+  }
+
+  static final class SettingsOptions {
+    @Option(
+        names = "--retention",
+        paramLabel = "DURATION",
+        description = "How long records are kept (initially 7d).")
+    private @Nullable Duration retention;
+
+    @Option(
+        names = "--split-rate",
+        paramLabel = "RECORDS_PER_S",
+        description = "The rate above which a range splits.")
+    private @Nullable Double splitRate;
+
+    @Option(
+        names = "--autoscale",
+        negatable = true,
+        description = "Whether ranges split, merge and move by load (initially on).")
+    private @Nullable Boolean autoscale;
+
+    TopicSettings toSettings() {
+      TopicSettings.Builder settings = TopicSettings.newBuilder();
+      if (retention != null) {
+        settings.setRetentionMillis(retention.toMillis());
+      }
+      if (splitRate != null) {
+        settings.setSplitRecordsPerSecond(splitRate);
+      }
+      if (autoscale != null) {
+        settings.setAutoscale(autoscale);
+      }
+      return settings.build();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.runtime.HostAndPort;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.PropertiesDefaultProvider;
+import picocli.CommandLine.Spec;
+
+/** The options of {@code broker run}. A flag overrides the same property of the file. */
+final class BrokerOptions {
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+  private static final int MAX_DEFAULT_DELIVERY_THREAD_COUNT = 4;
+
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  @Option(names = "--id", paramLabel = "N", description = "Unique in the cluster (default: 0).")
+  private int brokerId;
+
+  @Option(names = "--rack", paramLabel = "NAME", description = "Failure domain (default: rack-0).")
+  private String rack = "rack-0";
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address to bind (default: 127.0.0.1:7400).")
+  private String listenAddress = "127.0.0.1:7400";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Address that peers and clients connect to (default: the listen address).")
+  private @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT[,...]",
+      description =
+          "Advertised addresses of the founding brokers, the same on each of them (default: only"
+              + " this broker).")
+  private @Nullable String seeds;
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "Required. Created if missing.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--fsync-delay",
+      paramLabel = "DURATION",
+      description = "Added to every fsync, to simulate a slower disk (default: 0).")
+  private Duration fsyncDelay = Duration.ZERO;
+
+  @Option(
+      names = "--delivery-threads",
+      paramLabel = "N",
+      description = "Threads that serve consumers (default: half the cores, from 1 to 4).")
+  private int deliveryThreadCount =
+      Math.clamp(
+          Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_DELIVERY_THREAD_COUNT);
+
+  @Option(
+      names = "--set",
+      paramLabel = "SECTION.NAME=VALUE",
+      description = "A tuning value, such as storage.tailCacheBytes=134217728. Repeatable.")
+  private Map<String, String> flagTuningValues = new LinkedHashMap<>();
+
+  private final Map<String, String> fileTuningValues = new LinkedHashMap<>();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A properties file with tuning values, and with these options without dashes.")
+  void loadConfigFile(@Nullable Path file) {
+    if (file == null) {
+      return;
+    }
+    CommandSpec spec = Objects.requireNonNull(command);
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      properties.load(reader);
+    } catch (IOException e) {
+      throw new ParameterException(spec.commandLine(), "cannot read --config " + file + ": " + e);
+    }
+    properties.replaceAll((_, value) -> value.toString().strip());
+    for (String name : properties.stringPropertyNames()) {
+      if (name.contains(".")) {
+        fileTuningValues.put(name, properties.getProperty(name));
+      } else if (!spec.optionsMap().containsKey("--" + name)) {
+        throw new ParameterException(
+            spec.commandLine(), "unknown property '" + name + "' in " + file);
+      }
+    }
+    // Defaults are applied after all flags were parsed.
+    spec.defaultValueProvider(new PropertiesDefaultProvider(properties));
+  }
+
+  BrokerConfig createBrokerConfig() {
+    HostAndPort listen = HostAndPort.parse(listenAddress);
+    HostAndPort advertised =
+        advertisedAddress == null ? listen : HostAndPort.parse(advertisedAddress);
+    if (WILDCARD_HOSTS.contains(advertised.host())) {
+      throw new IllegalArgumentException(
+          "peers cannot connect to " + advertised + ": pass --advertise with a reachable address");
+    }
+    List<String> seedAddresses =
+        seeds == null
+            ? List.of(advertised.toString())
+            : Stream.of(seeds.split(",", -1))
+                .map(seed -> HostAndPort.parse(seed.strip()).toString())
+                .toList();
+    ClusterConfig cluster =
+        ClusterConfig.createDefault(brokerId, rack, advertised.toString(), seedAddresses)
+            .withListenAddress(listen.toString());
+    Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
+    tuningValues.putAll(flagTuningValues);
+    return TuningValues.applyValues(BrokerConfig.createDefault(cluster), BrokerConfig.class, tuningValues);
+  }
+
+  Path getDataDirectory() {
+    if (dataDirectory == null) {
+      throw new IllegalArgumentException("--data-dir, or data-dir in the --config file, is required");
+    }
+    return dataDirectory;
+  }
+
+  Duration getFsyncDelay() {
+    return fsyncDelay;
+  }
+
+  int getDeliveryThreadCount() {
+    if (deliveryThreadCount < 1) {
+      throw new IllegalArgumentException(
+          "--delivery-threads must be at least 1, but is " + deliveryThreadCount);
+    }
+    return deliveryThreadCount;
+  }
+}

@@ -1,0 +1,88 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.cli.common.Durations;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Overrides numeric components of nested configuration records by their dotted path, so that each
+ * record stays the only definition of its names, defaults and checks.
+ */
+final class TuningValues {
+  private static final Map<Class<?>, Function<String, Object>> PARSERS =
+      Map.of(int.class, Integer::valueOf, long.class, Long::valueOf, double.class, Double::valueOf);
+
+  private final Map<String, String> values;
+  private final List<String> knownNames = new ArrayList<>();
+
+  private TuningValues(Map<String, String> values) {
+    this.values = values;
+  }
+
+  /** Returns a copy of {@code config} with {@code values}. A name in Nanos takes a duration. */
+  static <T extends Record> T applyValues(T config, Class<T> type, Map<String, String> values) {
+    if (values.isEmpty()) {
+      return config;
+    }
+    TuningValues tuning = new TuningValues(values);
+    T result = type.cast(tuning.copyRecord(config, ""));
+    for (String name : values.keySet()) {
+      if (!tuning.knownNames.contains(name)) {
+        throw new IllegalArgumentException(
+            "unknown tuning value '"
+                + name
+                + "'. The names are:\n  "
+                + String.join("\n  ", tuning.knownNames));
+      }
+    }
+    return result;
+  }
+
+  private Object copyRecord(Object original, String prefix) {
+    RecordComponent[] components = original.getClass().getRecordComponents();
+    Object[] arguments = new Object[components.length];
+    try {
+      for (int i = 0; i < components.length; i++) {
+        RecordComponent component = components[i];
+        arguments[i] =
+            selectValue(
+                prefix + component.getName(),
+                component.getType(),
+                component.getAccessor().invoke(original));
+      }
+      Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
+      return original.getClass().getConstructor(types).newInstance(arguments);
+    } catch (InvocationTargetException e) {
+      throw new IllegalArgumentException(prefix + e.getTargetException().getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot copy " + original.getClass(), e);
+    }
+  }
+
+  private Object selectValue(String name, Class<?> type, Object defaultValue) {
+    if (type.isRecord()) {
+      return copyRecord(defaultValue, name + ".");
+    }
+    Function<String, Object> parser = PARSERS.get(type);
+    if (parser == null) {
+      return defaultValue;
+    }
+    knownNames.add(name);
+    String text = values.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    try {
+      return name.endsWith("Nanos") ? Durations.parseDuration(text).toNanos() : parser.apply(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(name + ": '" + text + "' is not of type " + type, e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.rangelog.cli.common;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that connects to a cluster. */
+public final class ClientOptions {
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT[,...]",
+      defaultValue = "${env:RANGELOG_BOOTSTRAP}",
+      description = "Addresses of one or more brokers (default: RANGELOG_BOOTSTRAP).")
+  private @Nullable String bootstrap;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long a record (default: 60s) or a request (default: 30s) is retried.")
+  private @Nullable Duration timeout;
+
+  public RangelogClient connectClient() {
+    return RangelogClient.connect(createConfigBuilder().build());
+  }
+
+  public ClientConfig.Builder createConfigBuilder() {
+    if (bootstrap == null || bootstrap.isBlank()) {
+      throw new IllegalArgumentException(
+          "no broker address: pass --bootstrap HOST:PORT or set RANGELOG_BOOTSTRAP");
+    }
+    return createConfigBuilder(bootstrap);
+  }
+
+  public ClientConfig.Builder createConfigBuilder(String addresses) {
+    ClientConfig.Builder builder = ClientConfig.createBuilder(addresses);
+    return timeout == null ? builder : builder.setSendTimeout(timeout).setRequestTimeout(timeout);
+  }
+}

@@ -1,0 +1,57 @@
+package io.rangelog.cli.common;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs to stderr, at the level in {@code RANGELOG_LOG_LEVEL}. Configuration in code keeps an XML
+ * parser out of every start; the property {@code logback.configurationFile} still replaces it.
+ */
+public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+  private static final String PROJECT_LOGGER_NAME = "io.rangelog";
+  private static final String PATTERN =
+      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %msg%n";
+
+  @Override
+  public ExecutionStatus configure(LoggerContext loggerContext) {
+    if (hasConfigurationFile()) {
+      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+    }
+    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+    encoder.setContext(loggerContext);
+    encoder.setPattern(PATTERN);
+    encoder.start();
+    ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
+    appender.setContext(loggerContext);
+    appender.setTarget("System.err");
+    appender.setEncoder(encoder);
+    appender.start();
+    Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.addAppender(appender);
+    root.setLevel(Level.WARN);
+    loggerContext.getLogger(PROJECT_LOGGER_NAME).setLevel(selectLevel(Level.WARN));
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Changes the default level to INFO, at which a broker logs its state changes. */
+  public static void useServerLevel() {
+    if (!hasConfigurationFile()) {
+      ((Logger) LoggerFactory.getLogger(PROJECT_LOGGER_NAME)).setLevel(selectLevel(Level.INFO));
+    }
+  }
+
+  private static boolean hasConfigurationFile() {
+    return System.getProperty("logback.configurationFile") != null;
+  }
+
+  private static Level selectLevel(Level defaultLevel) {
+    return Level.toLevel(System.getenv("RANGELOG_LOG_LEVEL"), defaultLevel);
+  }
+}

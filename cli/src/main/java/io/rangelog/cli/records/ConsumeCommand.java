@@ -1,0 +1,101 @@
+package io.rangelog.cli.records;
+
+import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rangelog consume}. */
+@Command(name = "consume", description = "Prints the records of a topic as JSON Lines.")
+public final class ConsumeCommand implements Callable<Integer> {
+  private final StandardStreams streams;
+
+  @Parameters(paramLabel = "TOPIC")
+  private String topic = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "earliest|latest|ISO-TIME",
+      description = "Where to start unless the cursor file exists (default: earliest).")
+  private String from = "earliest";
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description = "Resume from FILE if it exists, and keep it after the last printed record.")
+  private @Nullable Path cursorFile;
+
+  @Option(names = "--max-records", paramLabel = "N", description = "Stop after N records.")
+  private long maxRecordCount = Long.MAX_VALUE;
+
+  @Option(
+      names = "--until-end",
+      description = "Stop after everything that was acknowledged before the start.")
+  private boolean untilEnd;
+
+  @Option(names = "--append-time", description = "Add the field appendTime.")
+  private boolean includeAppendTime;
+
+  @Option(names = "--rack", paramLabel = "NAME", description = "Prefer replicas in this rack.")
+  private String rack = "";
+
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
+
+  public ConsumeCommand(StandardStreams streams) {
+    this.streams = streams;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if (maxRecordCount < 0) {
+      throw new IllegalArgumentException(
+          "--max-records must be at least 0, but is " + maxRecordCount);
+    }
+    StartPosition start = parseStartPosition(from);
+    // A file whose existence cannot be determined must fail instead of causing a fresh start.
+    if (cursorFile != null && !Files.notExists(cursorFile)) {
+      start = StartPosition.after(CursorFiles.readCursor(cursorFile));
+    }
+    ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(untilEnd);
+    try (RangelogClient client =
+            RangelogClient.connect(clientOptions.createConfigBuilder().setRack(rack).build());
+        Consumer consumer = client.createConsumer(topic, start, options)) {
+      ConsumeLoop loop = new ConsumeLoop(consumer, streams, includeAppendTime, cursorFile);
+      try (SignalHook _ = new SignalHook(loop::stopAfterSignal)) {
+        loop.printRecords(maxRecordCount);
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private static StartPosition parseStartPosition(String text) {
+    try {
+      return switch (text) {
+        case "earliest" -> StartPosition.earliest();
+        case "latest" -> StartPosition.latest();
+        default -> StartPosition.at(OffsetDateTime.parse(text).toInstant());
+      };
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "--from must be earliest, latest or a time with a zone offset, such as"
+              + " 2026-01-31T12:00:00Z, but is '"
+              + text
+              + "'",
+          e);
+    }
+  }
+}

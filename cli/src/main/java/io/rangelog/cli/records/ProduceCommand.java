@@ -1,0 +1,121 @@
+package io.rangelog.cli.records;
+
+import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.cli.records.RecordParser.InputRecord;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rangelog produce}. */
+@Command(
+    name = "produce",
+    description =
+        "Sends the JSON Lines {\"key\": \"...\", \"value\": \"...\"} on stdin, and prints how many"
+            + " were appended, were duplicates and failed.")
+public final class ProduceCommand implements Callable<Integer> {
+  /** A JSON escape takes up to six bytes for each byte of a record. */
+  private static final int MAX_LINE_BYTES = 8 * Limits.MAX_RECORD_BYTES;
+
+  private final StandardStreams streams;
+
+  @Parameters(paramLabel = "TOPIC")
+  private String topic = "";
+
+  @Option(
+      names = "--producer-id",
+      paramLabel = "ID",
+      description = "Makes the input safe to send again. Requires --first-sequence.")
+  private @Nullable String producerId;
+
+  @Option(
+      names = "--first-sequence",
+      paramLabel = "N",
+      description = "Sequence of the first line. Each further non-blank line takes the next one.")
+  private @Nullable Long firstSequence;
+
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
+
+  public ProduceCommand(StandardStreams streams) {
+    this.streams = streams;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if ((producerId == null) != (firstSequence == null)) {
+      throw new IllegalArgumentException(
+          "--producer-id and --first-sequence require each other: a sequence that was already used"
+              + " marks a record as a duplicate, so there is no safe default");
+    }
+    if (firstSequence != null && firstSequence < 0) {
+      throw new IllegalArgumentException(
+          "--first-sequence must be at least 0, but is " + firstSequence);
+    }
+    try (RangelogClient client = clientOptions.connectClient()) {
+      RecordSender sender = createSender(client);
+      ProduceProgress progress = new ProduceProgress(streams);
+      try (SignalHook _ = new SignalHook(progress::finishAfterSignal)) {
+        try {
+          sendLines(sender, progress);
+        } finally {
+          progress.finish();
+        }
+      }
+      return progress.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+  }
+
+  private RecordSender createSender(RangelogClient client) {
+    if (producerId == null || firstSequence == null) {
+      Producer producer = client.createProducer(topic);
+      return (_, record) -> producer.send(record.key, record.value, record.headers);
+    }
+    SequencedProducer producer = client.createProducer(topic, producerId);
+    long baseSequence = firstSequence;
+    return (index, record) ->
+        producer.send(baseSequence + index, record.key, record.value, record.headers);
+  }
+
+  private void sendLines(RecordSender sender, ProduceProgress progress) throws IOException {
+    LineReader lines = new LineReader(streams.input(), MAX_LINE_BYTES);
+    // A failed line keeps its index, so the corrected input repeats the other lines' sequences.
+    for (long index = 0; lines.readLine() && progress.startLine(); index++) {
+      long lineNumber = lines.getLineNumber();
+      if (lines.isOversized()) {
+        progress.recordFailure(
+            lineNumber,
+            ErrorCode.RECORD_TOO_LARGE.name(),
+            "the line exceeds %d bytes, and the limit for a record is %d bytes"
+                .formatted(MAX_LINE_BYTES, Limits.MAX_RECORD_BYTES));
+        continue;
+      }
+      try {
+        InputRecord record =
+            RecordParser.parseLine(lines.getArray(), lines.getOffset(), lines.getLength());
+        progress.trackSend(lineNumber, sender.sendRecord(index, record));
+      } catch (MalformedDataException e) {
+        progress.recordFailure(lineNumber, "MALFORMED_INPUT", String.valueOf(e.getMessage()));
+      } catch (IllegalArgumentException e) {
+        progress.recordFailure(
+            lineNumber, ErrorCode.INVALID_ARGUMENT.name(), String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private interface RecordSender {
+    CompletableFuture<SendResult> sendRecord(long index, InputRecord record);
+  }
+}

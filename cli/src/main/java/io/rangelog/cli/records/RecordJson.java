@@ -1,0 +1,30 @@
+package io.rangelog.cli.records;
+
+import com.google.protobuf.UnsafeByteOperations;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** The JSON form of a record. Bytes that are not UTF-8 use the Base64 field instead. */
+final class RecordJson {
+  static final String KEY = "key";
+  static final String KEY_BASE64 = "keyBase64";
+  static final String VALUE = "value";
+  static final String VALUE_BASE64 = "valueBase64";
+  static final String HEADERS = "headers";
+  static final String HEADER_NAME = "name";
+  static final String APPEND_TIME = "appendTime";
+
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .rootValueSeparator("")
+          .build();
+
+  private RecordJson() {}
+
+  static boolean isUtf8(byte[] array, int offset, int length) {
+    return UnsafeByteOperations.unsafeWrap(array, offset, length).isValidUtf8();
+  }
+}

@@ -1,0 +1,20 @@
+package io.rangelog.cli.records;
+
+/** Runs an action if SIGINT or SIGTERM ends the process while this object is open. */
+final class SignalHook implements AutoCloseable {
+  private final Thread thread;
+
+  SignalHook(Runnable action) {
+    thread = new Thread(action, "signal-hook");
+    Runtime.getRuntime().addShutdownHook(thread);
+  }
+
+  @Override
+  public void close() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(thread);
+    } catch (IllegalStateException _) {
+      // The process is already ending, and the action is running.
+    }
+  }
+}
