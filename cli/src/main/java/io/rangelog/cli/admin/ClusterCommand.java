@@ -46,7 +46,11 @@ public final class ClusterCommand {
 
   @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")
   void stopCluster(
-      @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Cluster directory.")
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "Cluster directory.")
           Path directory)
       throws IOException {
     LocalCluster.open(directory).stopBrokers();

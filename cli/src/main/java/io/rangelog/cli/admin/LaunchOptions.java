@@ -79,6 +79,7 @@ final class LaunchOptions {
 
   int getBrokerCount(LocalCluster cluster) {
     int existingCount = cluster.getBrokers().size();
-    return requireNonNullElse(brokerCount, existingCount > 0 ? existingCount : DEFAULT_BROKER_COUNT);
+    return requireNonNullElse(
+        brokerCount, existingCount > 0 ? existingCount : DEFAULT_BROKER_COUNT);
   }
 }

@@ -116,12 +116,15 @@ public final class TopicCommand {
     if (targetBrokerIds != null) {
       operations.addAllTargetBrokerIds(targetBrokerIds);
     }
-    changeTopic(client, "Moved ranges of", admin -> admin.forceOperations(name, operations.build()));
+    changeTopic(
+        client, "Moved ranges of", admin -> admin.forceOperations(name, operations.build()));
   }
 
   private void changeTopic(ClientOptions client, String verb, Function<Admin, TopicState> change) {
     TopicState topic = callAdmin(client, change);
-    streams.error().printf("%s topic %s. Ranges: %d%n", verb, topic.getName(), topic.getRangeCount());
+    streams
+        .error()
+        .printf("%s topic %s. Ranges: %d%n", verb, topic.getName(), topic.getRangeCount());
   }
 
   private static <T> T callAdmin(ClientOptions options, Function<Admin, T> call) {

@@ -4,7 +4,7 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,12 +91,13 @@ final class BrokerOptions {
     }
     CommandSpec spec = Objects.requireNonNull(command);
     Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
+    try {
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\ufeff", "")));
     } catch (IOException e) {
       throw new ParameterException(spec.commandLine(), "cannot read --config " + file + ": " + e);
     }
-    properties.replaceAll((_, value) -> value.toString().strip());
+    // Picocli would expand ${...} in a default value.
+    properties.replaceAll((_, value) -> value.toString().strip().replace("${", "$${"));
     for (String name : properties.stringPropertyNames()) {
       if (name.contains(".")) {
         fileTuningValues.put(name, properties.getProperty(name));
@@ -128,12 +129,14 @@ final class BrokerOptions {
             .withListenAddress(listen.toString());
     Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
     tuningValues.putAll(flagTuningValues);
-    return TuningValues.applyValues(BrokerConfig.createDefault(cluster), BrokerConfig.class, tuningValues);
+    return TuningValues.applyValues(
+        BrokerConfig.createDefault(cluster), BrokerConfig.class, tuningValues);
   }
 
   Path getDataDirectory() {
     if (dataDirectory == null) {
-      throw new IllegalArgumentException("--data-dir, or data-dir in the --config file, is required");
+      throw new IllegalArgumentException(
+          "--data-dir, or data-dir in the --config file, is required");
     }
     return dataDirectory;
   }

@@ -32,7 +32,8 @@ public final class Durations {
     Matcher matcher = FORMAT.matcher(text);
     for (Unit unit : UNITS) {
       if (matcher.matches() && matcher.group(2).equals(unit.suffix)) {
-        BigDecimal nanos = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unit.nanos));
+        BigDecimal nanos =
+            new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unit.nanos));
         if (nanos.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) > 0) {
           throw new IllegalArgumentException("duration '" + text + "' exceeds 292 years");
         }

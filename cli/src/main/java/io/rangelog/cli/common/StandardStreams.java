@@ -19,7 +19,9 @@ import java.nio.file.Path;
 public record StandardStreams(InputStream input, OutputStream output, PrintStream error) {
   public static StandardStreams openProcessStreams() {
     return new StandardStreams(
-        new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out), System.err);
+        new FileInputStream(FileDescriptor.in),
+        new FileOutputStream(FileDescriptor.out),
+        System.err);
   }
 
   public void printLine(String line) throws IOException {

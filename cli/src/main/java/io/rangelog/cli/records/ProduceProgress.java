@@ -103,6 +103,12 @@ final class ProduceProgress {
     long duplicates = duplicateCount.get();
     long failed = startedCount - appended - duplicates;
     streams.printLine(
-        "{\"appended\": " + appended + ", \"duplicates\": " + duplicates + ", \"failed\": " + failed + "}");
+        "{\"appended\": "
+            + appended
+            + ", \"duplicates\": "
+            + duplicates
+            + ", \"failed\": "
+            + failed
+            + "}");
   }
 }

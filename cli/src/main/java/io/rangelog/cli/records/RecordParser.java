@@ -38,7 +38,8 @@ final class RecordParser {
     try (JsonParser parser =
         RecordJson.FACTORY.createParser(ObjectReadContext.empty(), array, offset, length)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw new MalformedDataException("expected an object {\"key\": \"...\", \"value\": \"...\"}");
+        throw new MalformedDataException(
+            "expected an object {\"key\": \"...\", \"value\": \"...\"}");
       }
       InputRecord record = parseRecord(parser);
       if (parser.nextToken() != null) {
@@ -117,7 +118,8 @@ final class RecordParser {
     try {
       return Base64.getDecoder().decode(readString(parser, name, previous));
     } catch (IllegalArgumentException e) {
-      throw new MalformedDataException("field \"" + name + "\" is not Base64: " + e.getMessage(), e);
+      throw new MalformedDataException(
+          "field \"" + name + "\" is not Base64: " + e.getMessage(), e);
     }
   }
 
