@@ -1,9 +1,9 @@
 package io.rangelog.cli;
 
+import io.rangelog.bench.scenario.Durations;
 import io.rangelog.cli.admin.ClusterCommand;
 import io.rangelog.cli.admin.TopicCommand;
 import io.rangelog.cli.broker.BrokerCommand;
-import io.rangelog.cli.common.Durations;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.cli.records.ConsumeCommand;
 import io.rangelog.cli.records.CursorCommand;

@@ -121,10 +121,13 @@ class ArchitectureTest {
     slices().matching("io.rangelog.(*).(*).(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
+  /** The two exempt queues are where application threads block in send and poll. */
   @Test
   void stateMachinesUseNoSocketsFilesOrThreads() {
     noClasses()
         .that(STATE_MACHINES)
+        .and()
+        .haveNameNotMatching("io\\.rangelog\\.client\\..*\\.(SendBuffer|PrefetchQueue)")
         .should()
         .dependOnClassesThat(
             describe(
@@ -168,6 +171,7 @@ class ArchitectureTest {
             .anyMatch(
                 type ->
                     INTERNAL_CONCEPT.matcher(type.getSimpleName()).matches()
-                        || type.getPackageName().matches("io\\.rangelog\\.(protocol.*|client\\..+)"));
+                        || type.getPackageName()
+                            .matches("io\\.rangelog\\.(protocol.*|client\\..+)"));
   }
 }

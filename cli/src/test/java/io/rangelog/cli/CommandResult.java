@@ -36,7 +36,10 @@ public record CommandResult(int exitCode, String output, String error) {
 
   public void requireFailure(String expectedCode, String expectedDetail) {
     assertThat(exitCode).as("exit code").isNotZero();
-    assertThat(error).startsWith(expectedCode + ": ").contains(expectedDetail).doesNotContain("\tat ");
+    assertThat(error)
+        .startsWith(expectedCode + ": ")
+        .contains(expectedDetail)
+        .doesNotContain("\tat ");
   }
 
   public List<String> getOutputLines() {

@@ -57,21 +57,24 @@ class MainTest {
     Path file = directory.resolve("cursor");
     runCommand("cursor", "merge", file.toString()).requireFailure("IO_ERROR", "no such file");
     Files.writeString(file, "");
-    runCommand("cursor", "merge", file.toString()).requireFailure("CURSOR_DAMAGED", file.toString());
+    runCommand("cursor", "merge", file.toString())
+        .requireFailure("CURSOR_DAMAGED", file.toString());
   }
 
   @Test
   void reportsTheLogOfABrokerThatExits() throws IOException {
     try (ServerSocket occupied = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String port = Integer.toString(occupied.getLocalPort());
-      runCommand("cluster", "up", "--dir", directory.toString(), "--brokers", "1", "--base-port", port)
+      runCommand(
+              "cluster", "up", "--dir", directory.toString(), "--brokers", "1", "--base-port", port)
           .requireFailure("CLUSTER_NOT_READY", "cannot listen on 127.0.0.1:" + port);
     }
   }
 
   @Test
   void clusterDownIgnoresAStalePidFile() throws Exception {
-    try (LocalCluster cluster = LocalCluster.open(directory, LocalClusterSettings.createDefault())) {
+    try (LocalCluster cluster =
+        LocalCluster.open(directory, LocalClusterSettings.createDefault())) {
       cluster.startBrokers(1);
     }
     Process unrelatedProcess = new ProcessBuilder("cat").start();

@@ -1,6 +1,6 @@
 package io.rangelog.cli.admin;
 
-import io.rangelog.cli.common.Durations;
+import io.rangelog.bench.scenario.Durations;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Interval;

@@ -3,8 +3,8 @@ package io.rangelog.cli.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.bench.scenario.Durations;
 import io.rangelog.broker.BrokerConfig;
-import io.rangelog.cli.common.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +40,10 @@ class BrokerOptionsTest {
             """);
     BrokerOptions options =
         parseOptions(
-            "--rack=west", "--set=cluster.timeouts.peerTimeoutNanos=2s", "--config=" + file, "--fsync-delay=5ms");
+            "--rack=west",
+            "--set=cluster.timeouts.peerTimeoutNanos=2s",
+            "--config=" + file,
+            "--fsync-delay=5ms");
     BrokerConfig config = options.createBrokerConfig();
 
     assertThat(config.cluster().brokerId()).isEqualTo(4);
@@ -72,11 +75,10 @@ class BrokerOptionsTest {
   }
 
   private static BrokerOptions parseOptions(String... arguments) {
-    BrokerOptions options = new BrokerOptions();
-    new CommandLine(CommandLine.Model.CommandSpec.create())
-        .addMixin("options", options)
+    RunCommand command = new RunCommand();
+    new CommandLine(command)
         .registerConverter(Duration.class, Durations::parseDuration)
         .parseArgs(arguments);
-    return options;
+    return command.options;
   }
 }

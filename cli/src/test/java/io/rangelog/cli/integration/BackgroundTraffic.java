@@ -14,9 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +48,9 @@ final class BackgroundTraffic implements AutoCloseable {
     waitUntilReceived(getSentCount() + PROGRESS_RECORD_COUNT);
   }
 
-  /** Checks that no send failed and that the consumer got exactly the records; returns their count. */
+  /**
+   * Checks that no send failed and that the consumer got exactly the records; returns their count.
+   */
   int stopAndVerify() throws Exception {
     close();
     int sentCount = getSentCount();
@@ -94,7 +96,9 @@ final class BackgroundTraffic implements AutoCloseable {
   private synchronized int receiveRecords() {
     for (ConsumerRecord record : consumer.poll(Duration.ZERO)) {
       String value = new String(record.getValue(), UTF_8);
-      receivedLines.append(NumberedRecords.formatLine(new String(record.getKey(), UTF_8), value)).append('\n');
+      receivedLines
+          .append(NumberedRecords.formatLine(new String(record.getKey(), UTF_8), value))
+          .append('\n');
       receivedNumbers.set(Integer.parseInt(value));
     }
     return receivedNumbers.nextClearBit(0);

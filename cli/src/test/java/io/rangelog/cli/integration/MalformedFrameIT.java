@@ -56,7 +56,8 @@ class MalformedFrameIT {
       }
       traffic.waitForProgress();
       int recordCount = traffic.stopAndVerify();
-      assertExactRecords(CLUSTER.runCommand("consume parcels --until-end").output(), 0, recordCount);
+      assertExactRecords(
+          CLUSTER.runCommand("consume parcels --until-end").output(), 0, recordCount);
     }
   }
 
@@ -69,7 +70,8 @@ class MalformedFrameIT {
     Random random = new Random(kind.getNumber());
     for (FrameType type : FrameType.values()) {
       if (type != FrameType.HEARTBEAT) {
-        assertBrokerCloses(kind, encodeFrame(invalidPayload.length, type.getCode(), invalidPayload));
+        assertBrokerCloses(
+            kind, encodeFrame(invalidPayload.length, type.getCode(), invalidPayload));
       }
       // A random payload may be valid, so an unknown frame type follows it to close the connection.
       for (int i = 0; i < 10; i++) {

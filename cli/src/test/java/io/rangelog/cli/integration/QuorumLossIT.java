@@ -68,13 +68,16 @@ class QuorumLossIT {
       CLUSTER.getBroker(4).kill();
       List<CompletableFuture<SendResult>> delayedSends = new ArrayList<>();
       long startNanos = System.nanoTime();
-      while (delayedSends.size() < 20 || System.nanoTime() - startNanos < OUTAGE_DURATION.toNanos()) {
+      while (delayedSends.size() < 20
+          || System.nanoTime() - startNanos < OUTAGE_DURATION.toNanos()) {
         delayedSends.add(sendRecord(producer, CHILD_KEY));
         sendAndReceive(producer, consumer, SIBLING_KEY);
       }
       assertThat(delayedSends).noneMatch(CompletableFuture::isDone);
       assertThat(receivedValues.get(CHILD_KEY)).isEqualTo(childValuesBeforeOutage);
-      CLUSTER.tryCommand("consume parcels --until-end --timeout 1s", "").requireFailure("TIMEOUT", "");
+      CLUSTER
+          .tryCommand("consume parcels --until-end --timeout 1s", "")
+          .requireFailure("TIMEOUT", "");
 
       CLUSTER.startMissingBrokers(6);
       sendAndReceive(producer, consumer, CHILD_KEY);
@@ -101,7 +104,9 @@ class QuorumLossIT {
         "all records of " + key + " are received",
         () -> {
           for (ConsumerRecord record : consumer.pollNow()) {
-            receivedValues.get(new String(record.getKey(), UTF_8)).add(new String(record.getValue(), UTF_8));
+            receivedValues
+                .get(new String(record.getKey(), UTF_8))
+                .add(new String(record.getValue(), UTF_8));
           }
           return receivedValues.get(key).size() >= sentValues.get(key).size();
         });

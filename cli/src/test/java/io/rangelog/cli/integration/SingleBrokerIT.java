@@ -43,8 +43,11 @@ class SingleBrokerIT {
 
   @Test
   void managesTopics() throws IOException {
-    CLUSTER.runCommand("topic create managed --ranges 4 --retention 2h --split-rate 50 --no-autoscale");
-    CLUSTER.tryCommand("topic create managed", "").requireFailure("TOPIC_ALREADY_EXISTS", "managed");
+    CLUSTER.runCommand(
+        "topic create managed --ranges 4 --retention 2h --split-rate 50 --no-autoscale");
+    CLUSTER
+        .tryCommand("topic create managed", "")
+        .requireFailure("TOPIC_ALREADY_EXISTS", "managed");
     CLUSTER.runCommand("topic alter managed --retention 3d");
     assertThat(CLUSTER.runCommand("topic list").getOutputLines()).contains("managed");
 
@@ -97,7 +100,10 @@ class SingleBrokerIT {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).isEqualTo(formatSummary(2, 0, 3));
     assertThat(result.error())
-        .contains("MALFORMED_INPUT: line 3: ", "RECORD_TOO_LARGE: line 4: ", "RECORD_TOO_LARGE: line 5: ");
+        .contains(
+            "MALFORMED_INPUT: line 3: ",
+            "RECORD_TOO_LARGE: line 4: ",
+            "RECORD_TOO_LARGE: line 5: ");
 
     assertThat(CLUSTER.tryCommand(command, createInput(0, 5)).requireSuccess().output())
         .isEqualTo(formatSummary(3, 2, 0));
@@ -122,13 +128,15 @@ class SingleBrokerIT {
   @Test
   void startsFromLatestOrFromATime() throws IOException {
     createTopicWithRecords("start", 100);
-    String command = "consume start --until-end --from latest --cursor-file " + directory.resolve("cursor");
+    String command =
+        "consume start --until-end --from latest --cursor-file " + directory.resolve("cursor");
     assertThat(CLUSTER.runCommand(command).output()).isEmpty();
     Instant time = Instant.now();
     CLUSTER.tryCommand("produce start", createInput(100, 200)).requireSuccess();
 
     assertExactRecords(CLUSTER.runCommand(command).output(), 100, 200);
-    assertExactRecords(CLUSTER.runCommand("consume start --until-end --from " + time).output(), 100, 200);
+    assertExactRecords(
+        CLUSTER.runCommand("consume start --until-end --from " + time).output(), 100, 200);
   }
 
   @Test
@@ -136,12 +144,15 @@ class SingleBrokerIT {
     createTopicWithRecords("slices", 1000);
     String cursor = directory.resolve("cursor").toString();
     String command = "consume slices --cursor-file " + cursor;
-    StringBuilder output = new StringBuilder(CLUSTER.runCommand(command + " --max-records 100").output());
+    StringBuilder output =
+        new StringBuilder(CLUSTER.runCommand(command + " --max-records 100").output());
 
-    CommandResult.runCommand("cursor", "split", cursor, "--count=2", "--output-prefix=" + cursor).requireSuccess();
+    CommandResult.runCommand("cursor", "split", cursor, "--count=2", "--output-prefix=" + cursor)
+        .requireSuccess();
     output.append(CLUSTER.runCommand(command + "0 --max-records 150").output());
     output.append(CLUSTER.runCommand(command + "1 --until-end").output());
-    CommandResult.runCommand("cursor", "merge", cursor + 0, cursor + 1, "--output=" + cursor).requireSuccess();
+    CommandResult.runCommand("cursor", "merge", cursor + 0, cursor + 1, "--output=" + cursor)
+        .requireSuccess();
 
     assertExactRecords(output + CLUSTER.runCommand(command + " --until-end").output(), 0, 1000);
   }
@@ -209,7 +220,10 @@ class SingleBrokerIT {
     try {
       process.getInputStream().close();
       assertThat(process.waitFor()).isEqualTo(1);
-      assertThat(process.errorReader(UTF_8).lines()).singleElement().asString().startsWith("IO_ERROR: cannot write to stdout");
+      assertThat(process.errorReader(UTF_8).lines())
+          .singleElement()
+          .asString()
+          .startsWith("IO_ERROR: cannot write to stdout");
       assertExactRecords(CLUSTER.runCommand(command + " --until-end").output(), 0, 1000);
     } finally {
       process.destroyForcibly();

@@ -43,14 +43,18 @@ class ThreeBrokerIT {
     try (RangelogClient client = CLUSTER.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "seals")) {
       StringBuilder output = new StringBuilder();
-      for (String operation : new String[] {"split seals --count 100", "handoff seals --count 20", "merge seals --count 100"}) {
+      for (String operation :
+          new String[] {
+            "split seals --count 100", "handoff seals --count 20", "merge seals --count 100"
+          }) {
         traffic.waitForProgress();
         output.append(CLUSTER.runCommand(consume + " --max-records 77").output());
         CLUSTER.runCommand("topic " + operation);
       }
       traffic.waitForProgress();
       int recordCount = traffic.stopAndVerify();
-      assertExactRecords(output + CLUSTER.runCommand(consume + " --until-end").output(), 0, recordCount);
+      assertExactRecords(
+          output + CLUSTER.runCommand(consume + " --until-end").output(), 0, recordCount);
     }
     JsonNode topic = describeTopic("seals");
     assertThat(topic.get("splitCount").asInt()).isEqualTo(100);
@@ -79,7 +83,8 @@ class ThreeBrokerIT {
       }
       traffic.waitForProgress();
       int recordCount = traffic.stopAndVerify();
-      assertExactRecords(CLUSTER.runCommand("consume failover --until-end").output(), 0, recordCount);
+      assertExactRecords(
+          CLUSTER.runCommand("consume failover --until-end").output(), 0, recordCount);
     }
     assertThat(describeTopic("failover").get("recoveryCount").asInt()).isGreaterThanOrEqualTo(2);
   }

@@ -1,4 +1,4 @@
-package io.rangelog.cli.common;
+package io.rangelog.bench.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -10,7 +10,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DurationsTest {
   @ParameterizedTest
-  @CsvSource({"250ms,PT0.25S,250ms", "1.5s,PT1.5S,1500ms", "120m,PT2H,2h", "7d,P7D,7d", "500us,PT0.0005S,500us"})
+  @CsvSource({
+    "250ms,PT0.25S,250ms",
+    "1.5s,PT1.5S,1500ms",
+    "120m,PT2H,2h",
+    "7d,P7D,7d",
+    "500us,PT0.0005S,500us"
+  })
   void parsesAndFormats(String text, Duration expected, String expectedText) {
     assertThat(Durations.parseDuration(text)).isEqualTo(expected);
     assertThat(Durations.formatDuration(expected)).isEqualTo(expectedText);

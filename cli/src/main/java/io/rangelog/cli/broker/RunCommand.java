@@ -1,0 +1,70 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.broker.Broker;
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.BrokerRuntime;
+import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.cli.common.LoggingConfigurator;
+import io.rangelog.runtime.file.FileDisk;
+import io.rangelog.runtime.netty.NettyRuntime;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "run", description = "Runs one broker in the foreground, and logs to stderr.")
+final class RunCommand implements Callable<Integer> {
+  private static final int FATAL_ERROR_EXIT_CODE = 70;
+
+  @Mixin final BrokerOptions options = new BrokerOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BrokerConfig config = options.createBrokerConfig();
+    int deliveryThreadCount = options.getDeliveryThreadCount();
+    LoggingConfigurator.useServerLevel();
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
+    try (FileDisk disk =
+            new FileDisk(
+                options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
+        NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess)) {
+      Broker.start(
+          config,
+          new BrokerRuntime(
+              runtime.createLoop("control"),
+              runtime.createLoop("data"),
+              IntStream.range(0, deliveryThreadCount)
+                  .mapToObj(index -> runtime.createLoop("delivery-" + index))
+                  .toList(),
+              runtime.getNetwork(),
+              disk));
+      LoggerFactory.getLogger(RunCommand.class)
+          .info(
+              "Broker {} in rack {} listens on {}, with PID {} and data directory {}",
+              config.cluster().brokerId(),
+              config.cluster().rack(),
+              config.cluster().listenAddress(),
+              ProcessHandle.current().pid(),
+              options.getDataDirectory());
+      // Everything acknowledged is durable, so a signal may end the process at any point.
+      new CountDownLatch(1).await();
+    }
+    return 0;
+  }
+
+  /** Halts without shutdown hooks: after a violated invariant, no further code may act. */
+  private static void haltProcess(Throwable error) {
+    try {
+      if (error instanceof MembershipException) {
+        System.err.println("MEMBERSHIP_REFUSED: " + error.getMessage());
+      } else {
+        LoggerFactory.getLogger(RunCommand.class).error("Halting after a fatal error", error);
+      }
+    } finally {
+      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+    }
+  }
+}
