@@ -181,9 +181,13 @@ abstract class DataPlaneFixture {
       return getStatuses(node, ReplicaStatus.State.FENCED).getLast().getLastPosition();
     }
 
-    void copy(TestDataNode node, long position) {
+    void sendCopy(TestDataNode node, long position) {
       node.sendCommand(
           createCommand().setCopy(StreamCommand.Copy.newBuilder().setThroughPosition(position)));
+    }
+
+    void copy(TestDataNode node, long position) {
+      sendCopy(node, position);
       waitUntil(
           () ->
               getStatuses(node, ReplicaStatus.State.FENCED).stream()

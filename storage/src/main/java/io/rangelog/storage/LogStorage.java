@@ -7,12 +7,12 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
+import io.rangelog.storage.stream.StreamScrubber;
 import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,7 @@ public final class LogStorage implements Storage {
   private final Checkpointer checkpointer;
   private final WriteAheadLog log;
   private final StateLogs stateLogs;
+  private final StreamScrubber scrubber;
   private final List<RecoveredStream> recoveredStreams;
   private final List<String> recoveredStateLogNames;
   private final List<StoredStream> deletedStreams = new ArrayList<>();
@@ -49,6 +50,7 @@ public final class LogStorage implements Storage {
     this.log = checkpointer.getLog();
     this.stateLogs =
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
+    this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
     this.recoveredStreams = streams.listStreams().stream().map(LogStorage::describeStream).toList();
     this.recoveredStateLogNames = List.copyOf(result.stateEntriesByName().keySet());
   }
@@ -122,16 +124,12 @@ public final class LogStorage implements Storage {
 
   @Override
   public void append(Block block) {
-    StoredStream stream = streams.getStream(block.getStreamId());
-    if (stream == null || stream.getLastPosition() != block.getPreviousPosition()) {
+    StoredStream stream = getExistingStream(block.getStreamId());
+    if (stream.getLastPosition() != block.getPreviousPosition()) {
       throw new IllegalStateException(
-          "a block with previous position "
-              + block.getPreviousPosition()
-              + " cannot be appended to stream "
-              + HexFormat.of().toHexDigits(block.getStreamId())
-              + (stream == null
-                  ? ", which does not exist"
-                  : ", which ends at " + stream.getLastPosition()));
+          "a block with previous position %d cannot be appended to stream %016x, which ends at %d"
+              .formatted(
+                  block.getPreviousPosition(), block.getStreamId(), stream.getLastPosition()));
     }
     log.append(mutations.appendBlock(stream, block));
   }
@@ -177,6 +175,27 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public void setDamageListener(DamageListener listener) {
+    streams.setDamageListener(
+        (streamId, boundary) ->
+            dataLoop.execute(() -> listener.onDamageSuspected(streamId, boundary)));
+  }
+
+  @Override
+  public void verify(long streamId, BlockBoundary start, Consumer<Verification> callback) {
+    scrubber.verify(getExistingStream(streamId), start, callback);
+  }
+
+  @Override
+  public void overwriteBlocks(
+      long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+    streams
+        .getFlusher()
+        .overwriteBlocks(
+            getExistingStream(streamId), start, blocks, () -> dataLoop.execute(onDurable));
+  }
+
+  @Override
   public List<String> getRecoveredStateLogNames() {
     return recoveredStateLogNames;
   }
@@ -184,6 +203,14 @@ public final class LogStorage implements Storage {
   @Override
   public StateLog openStateLog(String name, EventLoop loop) {
     return stateLogs.open(name, loop);
+  }
+
+  private StoredStream getExistingStream(long streamId) {
+    StoredStream stream = streams.getStream(streamId);
+    if (stream == null) {
+      throw new IllegalStateException("stream %016x does not exist".formatted(streamId));
+    }
+    return stream;
   }
 
   private static RecoveredStream describeStream(StoredStream stream) {
@@ -197,6 +224,7 @@ public final class LogStorage implements Storage {
   }
 
   private void startTimers(StorageConfig config) {
+    scrubber.schedulePass();
     dataLoop.scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     dataLoop.scheduleRepeating(
         config.checkpointIntervalNanos(),

@@ -80,6 +80,22 @@ public interface Storage {
       EventLoop loop,
       Consumer<List<Block>> callback);
 
+  /** Sets the one listener for damaged data files. Called on the data loop. */
+  void setDamageListener(DamageListener listener);
+
+  /**
+   * Verifies about one write buffer of the stream's data file from {@code start}, and rebuilds
+   * those blocks' index entries if needed. Called on the data loop, where the callback runs.
+   */
+  void verify(long streamId, BlockBoundary start, Consumer<Verification> callback);
+
+  /**
+   * Repairs a data file in place, with consecutive blocks of another copy that begin at {@code
+   * start}. Blocks beyond the file's contents are ignored. The sync counter does not change. Called
+   * on the data loop, where the callback runs.
+   */
+  void overwriteBlocks(long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable);
+
   /** Returns the names of the state logs that were on disk at start-up, sorted. */
   List<String> getRecoveredStateLogNames();
 

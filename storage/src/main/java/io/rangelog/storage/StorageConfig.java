@@ -11,6 +11,8 @@ package io.rangelog.storage;
  * @param indexIntervalBytes distance in a stream file between index entries
  * @param checkpointIntervalNanos longest time between a write and the start of its checkpoint
  * @param readThreadCount count of concurrent disk reads
+ * @param scrubIntervalNanos delay before each pass of the scrub over all data files
+ * @param scrubBytesPerSecond read rate during a pass
  */
 public record StorageConfig(
     int logSegmentBytes,
@@ -20,7 +22,9 @@ public record StorageConfig(
     long tailCacheBytes,
     int indexIntervalBytes,
     long checkpointIntervalNanos,
-    int readThreadCount) {
+    int readThreadCount,
+    long scrubIntervalNanos,
+    long scrubBytesPerSecond) {
 
   public StorageConfig {
     requirePowerOfTwo("logSegmentBytes", logSegmentBytes);
@@ -32,11 +36,22 @@ public record StorageConfig(
     requireAtLeast("indexIntervalBytes", indexIntervalBytes, 1);
     requireAtLeast("checkpointIntervalNanos", checkpointIntervalNanos, 1_000_000);
     requireAtLeast("readThreadCount", readThreadCount, 1);
+    requireAtLeast("scrubIntervalNanos", scrubIntervalNanos, 1_000_000);
+    requireAtLeast("scrubBytesPerSecond", scrubBytesPerSecond, 1);
   }
 
   public static StorageConfig createDefault() {
     return new StorageConfig(
-        8 << 20, 1 << 20, 64L << 20, 1L << 30, 64L << 20, 64 << 10, 30_000_000_000L, 2);
+        /* logSegmentBytes= */ 8 << 20,
+        /* writeBufferBytes= */ 1 << 20,
+        /* checkpointBytes= */ 64L << 20,
+        /* maxLogBytes= */ 1L << 30,
+        /* tailCacheBytes= */ 64L << 20,
+        /* indexIntervalBytes= */ 64 << 10,
+        /* checkpointIntervalNanos= */ 30_000_000_000L,
+        /* readThreadCount= */ 2,
+        /* scrubIntervalNanos= */ 600_000_000_000L,
+        /* scrubBytesPerSecond= */ 16L << 20);
   }
 
   /**
@@ -45,14 +60,16 @@ public record StorageConfig(
    */
   public static StorageConfig createForSimulation(int scale) {
     return new StorageConfig(
-        4096 * scale,
-        1024 * scale,
-        8192L * scale,
-        131_072L * scale,
-        16_384L * scale,
-        512 * scale,
-        30_000_000_000L,
-        2);
+        /* logSegmentBytes= */ 4096 * scale,
+        /* writeBufferBytes= */ 1024 * scale,
+        /* checkpointBytes= */ 8192L * scale,
+        /* maxLogBytes= */ 131_072L * scale,
+        /* tailCacheBytes= */ 16_384L * scale,
+        /* indexIntervalBytes= */ 512 * scale,
+        /* checkpointIntervalNanos= */ 30_000_000_000L,
+        /* readThreadCount= */ 2,
+        /* scrubIntervalNanos= */ 20_000_000_000L,
+        /* scrubBytesPerSecond= */ 65_536L * scale);
   }
 
   public StorageConfig withTailCacheBytes(long newTailCacheBytes) {
@@ -64,7 +81,9 @@ public record StorageConfig(
         newTailCacheBytes,
         indexIntervalBytes,
         checkpointIntervalNanos,
-        readThreadCount);
+        readThreadCount,
+        scrubIntervalNanos,
+        scrubBytesPerSecond);
   }
 
   private static void requirePowerOfTwo(String name, int value) {

@@ -9,6 +9,7 @@ import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,36 @@ final class DamageTest {
       assertThat(TestBlocks.copyBytes(fixture.readBlocks(1, block.getPreviousPosition(), 0, 1)))
           .isEqualTo(TestBlocks.copyBytes(List.of(block)));
     }
+  }
+
+  @Test
+  void scrubRebuildsIndex() {
+    fixture.writeStream(1, 50, 100);
+    fixture.waitForCheckpoint();
+    String name = fixture.listFiles(".*index").getFirst();
+    long sizeBytes = fixture.disk.getFileSizeBytes(name);
+    fixture.disk.truncateFile(name, 30);
+    fixture.restart();
+    fixture.scheduler.runFor(2 * fixture.config.scrubIntervalNanos());
+    assertThat(fixture.disk.getFileSizeBytes(name)).isEqualTo(sizeBytes);
+  }
+
+  @Test
+  void scrubReportsDamagedBlockAndOverwriteRepairsItDurably() {
+    List<Block> blocks = fixture.writeStream(1, 50, 100);
+    fixture.waitForCheckpoint();
+    int offset = 40 * blocks.getFirst().getSizeBytes();
+    Storage storage = flipBitAndRestart(FIRST_DATA_FILE, offset + 1);
+    List<BlockBoundary> reported = new ArrayList<>();
+    storage.setDamageListener((streamId, boundary) -> reported.add(boundary));
+    fixture.waitUntil(() -> !reported.isEmpty());
+    assertThat(reported)
+        .containsExactly(new BlockBoundary(offset, blocks.get(39).getLastPosition()));
+    fixture.waitForCallback(
+        onDurable ->
+            storage.overwriteBlocks(1, reported.getFirst(), blocks.subList(40, 42), onDurable));
+    fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
   }
 
   @Test

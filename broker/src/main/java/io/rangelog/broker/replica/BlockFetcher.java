@@ -1,7 +1,6 @@
 package io.rangelog.broker.replica;
 
 import io.rangelog.broker.data.DataPlaneConfig;
-import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
@@ -65,27 +64,18 @@ final class BlockFetcher {
         || (replica.isClosed() && !store.hasRepairBudget())) {
       return;
     }
-    // The leader comes last, because its failure is the usual cause of a recovery.
-    List<Replica> sources =
-        replica.getDescriptor().getReplicasList().reversed().stream()
-            .filter(other -> other.getEndpoint().getBrokerId() != store.getContext().getBrokerId())
-            .toList();
+    List<String> sources = replica.listSourceAddresses();
     if (sources.isEmpty()) {
       return;
     }
     awaitingProgress = true;
     waitedNanos = 0;
-    TransferRequest.Builder request = TransferRequest.newBuilder();
-    request
-        .getFetchBlocksBuilder()
-        .setStreamId(replica.getStreamId())
-        .setAfterPosition(afterPosition)
-        .setThroughPosition(targetPosition);
-    String address = sources.get(sourceIndex % sources.size()).getEndpoint().getAddress();
+    TransferRequest.Builder request = replica.createFetchRequest(afterPosition, targetPosition);
+    String address = sources.get(sourceIndex % sources.size());
     store.getTransferClient().send(address, request, response -> onResponse(response, sources));
   }
 
-  private void onResponse(TransferResponse response, List<Replica> sources) {
+  private void onResponse(TransferResponse response, List<String> sources) {
     if (replica.isDeleted()) {
       return;
     }

@@ -8,6 +8,7 @@ import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.producerstate.ProducerStates;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ public final class ReplicaStore {
   private final ReportSender reportSender;
   private final DeletionFloors deletionFloors;
   private final Map<Long, StreamReplica> replicasByStreamId = new HashMap<>();
+
+  /** Damaged streams whose metadata was lost. The next command about one supplies it again. */
+  private final Map<Long, RecoveredStream> unidentifiedStreamsById = new HashMap<>();
+
   private final Map<Long, Integer> streamCountsByTopicId = new HashMap<>();
   private final Set<StreamReplica> incompleteReplicas = new LinkedHashSet<>();
   private final Queue<StreamReplica> completeReplicas = new ArrayDeque<>();
@@ -62,7 +67,12 @@ public final class ReplicaStore {
 
   /** Loads the streams on disk, and reports the open ones so that their recovery starts. */
   public void recoverStreams() {
+    context.storage().setDamageListener(this::onDamageSuspected);
     for (RecoveredStream stream : context.storage().getRecoveredStreams()) {
+      if (stream.damaged() && stream.metadata().isEmpty()) {
+        unidentifiedStreamsById.put(stream.streamId(), stream);
+        continue;
+      }
       StreamReplica replica = register(StreamReplica.recover(this, stream));
       if (!replica.isClosed()) {
         replica.reportStatus();
@@ -78,7 +88,14 @@ public final class ReplicaStore {
   /** Returns the copy of a stream. An unknown stream is created fenced. */
   public StreamReplica findOrCreateFenced(StreamDescriptor descriptor) {
     StreamReplica replica = find(descriptor.getStreamId());
-    return replica != null ? replica : register(StreamReplica.create(this, descriptor));
+    if (replica != null) {
+      return replica;
+    }
+    RecoveredStream unidentified = unidentifiedStreamsById.remove(descriptor.getStreamId());
+    return register(
+        unidentified == null
+            ? StreamReplica.create(this, descriptor)
+            : StreamReplica.adopt(this, descriptor, unidentified));
   }
 
   /** Returns the copy of a stream. An unknown stream is created active, if it is safe to. */
@@ -86,6 +103,7 @@ public final class ReplicaStore {
       StreamDescriptor descriptor, Function<StreamReplica, ReplicaRole> roleFactory) {
     boolean mayStart =
         find(descriptor.getStreamId()) == null
+            && !unidentifiedStreamsById.containsKey(descriptor.getStreamId())
             && context.isReplicaOf(descriptor)
             && deletionFloors.isAboveFloor(descriptor.getStreamId());
     StreamReplica replica = findOrCreateFenced(descriptor);
@@ -99,6 +117,8 @@ public final class ReplicaStore {
     deletionFloors.raiseFloor(streamId);
     StreamReplica replica = replicasByStreamId.remove(streamId);
     if (replica == null) {
+      unidentifiedStreamsById.remove(streamId);
+      context.storage().deleteStream(streamId);
       return;
     }
     replica.delete();
@@ -124,7 +144,7 @@ public final class ReplicaStore {
             / (TimeUnit.SECONDS.toNanos(1) / DataPlaneConfig.TICK_NANOS);
     repairBudgetBytes = Math.min(repairBudgetBytes + tickBudgetBytes, tickBudgetBytes);
     for (StreamReplica replica : List.copyOf(incompleteReplicas)) {
-      if (replica.isComplete()) {
+      if (replica.isComplete() && !replica.isRepairing()) {
         incompleteReplicas.remove(replica);
         completeReplicas.add(replica);
       } else {
@@ -174,6 +194,16 @@ public final class ReplicaStore {
   void requestSync(StreamReplica replica) {
     unsyncedReplicas.add(replica);
     syncTask.request();
+  }
+
+  private void onDamageSuspected(long streamId, BlockBoundary boundary) {
+    StreamReplica replica = find(streamId);
+    if (replica != null) {
+      replica.suspectDamage(boundary);
+      if (incompleteReplicas.add(replica)) {
+        completeReplicas.remove(replica);
+      }
+    }
   }
 
   private StreamReplica register(StreamReplica replica) {

@@ -5,15 +5,22 @@ import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
 import io.rangelog.broker.delivery.StreamView;
 import io.rangelog.broker.producerstate.ProducerState;
+import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One copy of one stream.
@@ -26,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * closed.
  */
 public final class StreamReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamReplica.class);
   private static final int FORMAT_VERSION = 1;
   private static final long MIN_REPORT_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
@@ -37,6 +45,7 @@ public final class StreamReplica {
   private final CommittedPrefix committed;
   private StoredStream metadata;
   private @Nullable ReplicaRole role;
+  private @Nullable BlockRepair repair;
   private boolean deleted;
 
   private long lastPosition;
@@ -63,11 +72,27 @@ public final class StreamReplica {
 
   /** Creates an empty copy, which is fenced unless it is given a role at once. */
   static StreamReplica create(ReplicaStore store, StreamDescriptor descriptor) {
-    StoredStream metadata =
-        StoredStream.newBuilder().setFormatVersion(FORMAT_VERSION).setStream(descriptor).build();
+    StoredStream metadata = createMetadata(descriptor);
     StreamReplica replica = new StreamReplica(store, metadata);
     replica.storeMetadata(metadata);
     return replica;
+  }
+
+  /** Creates a copy from the blocks of a damaged stream whose metadata was lost. */
+  static StreamReplica adopt(
+      ReplicaStore store, StreamDescriptor descriptor, RecoveredStream stream) {
+    return recover(
+        store,
+        new RecoveredStream(
+            stream.streamId(),
+            createMetadata(descriptor).toByteString(),
+            stream.lastPosition(),
+            stream.lastRecordPosition(),
+            /* damaged= */ true));
+  }
+
+  private static StoredStream createMetadata(StreamDescriptor descriptor) {
+    return StoredStream.newBuilder().setFormatVersion(FORMAT_VERSION).setStream(descriptor).build();
   }
 
   static StreamReplica recover(ReplicaStore store, RecoveredStream stream) {
@@ -84,6 +109,9 @@ public final class StreamReplica {
     replica.durableRecordPosition = stream.lastRecordPosition();
     if (stream.damaged() && !metadata.getDamaged()) {
       replica.storeMetadata(metadata.toBuilder().setDamaged(true).build());
+    }
+    if (metadata.getBlockUnreadable()) {
+      replica.suspectDamage(BlockBoundary.START);
     }
     if (replica.isClosed()) {
       replica.applyClosure();
@@ -211,9 +239,70 @@ public final class StreamReplica {
     return deleted;
   }
 
-  /** Returns whether the copy is closed and whole, so that it needs no more ticks. */
+  /** Returns whether the copy is closed and, as far as is known, whole. */
   boolean isComplete() {
-    return isClosed() && durablePosition >= metadata.getClosure().getEndPosition();
+    return isClosed() && durablePosition >= getEndPosition() && !metadata.getBlockUnreadable();
+  }
+
+  boolean isRepairing() {
+    return repair != null;
+  }
+
+  /** Returns the position through which this copy's blocks matter. */
+  long getEndPosition() {
+    return isClosed() ? metadata.getClosure().getEndPosition() : lastPosition;
+  }
+
+  /**
+   * Lists the other replicas. The leader comes last, because its failure causes most recoveries.
+   */
+  List<String> listSourceAddresses() {
+    return getDescriptor().getReplicasList().reversed().stream()
+        .map(Replica::getEndpoint)
+        .filter(endpoint -> endpoint.getBrokerId() != context.getBrokerId())
+        .map(BrokerEndpoint::getAddress)
+        .toList();
+  }
+
+  TransferRequest.Builder createFetchRequest(long afterPosition, long throughPosition) {
+    TransferRequest.Builder request = TransferRequest.newBuilder();
+    request
+        .getFetchBlocksBuilder()
+        .setStreamId(streamId)
+        .setAfterPosition(afterPosition)
+        .setThroughPosition(throughPosition);
+    return request;
+  }
+
+  /** Has the copy verified from {@code boundary}, and repaired, beginning with the next tick. */
+  void suspectDamage(BlockBoundary boundary) {
+    if (repair == null) {
+      repair = new BlockRepair(this, store, boundary);
+    } else {
+      repair.addSuspectedDamage(boundary);
+    }
+  }
+
+  /**
+   * Fences the copy, so that its stream is closed and the other replicas may be asked for blocks.
+   */
+  void onBlockUnreadable() {
+    fence();
+    if (!metadata.getBlockUnreadable()) {
+      LOGGER.warn("Repairing a damaged block of stream {}", "%016x".formatted(streamId));
+      storeMetadata(metadata.toBuilder().setBlockUnreadable(true).build());
+    }
+  }
+
+  void onRepaired() {
+    repair = null;
+    if (metadata.getBlockUnreadable()) {
+      storeMetadata(metadata.toBuilder().setBlockUnreadable(false).build());
+    }
+    if (isClosed()) {
+      // Restarts a replay that stopped at the unreadable block.
+      applyClosure();
+    }
   }
 
   ReplicaStatus.Builder createStatus(ReplicaStatus.State state) {
@@ -239,6 +328,9 @@ public final class StreamReplica {
   }
 
   void onTick() {
+    if (repair != null) {
+      repair.onTick();
+    }
     if (role != null) {
       committed.addOpenCoverage();
       role.onTick();
@@ -283,7 +375,8 @@ public final class StreamReplica {
     if (isClosed()) {
       return isComplete() ? ReplicaStatus.State.COMPLETE : ReplicaStatus.State.INCOMPLETE;
     }
-    return metadata.getDamaged() || !context.isReplicaOf(getDescriptor())
+    boolean blockLost = repair != null && repair.isSourceMissing();
+    return metadata.getDamaged() || blockLost || !context.isReplicaOf(getDescriptor())
         ? ReplicaStatus.State.UNKNOWN
         : ReplicaStatus.State.FENCED;
   }

@@ -44,14 +44,18 @@ final class BlockScanner {
   }
 
   /**
-   * Returns the next block, which stays valid.
+   * Returns the next block, which must be the stream's first one above {@code position}.
    *
    * @throws MalformedDataException if it is missing or damaged
    */
-  Block readBlock() throws IOException {
+  Block readBlockAfter(long position) throws IOException {
     int sizeBytes = loadHeader().getSizeBytes();
     load(sizeBytes);
     Block block = Block.read(new WireReader(window, (int) (offset - windowOffset), sizeBytes));
+    // A damaged header may have made skipThrough pass the block that was asked for.
+    if (block.getPreviousPosition() > position || block.getLastPosition() <= position) {
+      throw new MalformedDataException("no block follows position " + position);
+    }
     offset += sizeBytes;
     return block;
   }

@@ -4,12 +4,15 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.Verification;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,25 +30,26 @@ final class StreamFileReader {
   }
 
   /** Reads as {@code Storage.read} does, and stops at the first damaged block. */
-  List<Block> read(StoredStream stream, long afterPosition, long throughPosition, int maxBytes) {
+  List<Block> read(
+      StoredStream stream,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      Consumer<BlockBoundary> onDamage) {
     List<Block> blocks = new ArrayList<>();
     long endOffset = stream.writtenBytes;
     int intervalBytes = config.indexIntervalBytes();
+    BlockBoundary start =
+        StreamIndex.findScanStart(disk, stream, afterPosition, endOffset, intervalBytes);
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
-      long offset =
-          StreamIndex.findScanOffset(disk, stream, afterPosition, endOffset, intervalBytes);
       int windowBytes = Math.min(maxBytes, MAX_READ_BYTES) + intervalBytes;
       BlockScanner scanner =
-          new BlockScanner(file, stream.getStreamId(), offset, endOffset, windowBytes);
+          new BlockScanner(file, stream.getStreamId(), start.offsetBytes(), endOffset, windowBytes);
       scanner.skipThrough(afterPosition);
       long position = afterPosition;
       int sizeBytes = 0;
       do {
-        Block block = scanner.readBlock();
-        // A damaged header may have made the scan skip the block that was asked for.
-        if (block.getPreviousPosition() > position || block.getLastPosition() <= position) {
-          throw new MalformedDataException("no block follows position " + position);
-        }
+        Block block = scanner.readBlockAfter(position);
         blocks.add(block);
         position = block.getLastPosition();
         sizeBytes += block.getSizeBytes();
@@ -53,9 +57,47 @@ final class StreamFileReader {
     } catch (IOException | MalformedDataException e) {
       if (!stream.discarded) {
         LOGGER.warn("Cannot read {}: {}", stream.getDataFileName(), e.toString());
+        onDamage.accept(start);
       }
     }
     return blocks;
+  }
+
+  /** Verifies as {@code Storage.verify} does. Only a failure to rewrite the index throws. */
+  Verification verify(StoredStream stream, BlockBoundary start) throws IOException {
+    long endOffset = stream.writtenBytes;
+    if (start.offsetBytes() >= endOffset) {
+      return new Verification(start, Verification.Next.NOTHING);
+    }
+    StreamIndex.Entries entries =
+        new StreamIndex.Entries(start.offsetBytes(), config.indexIntervalBytes());
+    BlockBoundary end = start;
+    Verification.Next next;
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
+      BlockScanner scanner =
+          new BlockScanner(
+              file,
+              stream.getStreamId(),
+              start.offsetBytes(),
+              endOffset,
+              config.writeBufferBytes());
+      do {
+        Block block = scanner.readBlockAfter(end.position());
+        entries.addBlock(end.position(), block.getSizeBytes());
+        end = new BlockBoundary(scanner.getOffset(), block.getLastPosition());
+      } while (scanner.isNextBlockLoaded()
+          && end.offsetBytes() - start.offsetBytes() < config.writeBufferBytes());
+      next =
+          end.offsetBytes() < endOffset
+              ? Verification.Next.UNVERIFIED_BLOCK
+              : Verification.Next.NOTHING;
+    } catch (IOException | MalformedDataException e) {
+      next = Verification.Next.DAMAGED_BLOCK;
+    }
+    if (!entries.isStored(disk, stream)) {
+      entries.write(disk, stream);
+    }
+    return new Verification(end, next);
   }
 
   /** Returns whether the data file is at least as long as the stream's written blocks. */
@@ -80,10 +122,7 @@ final class StreamFileReader {
               Long.MAX_VALUE,
               config.writeBufferBytes());
       while (scanner.getOffset() < file.getSizeBytes()) {
-        Block block = scanner.readBlock();
-        if (block.getPreviousPosition() != entry.getLastPosition()) {
-          throw new MalformedDataException("no block follows position " + entry.getLastPosition());
-        }
+        Block block = scanner.readBlockAfter(entry.getLastPosition());
         entry.setSizeBytes(scanner.getOffset());
         entry.setLastPosition(block.getLastPosition());
         entry.setLastRecordPosition(block.getLastRecordPosition());

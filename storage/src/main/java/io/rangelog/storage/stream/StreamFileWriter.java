@@ -1,11 +1,13 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Copies durable blocks from the tail cache to data files, without syncing them. One thread uses it
@@ -40,6 +42,25 @@ final class StreamFileWriter {
       stream.writtenBytes = writtenBytes;
       stream.writtenPosition = selection.blocks().getPreviousPosition(selection.end());
     }
+  }
+
+  /** Writes and syncs blocks over their earlier copies. Intact bytes keep their values. */
+  void overwriteBlocks(StoredStream stream, BlockBoundary start, List<Block> blocks)
+      throws IOException {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
+      long offset = start.offsetBytes();
+      for (Block block : blocks) {
+        if (offset + block.getSizeBytes() > stream.writtenBytes) {
+          break;
+        }
+        file.write(
+            ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()), offset);
+        offset += block.getSizeBytes();
+      }
+      disk.syncFiles(List.of(file));
+    }
+    // The file may have been missing.
+    disk.syncDirectory();
   }
 
   private void writeData(StoredStream stream, CachedBlocks.Selection selection) throws IOException {
@@ -96,26 +117,13 @@ final class StreamFileWriter {
 
   private void writeIndex(StoredStream stream, CachedBlocks.Selection selection)
       throws IOException {
-    WireWriter entries = new WireWriter();
-    long offset = stream.writtenBytes;
-    long firstEntryIndex = StreamIndex.countEntries(offset, config.indexIntervalBytes());
-    long entryCount = firstEntryIndex;
+    StreamIndex.Entries entries =
+        new StreamIndex.Entries(stream.writtenBytes, config.indexIntervalBytes());
     for (int i = selection.start(); i < selection.end(); i++) {
-      long endOffset = offset + selection.blocks().getSizeBytes(i);
-      long endEntryCount = StreamIndex.countEntries(endOffset, config.indexIntervalBytes());
-      for (; entryCount < endEntryCount; entryCount++) {
-        entries.writeBytes(
-            StreamIndex.encodeEntry(offset, selection.blocks().getPreviousPosition(i)));
-      }
-      offset = endOffset;
+      entries.addBlock(
+          selection.blocks().getPreviousPosition(i), selection.blocks().getSizeBytes(i));
     }
-    if (entries.getSize() > 0) {
-      try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.CREATE)) {
-        file.write(
-            ByteBuffer.wrap(entries.getArray(), 0, entries.getSize()),
-            firstEntryIndex * StreamIndex.ENTRY_BYTES);
-      }
-    }
+    entries.write(disk, stream);
   }
 
   private static IllegalStateException createEvictionError(StoredStream stream) {

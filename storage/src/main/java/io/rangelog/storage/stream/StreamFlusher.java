@@ -3,6 +3,7 @@ package io.rangelog.storage.stream;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskQueue;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -84,6 +85,39 @@ public final class StreamFlusher {
     deleteQueue.submit(() -> deleteFiles(stream), () -> {});
   }
 
+  /** Implements {@code Storage.overwriteBlocks}, on the one queue that writes data files. */
+  public void overwriteBlocks(
+      StoredStream stream, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+    long position = start.position();
+    for (Block block : blocks) {
+      if (block.getStreamId() != stream.getStreamId() || block.getPreviousPosition() != position) {
+        throw new IllegalStateException(
+            "a replacement block does not follow position "
+                + position
+                + " of "
+                + stream.getDataFileName());
+      }
+      position = block.getLastPosition();
+    }
+    flushQueue.submit(
+        () -> writeUnlessDiscarded(stream, () -> writer.overwriteBlocks(stream, start, blocks)),
+        onDurable);
+  }
+
+  /** Runs {@code write} on the calling disk thread, without bringing deleted files back. */
+  void writeUnlessDiscarded(StoredStream stream, DiskQueue.Work write) throws IOException {
+    try {
+      if (!stream.discarded) {
+        write.run();
+      }
+    } finally {
+      // A write that raced with the deletion may have created the files again.
+      if (stream.discarded) {
+        deleteFiles(stream);
+      }
+    }
+  }
+
   private long getUnwrittenBytes() {
     return durableAddress - cache.getWrittenAddress();
   }
@@ -94,16 +128,7 @@ public final class StreamFlusher {
 
   private void writeBatch(Batch batch) throws IOException {
     for (StoredStream stream : batch.streams()) {
-      try {
-        if (!stream.discarded) {
-          writer.writeDurableBlocks(stream);
-        }
-      } finally {
-        // A write that raced with the deletion may have created the files again.
-        if (stream.discarded) {
-          deleteFiles(stream);
-        }
-      }
+      writeUnlessDiscarded(stream, () -> writer.writeDurableBlocks(stream));
     }
   }
 

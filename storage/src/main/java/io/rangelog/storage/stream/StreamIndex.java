@@ -1,11 +1,12 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.BlockBoundary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,30 +15,70 @@ import java.util.zip.CRC32C;
  * lengthens a scan.
  */
 final class StreamIndex {
-  static final int ENTRY_BYTES = 21;
+  private static final int ENTRY_BYTES = 21;
   private static final byte VERSION = 1;
   private static final int CHECKSUM_OFFSET = ENTRY_BYTES - Integer.BYTES;
 
+  /** The entries for consecutive blocks. */
+  static final class Entries {
+    private final int intervalBytes;
+    private final long fileOffset;
+    private final WireWriter writer = new WireWriter();
+    private long blockOffset;
+
+    Entries(long firstBlockOffset, int intervalBytes) {
+      this.intervalBytes = intervalBytes;
+      this.fileOffset = countEntries(firstBlockOffset, intervalBytes) * ENTRY_BYTES;
+      this.blockOffset = firstBlockOffset;
+    }
+
+    void addBlock(long previousPosition, int sizeBytes) {
+      long endCount = countEntries(blockOffset + sizeBytes, intervalBytes);
+      for (long count = countEntries(blockOffset, intervalBytes); count < endCount; count++) {
+        writer.writeBytes(encodeEntry(blockOffset, previousPosition));
+      }
+      blockOffset += sizeBytes;
+    }
+
+    void write(Disk disk, StoredStream stream) throws IOException {
+      if (writer.getSize() > 0) {
+        try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.CREATE)) {
+          file.write(ByteBuffer.wrap(writer.toByteArray()), fileOffset);
+        }
+      }
+    }
+
+    /** Returns whether the index file already holds these entries. */
+    boolean isStored(Disk disk, StoredStream stream) {
+      ByteBuffer stored = ByteBuffer.allocate(writer.getSize());
+      try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.EXISTING)) {
+        file.read(stored, fileOffset);
+      } catch (IOException e) {
+        return writer.getSize() == 0;
+      }
+      return stored.flip().equals(ByteBuffer.wrap(writer.toByteArray()));
+    }
+  }
+
   private StreamIndex() {}
 
-  static long countEntries(long dataBytes, int intervalBytes) {
+  private static long countEntries(long dataBytes, int intervalBytes) {
     return Math.max(0, dataBytes - 1) / intervalBytes;
   }
 
-  static byte[] encodeEntry(long blockOffset, long previousPosition) {
+  private static byte[] encodeEntry(long blockOffset, long previousPosition) {
     ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     entry.put(VERSION).putLong(blockOffset).putLong(previousPosition);
     return entry.putInt(computeChecksum(entry)).array();
   }
 
-  /** Returns the offset of a block at or shortly before the first above {@code afterPosition}. */
-  static long findScanOffset(
-      Disk disk, StoredStream stream, long afterPosition, long dataBytes, int intervalBytes)
-      throws IOException {
-    long scanOffset = 0;
+  /** Returns the start of a block at or shortly before the first above {@code afterPosition}. */
+  static BlockBoundary findScanStart(
+      Disk disk, StoredStream stream, long afterPosition, long dataBytes, int intervalBytes) {
+    BlockBoundary start = BlockBoundary.START;
     long high = countEntries(dataBytes, intervalBytes);
     if (high == 0) {
-      return 0;
+      return start;
     }
     try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.EXISTING)) {
       ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -45,15 +86,15 @@ final class StreamIndex {
         long middle = (low + high) >>> 1;
         file.read(entry.clear(), middle * ENTRY_BYTES);
         if (isValid(entry) && entry.getLong(9) <= afterPosition && entry.getLong(1) < dataBytes) {
-          scanOffset = entry.getLong(1);
+          start = new BlockBoundary(entry.getLong(1), entry.getLong(9));
           low = middle + 1;
         } else {
           high = middle;
         }
       }
-      return scanOffset;
-    } catch (NoSuchFileException e) {
-      return 0;
+      return start;
+    } catch (IOException e) {
+      return start;
     }
   }
 

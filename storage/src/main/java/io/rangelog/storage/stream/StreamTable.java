@@ -4,6 +4,8 @@ import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.DamageListener;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
@@ -31,6 +33,7 @@ public final class StreamTable {
   private final List<DiskQueue> readQueues = new ArrayList<>();
   private final AtomicInteger diskReadCount = new AtomicInteger();
   private long sweptAddress;
+  private volatile DamageListener damageListener = (streamId, boundary) -> {};
 
   public StreamTable(StorageConfig config, Disk disk) {
     this.cache = new TailCache(config, disk);
@@ -43,6 +46,11 @@ public final class StreamTable {
 
   public StreamFlusher getFlusher() {
     return flusher;
+  }
+
+  /** Sets a listener that any thread may call. */
+  public void setDamageListener(DamageListener listener) {
+    damageListener = listener;
   }
 
   public @Nullable StoredStream getStream(long streamId) {
@@ -136,8 +144,19 @@ public final class StreamTable {
     readQueues
         .get(Math.floorMod(diskReadCount.getAndIncrement(), readQueues.size()))
         .submit(
-            () -> blocks.addAll(reader.read(stream, afterPosition, throughPosition, maxBytes)),
+            () ->
+                blocks.addAll(
+                    reader.read(
+                        stream,
+                        afterPosition,
+                        throughPosition,
+                        maxBytes,
+                        boundary -> reportDamage(stream, boundary))),
             () -> loop.execute(() -> callback.accept(blocks)));
+  }
+
+  void reportDamage(StoredStream stream, BlockBoundary boundary) {
+    damageListener.onDamageSuspected(stream.getStreamId(), boundary);
   }
 
   private @Nullable List<Block> readCached(

@@ -1,0 +1,168 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.Storage;
+import io.rangelog.storage.Verification;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Heals one copy in place: verifies it from a suspected boundary to its end, and overwrites each
+ * damaged block with the same block from any other replica. Nothing is deleted, so copies that are
+ * damaged at different offsets heal each other. One step is in progress at a time.
+ */
+final class BlockRepair {
+  private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
+  private static final long MAX_RETRY_DELAY_NANOS = 10_000_000_000L;
+
+  private final StreamReplica replica;
+  private final ReplicaStore store;
+  private final Storage storage;
+
+  /** The blocks before it are intact, as far as is known. */
+  private BlockBoundary boundary;
+
+  /** The lowest boundary that was reported since the current step began. */
+  private @Nullable BlockBoundary reportedBoundary;
+
+  private boolean stepRunning;
+
+  private boolean sourceMissing;
+  private long waitNanos;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+  BlockRepair(StreamReplica replica, ReplicaStore store, BlockBoundary boundary) {
+    this.replica = replica;
+    this.store = store;
+    this.storage = store.getContext().storage();
+    this.boundary = boundary;
+  }
+
+  /** Returns whether no other replica supplied the damaged block when all were last asked. */
+  boolean isSourceMissing() {
+    return sourceMissing;
+  }
+
+  void addSuspectedDamage(BlockBoundary suspected) {
+    if (reportedBoundary == null || suspected.offsetBytes() < reportedBoundary.offsetBytes()) {
+      reportedBoundary = suspected;
+    }
+  }
+
+  void onTick() {
+    waitNanos -= DataPlaneConfig.TICK_NANOS;
+    startStep();
+  }
+
+  /** A recovery may be waiting for a copy that is not closed, so only closed ones are paced. */
+  private void startStep() {
+    if (stepRunning || waitNanos > 0 || replica.isDeleted()) {
+      return;
+    }
+    if (replica.isClosed() && !store.hasRepairBudget()) {
+      return;
+    }
+    if (reportedBoundary != null && reportedBoundary.offsetBytes() < boundary.offsetBytes()) {
+      boundary = reportedBoundary;
+    }
+    reportedBoundary = null;
+    stepRunning = true;
+    storage.verify(replica.getStreamId(), boundary, this::onVerified);
+  }
+
+  private void finishStep() {
+    stepRunning = false;
+    startStep();
+  }
+
+  private void onVerified(Verification verification) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    long verifiedBytes = verification.end().offsetBytes() - boundary.offsetBytes();
+    if (verifiedBytes > 0 && replica.isClosed()) {
+      store.spendRepairBudget(Math.toIntExact(verifiedBytes));
+    }
+    boundary = verification.end();
+    // Blocks above a closed end are never read, and no other replica need have them.
+    if (verification.next() == Verification.Next.NOTHING
+        || boundary.position() >= replica.getEndPosition()) {
+      finishUnlessReported();
+    } else if (verification.next() == Verification.Next.DAMAGED_BLOCK) {
+      replica.onBlockUnreadable();
+      fetchFrom(replica.listSourceAddresses());
+    } else {
+      finishStep();
+    }
+  }
+
+  private void finishUnlessReported() {
+    if (reportedBoundary != null) {
+      boundary = reportedBoundary;
+      stepRunning = false;
+    } else {
+
+      replica.onRepaired();
+    }
+  }
+
+  private void fetchFrom(List<String> addresses) {
+    if (addresses.isEmpty()) {
+      sourceMissing = true;
+      waitNanos = retryDelayNanos;
+      retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
+      stepRunning = false;
+      replica.reportStatus();
+      return;
+    }
+    store
+        .getTransferClient()
+        .send(
+            addresses.getFirst(),
+            replica.createFetchRequest(boundary.position(), replica.getEndPosition()),
+            response -> onResponse(response, addresses.subList(1, addresses.size())));
+  }
+
+  private void onResponse(TransferResponse response, List<String> remainingAddresses) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    List<Block> blocks = readReplacements(response);
+    if (blocks.isEmpty()) {
+      fetchFrom(remainingAddresses);
+      return;
+    }
+    sourceMissing = false;
+    retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    store.spendRepairBudget(response.getBlocks().size());
+    // The next step verifies the same boundary again, so a write that did not help is noticed. It
+    // waits for a tick, which keeps a device that loses every write from causing a busy loop.
+    storage.overwriteBlocks(replica.getStreamId(), boundary, blocks, () -> stepRunning = false);
+  }
+
+  /** Returns the intact blocks of {@code response} that continue the stream at the boundary. */
+  private List<Block> readReplacements(TransferResponse response) {
+    List<Block> blocks = new ArrayList<>();
+    WireReader reader = new WireReader(response.getBlocks().toByteArray());
+    for (long position = boundary.position(); reader.hasRemaining(); ) {
+      Block block;
+      try {
+        block = Block.read(reader);
+      } catch (MalformedDataException e) {
+        break;
+      }
+      if (block.getStreamId() != replica.getStreamId() || block.getPreviousPosition() != position) {
+        break;
+      }
+      blocks.add(block);
+      position = block.getLastPosition();
+    }
+    return blocks;
+  }
+}

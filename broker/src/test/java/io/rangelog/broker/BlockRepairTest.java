@@ -1,0 +1,230 @@
+package io.rangelog.broker;
+
+import static io.rangelog.protocol.ProduceOutcome.DUPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.ReplicaStatus.State;
+import io.rangelog.protocol.FrameType;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Damaged data files of streams. */
+class BlockRepairTest extends DataPlaneFixture {
+  private static final int RECORD_COUNT = 100;
+
+  /** Exceeds the intervals of both the checkpoint and the scrub. */
+  private static final long BACKGROUND_WORK_MILLIS = 35_000;
+
+  private final TestStream stream = openStream(ALL, a, b, c);
+  private final TestClient producer = TestClient.createProducer(this, a);
+  private long endPosition;
+
+  @Test
+  void scrubHealsThreeCopiesThatAreDamagedAtDifferentOffsets() {
+    writeClosedStream();
+    // Each copy is damaged in every tenth block or so, some of them in the header.
+    for (int offset = 0; offset + 900 < getDataFileBytes(a); offset += 1009) {
+      flipDataBit(a, offset);
+      flipDataBit(b, offset + 300);
+      flipDataBit(c, offset + 600);
+    }
+
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    for (TestDataNode node : stream.replicas) {
+      assertThat(stream.getStatuses(node, State.INCOMPLETE)).isNotEmpty();
+      assertThat(getLastState(node)).isEqualTo(State.COMPLETE);
+      node.losePower();
+    }
+    for (TestDataNode node : stream.replicas) {
+      node.start();
+      assertServesAllRecords(node);
+      node.losePower();
+    }
+  }
+
+  @Test
+  void failedDeliveryReadStartsRepairThatSkipsCorruptSource() {
+    writeClosedStream();
+    flipDataBit(c, 5000);
+    flipDataBit(b, 5000);
+    c.restart();
+    b.restart();
+    TestClient consumer = TestClient.createConsumer(this, b, stream, ALL, 0);
+    waitUntil(() -> !consumer.redirects.isEmpty());
+
+    waitUntil(() -> getLastState(b) == State.INCOMPLETE);
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void knownDamageIsReportedAcrossRestartUntilHealed() {
+    writeClosedStream();
+    flipDataBit(b, 5000);
+    a.losePower();
+    c.losePower();
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    b.restart();
+    b.replicaStatuses.clear();
+    runForMillis(3000);
+    assertThat(b.replicaStatuses)
+        .extracting(ReplicaStatus::getState)
+        .containsOnly(State.INCOMPLETE);
+
+    c.start();
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void damageFencesActiveCopy() {
+    sendRecords(RECORD_COUNT);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    assertThat(b.replicaStatuses).isEmpty();
+
+    flipDataBit(b, 5000);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    assertThat(getLastState(b)).isEqualTo(State.FENCED);
+    closeStream();
+    b.restart();
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void replayResumesAfterRepair() {
+    holdFrames(FrameType.STREAM_COMMIT, b);
+    sendRecords(RECORD_COUNT);
+    endPosition = stream.fence(b);
+    b.restart();
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    flipDataBit(b, 5000);
+    b.restart();
+    releaseFrames();
+    stream.close(List.of(b), endPosition, createRun(ALL, 0, endPosition));
+    waitUntil(() -> getLastState(b) == State.INCOMPLETE);
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+    a.losePower();
+    c.losePower();
+
+    new TestStream(b, d, e).complete(createOpen(ALL, endPosition, b));
+
+    assertThat(TestClient.createProducer(this, b).sendAndWait(LOWER_KEY, RECORD_COUNT - 1))
+        .isEqualTo(DUPLICATE);
+  }
+
+  @Test
+  void recoveryCopiesAroundUnreadableBlockOfLongestLog() {
+    c.losePower();
+    sendRecords(RECORD_COUNT);
+    holdFrames(FrameType.STREAM_APPEND, b);
+    producer.send(LOWER_KEY, RECORD_COUNT);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    // Only this copy has the last block, and only the other follower has the damaged ones.
+    flipDataBit(a, 0);
+    flipDataBit(a, 5000);
+    a.restart();
+    c.start();
+
+    long longestPosition = stream.fence(a);
+    stream.copy(c, longestPosition);
+
+    assertThat(stream.fence(b)).isLessThan(longestPosition);
+  }
+
+  @Test
+  void copyWithBlockThatNoReplicaHasAnswersUnknown() {
+    sendRecords(10);
+    holdFrames(FrameType.STREAM_APPEND, b, c);
+    producer.send(LOWER_KEY, 10);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    flipDataBit(a, getDataFileBytes(a) - 10);
+    a.restart();
+    endPosition = stream.fence(b);
+
+    stream.sendCopy(b, stream.fence(a));
+    waitUntil(() -> getLastState(a) == State.UNKNOWN);
+
+    // The other two close the stream below the block, which then no longer matters.
+    stream.close(stream.replicas, endPosition, createRun(ALL, 0, endPosition));
+    waitUntil(() -> getLastState(a) == State.COMPLETE);
+  }
+
+  @Test
+  void truncatedCopyAnswersUnknownAcrossRestartsAndIsRefilledAfterClosure() {
+    sendRecords(RECORD_COUNT);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    b.losePower();
+    b.disk.truncateFile(findFile(b, ".*\\.data"), 5000);
+    for (int i = 0; i < 2; i++) {
+      b.restart();
+      runForMillis(1000);
+    }
+    assertThat(b.replicaStatuses).extracting(ReplicaStatus::getState).containsOnly(State.UNKNOWN);
+
+    closeStream();
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void copyWithLostMetadataIsAdoptedByNextCommand() {
+    writeClosedStream();
+    stream.replicas.forEach(TestDataNode::losePower);
+    b.disk.truncateFile(findFile(b, "catalog-.*"), 0);
+    b.start();
+    b.replicaStatuses.clear();
+
+    stream.close(List.of(b), endPosition, createRun(ALL, 0, endPosition));
+
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+    assertServesAllRecords(b);
+  }
+
+  private void sendRecords(int count) {
+    for (int sequence = 0; sequence < count; sequence++) {
+      producer.sendAndWait(LOWER_KEY, sequence);
+    }
+    runForMillis(50);
+  }
+
+  private void closeStream() {
+    endPosition = stream.fence(a);
+    stream.close(stream.replicas, endPosition, createRun(ALL, 0, endPosition));
+    waitUntil(() -> stream.replicas.stream().allMatch(n -> getLastState(n) == State.COMPLETE));
+  }
+
+  /** Returns when the blocks are in the data files and no longer in the write-ahead logs. */
+  private void writeClosedStream() {
+    sendRecords(RECORD_COUNT);
+    closeStream();
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    stream.replicas.forEach(node -> node.replicaStatuses.clear());
+  }
+
+  private void assertServesAllRecords(TestDataNode node) {
+    TestClient consumer = TestClient.createConsumer(this, node, stream, ALL, 0);
+    waitUntil(() -> consumer.position == endPosition);
+    assertThat(consumer.values).isEqualTo(LongStream.range(0, RECORD_COUNT).boxed().toList());
+  }
+
+  private static State getLastState(TestDataNode node) {
+    return node.replicaStatuses.isEmpty()
+        ? State.STATE_UNSPECIFIED
+        : node.replicaStatuses.getLast().getState();
+  }
+
+  private static String findFile(TestDataNode node, String pattern) {
+    return node.disk.listFiles().stream().filter(n -> n.matches(pattern)).findFirst().orElseThrow();
+  }
+
+  private static long getDataFileBytes(TestDataNode node) {
+    return node.disk.getFileSizeBytes(findFile(node, ".*\\.data"));
+  }
+
+  private static void flipDataBit(TestDataNode node, long byteOffset) {
+    node.disk.flipBit(findFile(node, ".*\\.data"), byteOffset * Byte.SIZE);
+  }
+}
