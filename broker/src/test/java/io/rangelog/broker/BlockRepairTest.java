@@ -96,14 +96,15 @@ class BlockRepairTest extends DataPlaneFixture {
 
   @Test
   void replayResumesAfterRepair() {
-    holdFrames(FrameType.STREAM_COMMIT, b);
+
     sendRecords(RECORD_COUNT);
     endPosition = stream.fence(b);
+    // The producer state has had no checkpoint yet, so only a replay can restore it.
     b.restart();
     runForMillis(BACKGROUND_WORK_MILLIS);
     flipDataBit(b, 5000);
     b.restart();
-    releaseFrames();
+
     stream.close(List.of(b), endPosition, createRun(ALL, 0, endPosition));
     waitUntil(() -> getLastState(b) == State.INCOMPLETE);
     waitUntil(() -> getLastState(b) == State.COMPLETE);
