@@ -1,0 +1,85 @@
+# Cluster formation, placement and leader discovery
+
+## Problem
+
+Brokers get the same list of 1 to 90 seed addresses and nothing else. They must form exactly one
+cluster although founders crash, restart or are wiped during formation. Afterwards every broker must
+find a shard's new coordinator fast enough that a crash delays records by less than 500 ms.
+
+## Formation
+
+Options, compared on paper; only the last was built:
+
+| Option | Why not |
+|---|---|
+| Derive the cluster ID from the seed list | A cluster that is recreated on the same addresses would accept the old one's data directories. |
+| One founder starts each Raft group alone, and grows it | The loss of that founder in the first seconds loses the cluster. |
+| Form once a majority of the seeds has answered | A wiped founder and a founder that never started are a majority of three. |
+| **The first seed forms the cluster once all seeds have answered that they have none** | |
+
+The first seed, the *proposer*, draws the cluster ID and places all groups. That is version 1 of the
+cluster state. Every broker keeps it for good, because its placements are the first Raft
+configurations, and a founder that arrives late bootstraps from them. Brokers pull the cluster from
+the seeds, so a founder, a joiner and a wiped broker run the same code.
+
+Three details prevent a second cluster:
+
+- A broker offers its cluster only once its own membership is durable.
+- The proposer may form a cluster, send it, be wiped, and form another while its first offers are
+  still in flight. A founder that has answered a new proposer process therefore ignores the answers
+  to its own earlier requests. `FormationTest#ignoresDelayedOfferOfWipedProposer` fails without this.
+- Answers carry a hash of the seed list. With the lists [A, B] and [B], A does not count B as a
+  founder, and joins the cluster that B forms.
+
+A sole founder has nobody to ask. The other members of the root group probe it four times a second,
+and it waits 1 s for such a contact before it forms a cluster or confirms its disk. If it is wiped
+while all of them are down or cut off, it forms a new cluster; three seeds avoid that.
+
+## The root group
+
+Each command of the root group is the whole next state, with one proposal in flight. Deltas would be
+smaller, but the whole state makes the state machine trivial and independent of the placement policy
+of whichever version applies it. Every peer frame carries the sender's state version, and a broker
+that sees a higher one fetches the state from that peer.
+
+The root group holds only where each group *should* be. Each group's leader moves its own Raft
+configuration there, adding before it removes, and announces the actual voters. A removed member
+keeps its Raft log and its state machine, since one that forgot its log and was added again could
+elect a stale leader. The founders of a grown cluster therefore hold stale copies of all shards.
+
+## Finding the coordinator
+
+The first idea was to send a report to any member of the shard, which would relay or buffer it. That
+needs hop limits, and a request can be lost on a hop that its origin cannot see. Instead the origin
+buffers, and a new leader announces itself to every broker, once per election. SWIM and a query to
+the members cover a lost announcement. The reports of the last 300 ms are sent again to a new leader,
+since the report of a crash usually goes to the crashed coordinator itself.
+
+Virtual time from the fault until the new coordinator has answered a report of every other broker, in
+the simulator's default network and disk, with 16 shards and 200 seeds per row. These figures contain
+no CPU time. After a pause the brokers start to report at 500 ms.
+
+| Fault | Brokers | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| Crash | 3 | 3 ms | 31 ms | 38 ms |
+| Crash | 12 | 4 ms | 24 ms | 31 ms |
+| Pause | 3 | 500 ms | 502 ms | 503 ms |
+| Pause | 12 | 500 ms | 560 ms | 968 ms |
+
+## Failures on the way
+
+- A new coordinator believed its paused predecessor alive. A link counts as silent 500 ms after an
+  unacknowledged frame, but a follower only answers, so it had none until its own election began. A
+  Raft member that gives up on a silent leader now marks that broker as down.
+- A broker with a duplicate ID got no error if the ID's owner led the root group: it discarded all
+  evidence about its own broker ID, and so never found the leader. It now goes by disk ID.
+
+## Idle cost
+
+Three seeds, the rest joining at once, in the simulator; one run each, measured for 3 s after idle
+links had closed. Bytes are frame payloads.
+
+| Brokers | Frames/s per broker | Bytes/s per broker | Connections dialled per broker |
+|---|---|---|---|
+| 90 | 50 | 2,872 | 15 |
+| 1,000 | 22 | 2,308 | 20 |
