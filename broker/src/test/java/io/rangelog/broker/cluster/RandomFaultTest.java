@@ -43,6 +43,7 @@ class RandomFaultTest {
           .doesNotHaveDuplicates()
           .containsAll(listAcknowledgedNames());
     }
+    assertThat(listAcknowledgedNames()).isNotEmpty();
   }
 
   /** One disk per round is lost, since a Raft group cannot outlive a majority of its disks. */

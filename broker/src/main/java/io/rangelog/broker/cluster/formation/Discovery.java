@@ -92,7 +92,7 @@ public final class Discovery {
     if (memberAddress != null && (proposer || promisedIncarnation == 0)) {
       sendRequest(memberAddress);
     }
-    if (local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
+    if (local.getUptimeNanos() > 0 && local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
       logProgress();
     }
   }
