@@ -1,6 +1,7 @@
 package io.rangelog.broker.delivery;
 
 import io.rangelog.broker.data.ClientHeartbeat;
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -15,6 +16,7 @@ import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,16 +30,21 @@ final class ConsumeConnection implements ConnectionHandler {
   private static final long MAX_QUEUED_BYTES = 512 << 10;
 
   private static final long MAX_CREDIT_BYTES = 1L << 40;
+  private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
 
   private final DeliveryWorker worker;
+  private final EventLoop loop;
   private final Connection connection;
   private final ClientHeartbeat heartbeat;
   private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
   private IntervalSet subscribedIntervals = IntervalSet.EMPTY;
   private long creditBytes;
   private long lastFlushNumber;
+  private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
+  private boolean drainCheckScheduled;
 
-  ConsumeConnection(DeliveryWorker worker, Connection connection) {
+  ConsumeConnection(DeliveryWorker worker, EventLoop loop, Connection connection) {
+    this.loop = loop;
     this.worker = worker;
     this.connection = connection;
     this.heartbeat = new ClientHeartbeat(connection);
@@ -64,6 +71,7 @@ final class ConsumeConnection implements ConnectionHandler {
       return true;
     }
     blockedStreams.add(stream);
+    scheduleDrainCheck();
     return false;
   }
 
@@ -121,6 +129,26 @@ final class ConsumeConnection implements ConnectionHandler {
     if (hasWindow()) {
       blockedStreams.forEach(StreamSubscribers::requestService);
       blockedStreams.clear();
+      drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
     }
+  }
+
+  /** No event tells that the socket has taken the queue. A slow reader is left to the tick. */
+  private void scheduleDrainCheck() {
+    if (drainCheckScheduled
+        || creditBytes <= 0
+        || blockedStreams.isEmpty()
+        || drainCheckDelayNanos >= DataPlaneConfig.TICK_NANOS) {
+      return;
+    }
+    drainCheckScheduled = true;
+    loop.schedule(
+        drainCheckDelayNanos,
+        () -> {
+          drainCheckScheduled = false;
+          drainCheckDelayNanos *= 2;
+          resumeBlockedStreams();
+          scheduleDrainCheck();
+        });
   }
 }

@@ -50,7 +50,7 @@ final class DeliveryWorker {
     return new Network.Accept(
         loop,
         connection -> {
-          ConsumeConnection consumer = new ConsumeConnection(this, connection);
+          ConsumeConnection consumer = new ConsumeConnection(this, loop, connection);
           connections.add(consumer);
           if (!ticking) {
             ticking = true;
