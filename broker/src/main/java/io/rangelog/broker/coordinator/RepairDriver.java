@@ -132,10 +132,13 @@ final class RepairDriver {
           .selectUsableBroker(retainedIds, List.of(), listedIds)
           .ifPresent(
               brokerId -> {
-                replicas.removeIf(
-                    replica ->
-                        brokers.isLost(replica.brokerId())
-                            && !stream.completeReplicas().contains(replica));
+                // Marks lag, so an unmarked replica may be one of the majority that holds the end.
+                if (stream.completeReplicas().size() > expectedCount / 2) {
+                  replicas.removeIf(
+                      replica ->
+                          brokers.isLost(replica.brokerId())
+                              && !stream.completeReplicas().contains(replica));
+                }
                 replicas.add(brokers.getReplicaId(brokerId));
               });
     }
