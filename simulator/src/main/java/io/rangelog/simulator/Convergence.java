@@ -1,0 +1,72 @@
+package io.rangelog.simulator;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.TopicView;
+import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.TopicPlan;
+import io.rangelog.simulator.workload.Workload;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** What must happen, in order, once the faults have stopped. */
+record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, Scenario scenario) {
+  /** Bounds each stage. It exceeds the longest send timeout and the longest consumer lag. */
+  private static final long STAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Exceeds the future start time of any read plus the clock skew, so final records follow it. */
+  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  void awaitTopics() {
+    waitUntilEmpty("topic creation", workload::findMissingTopics);
+  }
+
+  void awaitAllStages() {
+    awaitTopics();
+    workload.stop();
+    waitUntilEmpty("client calls", workload::findPendingCalls);
+    scheduler.runFor(SETTLE_NANOS);
+    for (TopicPlan plan : scenario.topics()) {
+      workload.sendFinalRecords(plan.topic(), findRanges(plan.topic()));
+    }
+    waitUntilEmpty("final sends", workload::findUnacknowledgedFinalRecords);
+    waitUntilEmpty("running consumers", workload::findUnreadFinalRecords);
+    workload.finishReaders();
+    waitUntilEmpty("reads to the end", workload::findUnfinishedReaders);
+    waitUntilEmpty("pending operations", this::findTopicsWithOperations);
+    scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
+    waitUntilEmpty("final reads", workload::findUnfinishedReaders);
+  }
+
+  private List<HashInterval> findRanges(Topic topic) {
+    return model.getTopics().stream()
+        .filter(view -> view.name().equals(topic.name()))
+        .findFirst()
+        .orElseThrow()
+        .ranges();
+  }
+
+  private List<String> findTopicsWithOperations() {
+    return model.getTopics().stream()
+        .filter(topic -> topic.pendingOperationCount() > 0)
+        .map(TopicView::name)
+        .toList();
+  }
+
+  private void waitUntilEmpty(String stage, Supplier<List<?>> remainder) {
+    long deadlineNanos = scheduler.getNowNanos() + STAGE_TIMEOUT_NANOS;
+    while (!remainder.get().isEmpty()) {
+      if (scheduler.getNowNanos() >= deadlineNanos) {
+        throw new Violation(Property.CONVERGENCE, "%s did not finish: %s", stage, remainder.get());
+      }
+      scheduler.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.rangelog.simulator;
+
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.checker.AvailabilityChecker;
+import io.rangelog.simulator.checker.Checkers;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.fault.FaultSchedule;
+import io.rangelog.simulator.fault.Faults;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.ClientFrameObserver;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.ProtocolStep;
+import io.rangelog.simulator.observation.StepDetector;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.trace.LogCapture;
+import io.rangelog.simulator.trace.TraceHash;
+import io.rangelog.simulator.trace.Tracer;
+import io.rangelog.simulator.workload.Workload;
+import java.io.PrintWriter;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One run: formation, a workload under faults, convergence, and the final checks. */
+public final class Simulation {
+  private final Scenario scenario;
+  private final Scheduler scheduler;
+  private final History history = new History();
+  private final ClusterModel model;
+  private final Checkers checkers;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultSchedule faultSchedule;
+  private final TraceHash traceHash;
+  private final @Nullable Tracer tracer;
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+  private final Map<ProtocolStep, Long> stepCounts = new EnumMap<>(ProtocolStep.class);
+
+  /** Prepares a run, which prints its trace to {@code traceOutput} unless that is null. */
+  public Simulation(Scenario scenario, @Nullable PrintWriter traceOutput) {
+    this.scenario = scenario;
+    scheduler = new Scheduler(scenario.seed());
+    SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+    model = new ClusterModel(history, scheduler::getNowNanos);
+    // The tracer is the first observer, so that the trace includes an event that fails a checker.
+    tracer = traceOutput == null ? null : new Tracer(scheduler, traceOutput);
+    if (tracer != null) {
+      network.addObserver(tracer);
+      model.addListener(tracer);
+    }
+    checkers = new Checkers(model);
+    traceHash = new TraceHash(scheduler);
+    StepDetector stepDetector = new StepDetector(model, this::handleStep);
+    model.addListener(stepDetector);
+    network.addObserver(traceHash);
+    network.addObserver(new ClientFrameObserver(model));
+    network.addObserver(stepDetector);
+    cluster = new SimulatedCluster(scheduler, network, model, scenario);
+    workload = new Workload(scheduler, network, history, scenario);
+    Faults faults = new Faults(scheduler, network, cluster, workload.getClientHosts(), history);
+    faultSchedule = new FaultSchedule(scheduler, faults, cluster, scenario, this::handleFault);
+  }
+
+  public static RunResult runSeed(long seed) {
+    return new Simulation(Scenario.draw(seed), null).run();
+  }
+
+  /** Runs once. A violation or an exception in a broker or client becomes the result's failure. */
+  public RunResult run() {
+    LogCapture.setSink(tracer == null ? null : tracer::printLine);
+    Throwable failure = null;
+    try {
+      runPhases();
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    countEvents();
+    return new RunResult(
+        scenario.seed(), traceHash.getHash(), scheduler.getNowNanos(), counts, failure);
+  }
+
+  private void runPhases() {
+    printTrace(scenario.toString());
+    Convergence convergence = new Convergence(scheduler, workload, model, scenario);
+    RandomGenerator random = scheduler.splitRandom();
+    for (int index = 0; index < scenario.founderCount(); index++) {
+      cluster.addBroker();
+      scheduler.runFor(Draws.drawNanos(random, 1, 500));
+    }
+    if (!scenario.faults().duringFormation()) {
+      convergence.awaitTopics();
+    }
+    for (int index = scenario.founderCount(); index < scenario.brokerCount(); index++) {
+      scheduler.schedule(random.nextLong(scenario.durationNanos()), cluster::addBroker);
+    }
+    faultSchedule.start(scenario.durationNanos());
+    scheduler.runFor(scenario.durationNanos());
+    printTrace("CONVERGENCE");
+    convergence.awaitAllStages();
+    checkers.checkFinalState();
+    AvailabilityChecker availabilityChecker =
+        new AvailabilityChecker(model, Workload.PROBE_HOST, scenario.founderCount() >= 3);
+    for (Workload.Probe probe : workload.getProbes()) {
+      availabilityChecker.checkProbe(probe.records(), probe.read());
+    }
+    addCount("probe deadlines during faults", availabilityChecker.getCheckedDuringFaultCount());
+  }
+
+  private void handleStep(ProtocolStep step, List<Integer> brokerIds) {
+    stepCounts.merge(step, 1L, Long::sum);
+    faultSchedule.handleStep(step, brokerIds);
+  }
+
+  private void handleFault(Impairment impairment, @Nullable ProtocolStep trigger) {
+    printTrace("FAULT " + impairment + " after " + trigger);
+    addCount("fault " + impairment.description(), 1);
+    if (trigger != null) {
+      addCount("fault after " + trigger, 1);
+    }
+  }
+
+  private void countEvents() {
+    addCount("scheduler events", scheduler.getEventCount());
+    for (ProtocolStep step : ProtocolStep.values()) {
+      addCount("step " + step, stepCounts.getOrDefault(step, 0L));
+    }
+    history.getRecords().stream()
+        .flatMap(record -> record.getSends().stream())
+        .collect(Collectors.groupingBy(SentRecord.Send::outcome, Collectors.counting()))
+        .forEach((outcome, count) -> addCount("send " + outcome, count));
+    for (Read read : history.getReads()) {
+      addCount("read from " + read.getStart().getClass().getSimpleName(), 1);
+      addCount("read records", read.getSteps().size());
+      addCount("read ends", read.getEnds().size());
+    }
+  }
+
+  private void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  private void printTrace(String text) {
+    if (tracer != null) {
+      tracer.printLine(text);
+    }
+  }
+}

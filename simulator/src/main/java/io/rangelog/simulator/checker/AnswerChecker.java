@@ -1,0 +1,63 @@
+package io.rangelog.simulator.checker;
+
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.KeyLogs;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import java.util.List;
+
+/**
+ * Promise 5, first half: no answer is wrong. A reported end includes everything acknowledged before
+ * it was requested, and a record that was reported as not stored is never read.
+ */
+final class AnswerChecker {
+  private AnswerChecker() {}
+
+  static void checkHistory(History history, KeyLogs logs) {
+    for (SentRecord record : history.getRecords()) {
+      checkFailures(record, logs);
+    }
+    for (Read read : history.getReads()) {
+      for (Read.End end : read.getEnds()) {
+        checkEnd(read, end, logs);
+      }
+    }
+  }
+
+  private static void checkFailures(SentRecord record, KeyLogs logs) {
+    List<SentRecord.Send> sends = record.getSends();
+    if (logs.contains(record)
+        && sends.stream().allMatch(send -> send.outcome() == SentRecord.Outcome.NOT_STORED)) {
+      throw new Violation(Property.P5, "%s was read, but no send stored it", record);
+    }
+    // Until a send has ended, the producer's lowest unresolved sequence protects the record.
+    boolean resolved = false;
+    for (SentRecord.Send send : sends) {
+      if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE && !resolved) {
+        throw new Violation(Property.P5, "%s was refused as stale while unresolved", record);
+      }
+      resolved |= send.outcome() != SentRecord.Outcome.UNRESOLVED;
+    }
+  }
+
+  private static void checkEnd(Read read, Read.End end, KeyLogs logs) {
+    for (List<SentRecord> log : logs.getLogs(read.getTopic())) {
+      SentRecord last = end.lastByKey().get(log.getFirst().getKey());
+      int unreadIndex = last == null ? 0 : logs.getIndex(last) + 1;
+      for (SentRecord unread : log.subList(unreadIndex, log.size())) {
+        if (unread.getAcknowledgedNanos() < end.requestedNanos()
+            && (last != null
+                || !CursorChecker.mayPrecedeStart(read, unread, logs, end.reachedNanos()))) {
+          throw new Violation(
+              Property.P5,
+              "%s reached the end requested at %d ns without %s",
+              read,
+              end.requestedNanos(),
+              unread);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.rangelog.simulator.checker;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.Marker;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.BlockModel;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.Occurrence;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/**
+ * Promise 5, second half: keys keep flowing unless their own replicas are impaired. It judges the
+ * records of a probe: a long-lived client that sends a few keys and reads them without delay.
+ */
+public final class AvailabilityChecker {
+  /** Bounds the delay of a key whose stream is untouched, whatever happens elsewhere. */
+  static final long UNTOUCHED_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Bounds the delay of every key while at most one broker of three or more is impaired. */
+  static final long FAILOVER_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The time that the cluster gets to recover from earlier faults before a failover is due. */
+  static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final ClusterModel model;
+  private final String probeHost;
+  private final boolean replicated;
+  private int checkedDuringFaultCount;
+
+  /**
+   * Creates a checker.
+   *
+   * @param replicated whether streams and shards have three or more replicas
+   */
+  public AvailabilityChecker(ClusterModel model, String probeHost, boolean replicated) {
+    this.model = model;
+    this.probeHost = probeHost;
+    this.replicated = replicated;
+  }
+
+  /** Returns how many records had a deadline although some fault was active. */
+  public int getCheckedDuringFaultCount() {
+    return checkedDuringFaultCount;
+  }
+
+  /** Checks {@code records}, in send order, which {@code read} consumed. */
+  public void checkProbe(List<SentRecord> records, Read read) {
+    Map<SentRecord, Long> readNanos = new HashMap<>();
+    read.getSteps().forEach(step -> readNanos.putIfAbsent(step.record(), step.nanos()));
+    ToLongFunction<SentRecord> completionNanos =
+        record ->
+            Math.max(record.getAcknowledgedNanos(), readNanos.getOrDefault(record, History.NEVER));
+    Map<String, SentRecord> previousByKey = new HashMap<>();
+    for (SentRecord record : records) {
+      long sendNanos = record.getFirstSendNanos();
+      SentRecord previous = previousByKey.put(record.getKey(), record);
+      long limitNanos;
+      if (previous != null
+          && completionNanos.applyAsLong(previous) < sendNanos
+          && isStreamUntouched(previous, sendNanos + UNTOUCHED_DEADLINE_NANOS)) {
+        limitNanos = UNTOUCHED_DEADLINE_NANOS;
+      } else if (isFailoverDue(sendNanos)) {
+        limitNanos = FAILOVER_DEADLINE_NANOS;
+      } else {
+        continue;
+      }
+      long deadlineNanos = sendNanos + limitNanos;
+      if (completionNanos.applyAsLong(record) > deadlineNanos
+          && deadlineNanos < Math.min(read.getExpiredNanos(), model.getNowNanos())) {
+        throw new Violation(
+            Property.P5,
+            "%s was not acknowledged and read within %d ms (read at %s); impairments: %s",
+            record,
+            TimeUnit.NANOSECONDS.toMillis(limitNanos),
+            readNanos.getOrDefault(record, History.NEVER),
+            findImpairments(sendNanos - RECOVERY_NANOS, deadlineNanos));
+      }
+      checkedDuringFaultCount += findImpairments(sendNanos, sendNanos).isEmpty() ? 0 : 1;
+    }
+  }
+
+  /** Returns whether the stream of {@code previous} stays healthy and keeps the key. */
+  private boolean isStreamUntouched(SentRecord previous, long deadlineNanos) {
+    Occurrence occurrence = model.findValidOccurrence(previous);
+    if (occurrence == null || occurrence.stream().getFirstFenceNanos() <= deadlineNanos) {
+      return false;
+    }
+    List<String> hosts = new ArrayList<>(List.of(probeHost));
+    occurrence.stream().getInitialBrokerIds().forEach(id -> hosts.add(Hosts.formatBrokerHost(id)));
+    return findImpairments(previous.getFirstSendNanos(), deadlineNanos).stream()
+            .noneMatch(impairment -> impairment.affects(hosts))
+        && !isEnded(occurrence, deadlineNanos);
+  }
+
+  private static boolean isEnded(Occurrence occurrence, long deadlineNanos) {
+    for (BlockModel block : occurrence.stream().getBlocksAfter(occurrence.position())) {
+      if (block.appendNanos() > deadlineNanos) {
+        break;
+      }
+      for (Marker marker : block.markers()) {
+        if (marker.getKind() == Marker.Kind.END
+            && HashInterval.fromProto(marker.getInterval())
+                .contains(occurrence.record().getKeyHash())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isFailoverDue(long sendNanos) {
+    Set<String> brokerHosts = new HashSet<>();
+    for (Impairment impairment :
+        findImpairments(sendNanos - RECOVERY_NANOS, sendNanos + FAILOVER_DEADLINE_NANOS)) {
+      if (!impairment.peerHosts().isEmpty() || impairment.hosts().contains(probeHost)) {
+        return false;
+      }
+      impairment.hosts().stream().filter(Hosts::isBrokerHost).forEach(brokerHosts::add);
+    }
+    return brokerHosts.size() <= (replicated ? 1 : 0);
+  }
+
+  private List<Impairment> findImpairments(long fromNanos, long toNanos) {
+    return model.getHistory().getImpairments().stream()
+        .filter(impairment -> impairment.overlaps(fromNanos, toNanos))
+        .toList();
+  }
+}

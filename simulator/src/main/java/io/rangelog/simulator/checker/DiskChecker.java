@@ -1,0 +1,64 @@
+package io.rangelog.simulator.checker;
+
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterListener;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.TopicView;
+
+/** Promise 1 on the disks: a majority of a stream's replicas holds what the stream must keep. */
+final class DiskChecker implements ClusterListener {
+  private final ClusterModel model;
+
+  DiskChecker(ClusterModel model) {
+    this.model = model;
+  }
+
+  @Override
+  public void onDurableSuffixLost(int brokerId, StreamModel stream, long recoveredPosition) {
+    throw new Violation(
+        Property.P1,
+        "broker %d recovered %s through %d, but had synced it through %d",
+        brokerId,
+        stream,
+        recoveredPosition,
+        stream.getDurablePosition(brokerId));
+  }
+
+  @Override
+  public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
+    checkClosedStream(stream);
+  }
+
+  @Override
+  public void onDelete(int brokerId, StreamModel stream) {
+    if (!stream.isRemoved()
+        && stream.getMetadata().brokerIds().contains(brokerId)
+        && stream.getDurablePosition(brokerId) > 0) {
+      throw new Violation(Property.P1, "broker %d deleted its listed copy of %s", brokerId, stream);
+    }
+  }
+
+  void checkReplicas() {
+    model.getStreams().forEach(DiskChecker::checkClosedStream);
+  }
+
+  private static void checkClosedStream(StreamModel stream) {
+    if (!stream.isClosed() || stream.isRemoved()) {
+      return;
+    }
+    long holderCount =
+        stream.getMetadata().brokerIds().stream()
+            .filter(brokerId -> stream.getDurablePosition(brokerId) >= stream.getEndPosition())
+            .count();
+    if (holderCount < stream.getMajoritySize()) {
+      throw new Violation(
+          Property.P1,
+          "%s is closed at %d, which only %d replicas hold",
+          stream,
+          stream.getEndPosition(),
+          holderCount);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.rangelog.simulator.checker;
+
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterListener;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Occurrence;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.Tile;
+import io.rangelog.simulator.observation.TopicView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * I4: no seal cuts off an acknowledged record or a position that a consumer reached, and no sealed
+ * end changes. A barrier is at or above all records that were acknowledged before it.
+ */
+final class SealChecker implements ClusterListener {
+  private record Acknowledgement(Occurrence occurrence, long nanos) {}
+
+  private final ClusterModel model;
+  private final Map<Long, IntervalMap<Long>> reachedByStream = new HashMap<>();
+  private final Map<Long, List<Acknowledgement>> acknowledgementsByStream = new HashMap<>();
+
+  SealChecker(ClusterModel model) {
+    this.model = model;
+  }
+
+  @Override
+  public void onOutcome(int brokerId, SentRecord record, ProduceOutcome outcome) {
+    Occurrence occurrence = model.findValidOccurrence(record);
+    if (occurrence != null
+        && (outcome == ProduceOutcome.APPENDED || outcome == ProduceOutcome.DUPLICATE)) {
+      getAcknowledgements(occurrence.stream())
+          .add(new Acknowledgement(occurrence, model.getNowNanos()));
+    }
+  }
+
+  @Override
+  public void onDelivery(
+      int brokerId,
+      List<Subscription> subscriptions,
+      long throughPosition,
+      List<DeliveredRecord> records) {
+    for (Subscription subscription : subscriptions) {
+      reachedByStream
+          .computeIfAbsent(subscription.streamId(), _ -> new IntervalMap<>())
+          .update(subscription.interval(), 0L, position -> Math.max(position, throughPosition));
+    }
+  }
+
+  @Override
+  public void onBarrier(long topicId, IntervalSet intervals, long position, long requestedNanos) {
+    for (StreamModel stream : model.findStreams(topicId)) {
+      if (stream.getEndPosition() <= position) {
+        continue;
+      }
+      for (Acknowledgement acknowledgement : getAcknowledgements(stream)) {
+        Occurrence occurrence = acknowledgement.occurrence();
+        if (occurrence.position() > position
+            && acknowledgement.nanos() < requestedNanos
+            && intervals.contains(occurrence.record().getKeyHash())) {
+          throw new Violation(Property.I4, "barrier at %d is below %s", position, occurrence);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
+    checkSealedEnds(stream, previous);
+    for (Acknowledgement acknowledgement : getAcknowledgements(stream)) {
+      if (!acknowledgement.occurrence().isValid()) {
+        throw new Violation(
+            Property.I4,
+            "a seal cut off the acknowledged %s: %s",
+            acknowledgement.occurrence(),
+            stream.getMetadata());
+      }
+    }
+    for (IntervalMap.Entry<Long> reached :
+        reachedByStream.getOrDefault(stream.getStreamId(), new IntervalMap<>()).getEntries()) {
+      if (!stream.owns(reached.interval(), reached.value() - 1, reached.value())) {
+        throw new Violation(
+            Property.I4, "a consumer reached %s, above a seal: %s", reached, stream.getMetadata());
+      }
+    }
+  }
+
+  private static void checkSealedEnds(StreamModel stream, TopicView.Stream previous) {
+    TopicView.Stream current = stream.getMetadata();
+    List<Tile> sealedTiles = previous.tiles().stream().filter(Tile::isSealed).toList();
+    boolean changed =
+        !new HashSet<>(current.tiles()).containsAll(sealedTiles)
+            || (previous.endPosition() != Tile.OPEN_END
+                && previous.endPosition() != current.endPosition());
+    if (changed) {
+      throw new Violation(Property.I4, "a sealed end changed from %s to %s", previous, current);
+    }
+  }
+
+  private List<Acknowledgement> getAcknowledgements(StreamModel stream) {
+    return acknowledgementsByStream.computeIfAbsent(stream.getStreamId(), _ -> new ArrayList<>());
+  }
+}

@@ -1,0 +1,45 @@
+package io.rangelog.simulator.checker;
+
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Occurrence;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** I6: the valid occurrences of one producer and key have positions in send order. */
+final class SendOrderChecker {
+  private record TopicKey(Topic topic, String key) {}
+
+  private SendOrderChecker() {}
+
+  static void checkOccurrences(ClusterModel model) {
+    Map<TopicKey, Map<Long, SentRecord>> logs = new LinkedHashMap<>();
+    for (SentRecord record : model.getHistory().getRecords()) {
+      Occurrence occurrence = model.findValidOccurrence(record);
+      if (occurrence != null) {
+        logs.computeIfAbsent(new TopicKey(record.getTopic(), record.getKey()), _ -> new TreeMap<>())
+            .put(occurrence.position(), record);
+      }
+    }
+    logs.values().forEach(log -> checkKeyLog(log.values(), Property.I6));
+  }
+
+  /** A record whose send failed has left the pipeline, so it may be stored after later ones. */
+  static void checkKeyLog(Collection<SentRecord> log, Property property) {
+    Map<String, SentRecord> lastSentByProducer = new HashMap<>();
+    for (SentRecord record : log) {
+      SentRecord lastSent = lastSentByProducer.get(record.getProducerName());
+      if (lastSent == null || lastSent.getId() < record.getId()) {
+        lastSentByProducer.put(record.getProducerName(), record);
+      } else if (!record.hasFailedSend()) {
+        throw new Violation(property, "%s was sent before, but follows, %s", record, lastSent);
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.rangelog.simulator.cluster;
+
+import io.rangelog.broker.Broker;
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.BrokerRuntime;
+import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.ObservedStorage;
+import io.rangelog.simulator.observation.ShardObserver;
+import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.storage.LogStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The broker hosts of one run. Their storage and metadata report to the {@link ClusterModel}. */
+public final class SimulatedCluster {
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final ClusterModel model;
+  private final Scenario scenario;
+  private final ShardObserver shardObserver;
+  private final RandomGenerator random;
+  private final List<BrokerHost> brokers = new ArrayList<>();
+
+  public SimulatedCluster(
+      Scheduler scheduler, SimulatedNetwork network, ClusterModel model, Scenario scenario) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.model = model;
+    this.scenario = scenario;
+    this.shardObserver = new ShardObserver(model);
+    this.random = scheduler.splitRandom();
+  }
+
+  /** Starts a broker with the next ID on an empty disk. */
+  public void addBroker() {
+    SimulatedDisk disk = new SimulatedDisk(scheduler.splitRandom());
+    disk.setSyncDelayNanos(getSyncDelayNanos());
+    long skewNanos = random.nextLong(-scenario.maxClockSkewNanos(), scenario.maxClockSkewNanos());
+    brokers.add(new BrokerHost(this, scenario.createBrokerConfig(brokers.size()), disk, skewNanos));
+    brokers.getLast().start();
+  }
+
+  public List<BrokerHost> getBrokers() {
+    return brokers;
+  }
+
+  public BrokerHost getBroker(int brokerId) {
+    return brokers.get(brokerId);
+  }
+
+  /** Returns the fsync delay of a healthy disk. */
+  public long getSyncDelayNanos() {
+    return scenario.syncDelayNanos();
+  }
+
+  SimulatedProcess startProcess(BrokerConfig config, SimulatedDisk device, long clockOffsetNanos) {
+    int brokerId = config.cluster().brokerId();
+    SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
+    process.setWallClockOffsetNanos(clockOffsetNanos);
+    process.setMaxPassDelayNanos(scenario.maxPassDelayNanos());
+    Disk disk =
+        device.mount(
+            process.createLoop("disk"),
+            failure -> {
+              throw new IllegalStateException(
+                  "the disk of broker " + brokerId + " failed", failure);
+            });
+    BrokerRuntime runtime =
+        new BrokerRuntime(
+            process.createLoop("control"),
+            process.createLoop("data"),
+            IntStream.range(0, scenario.deliveryLoopCount())
+                .<EventLoop>mapToObj(index -> process.createLoop("delivery" + index))
+                .toList(),
+            network.attach(process),
+            disk);
+    Broker.start(
+        config,
+        runtime,
+        new ObservedStorage(
+            LogStorage.open(config.storage(), disk, runtime.dataLoop()), brokerId, model),
+        shard ->
+            shardObserver.observeShard(
+                brokerId, shard, new TopicShard(shard, config.coordinator())));
+    return process;
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs production brokers on simulated hosts, and starts, pauses and kills their processes. */
+package io.rangelog.simulator.cluster;

@@ -1,0 +1,251 @@
+package io.rangelog.simulator.fault;
+
+import io.rangelog.simulated.ConnectionInfo;
+import io.rangelog.simulated.FrameInterceptor;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.FaultKind;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.Workload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies single faults. Each undoes itself after its duration, and faults may overlap. */
+public final class Faults {
+  private static final long MAX_CLOCK_STEP_MILLIS = TimeUnit.HOURS.toMillis(6);
+
+  private record Link(String sourceHost, String destinationHost) {}
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final SimulatedCluster cluster;
+  private final List<ClientHost> clients;
+  private final History history;
+  private final RandomGenerator random;
+  private final Map<Object, Integer> holdCounts = new HashMap<>();
+  private final Set<Long> stalledConnectionIds = new HashSet<>();
+
+  public Faults(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      SimulatedCluster cluster,
+      List<ClientHost> clients,
+      History history) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.cluster = cluster;
+    this.clients = clients;
+    this.history = history;
+    this.random = scheduler.splitRandom();
+    network.setInterceptor(
+        frame ->
+            !stalledConnectionIds.isEmpty()
+                    && stalledConnectionIds.contains(frame.connection().id())
+                ? FrameInterceptor.Action.HOLD
+                : FrameInterceptor.Action.DELIVER);
+  }
+
+  /** Applies a fault to {@code target}, or to hosts around it, and returns its log entry. */
+  public Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
+    Scope scope = applyFault(kind, target, durationNanos);
+    long nowNanos = scheduler.getNowNanos();
+    Impairment impairment =
+        new Impairment(
+            kind.name(), scope.hosts(), scope.peerHosts(), nowNanos, nowNanos + durationNanos);
+    history.addImpairment(impairment);
+    return impairment;
+  }
+
+  /** The hosts of an {@link Impairment}. */
+  private record Scope(List<String> hosts, List<String> peerHosts) {
+    Scope(String host) {
+      this(List.of(host), List.of());
+    }
+  }
+
+  private Scope applyFault(FaultKind kind, BrokerHost target, long durationNanos) {
+    String host = target.getHost();
+    List<String> otherHosts = listHosts().stream().filter(other -> !other.equals(host)).toList();
+    return switch (kind) {
+      case CRASH -> stopBrokers(List.of(target), false, durationNanos);
+      case POWER_LOSS -> stopBrokers(List.of(target), true, durationNanos);
+      case LONG_OUTAGE -> stopBrokers(List.of(target), random.nextBoolean(), durationNanos);
+      case RACK_POWER_LOSS -> stopBrokers(findRack(target), true, durationNanos);
+      case CLUSTER_POWER_LOSS -> stopBrokers(cluster.getBrokers(), true, durationNanos);
+      case PAUSE -> pauseProcess(host, target.getProcess(), durationNanos);
+      case ISOLATION -> {
+        partitionHosts(List.of(host), otherHosts, durationNanos);
+        yield new Scope(host);
+      }
+      case PARTITION -> {
+        List<String> side = Draws.drawSubset(random, otherHosts);
+        List<String> rest = listHosts().stream().filter(other -> !side.contains(other)).toList();
+        yield partitionHosts(side, rest, durationNanos);
+      }
+      case PARTIAL_PARTITION ->
+          partitionHosts(List.of(host), Draws.drawSubset(random, otherHosts), durationNanos);
+      case ONE_WAY_PARTITION -> {
+        List<String> peers = Draws.drawSubset(random, otherHosts);
+        yield random.nextBoolean()
+            ? blockLinks(List.of(host), peers, durationNanos)
+            : blockLinks(peers, List.of(host), durationNanos);
+      }
+      case CONNECTION_RESET -> {
+        double probability = random.nextDouble();
+        network.resetConnections(
+            connection -> connection.involvesHost(host) && Draws.drawChance(random, probability));
+        yield new Scope(host);
+      }
+      case CONNECTION_STALL -> stallConnection(host, durationNanos);
+      case SLOW_DISK, HUNG_DISK -> impairDisk(target, kind == FaultKind.HUNG_DISK, durationNanos);
+      case CLOCK_STEP -> stepClock(target, durationNanos);
+      case CLIENT_CRASH -> stopClient(Draws.drawElement(random, clients), durationNanos);
+      case CLIENT_PAUSE -> {
+        ClientHost client = Draws.drawElement(random, clients);
+        yield pauseProcess(client.getHost(), client.getProcess(), durationNanos);
+      }
+    };
+  }
+
+  private List<String> listHosts() {
+    List<String> hosts = new ArrayList<>(List.of(Workload.PROBE_HOST));
+    cluster.getBrokers().forEach(broker -> hosts.add(broker.getHost()));
+    clients.forEach(client -> hosts.add(client.getHost()));
+    return hosts;
+  }
+
+  private List<BrokerHost> findRack(BrokerHost member) {
+    return cluster.getBrokers().stream()
+        .filter(broker -> broker.getRack().equals(member.getRack()))
+        .toList();
+  }
+
+  /** Runs {@code release} when this and all overlapping faults on {@code resource} have ended. */
+  private void holdResource(Object resource, long durationNanos, Runnable release) {
+    holdCounts.merge(resource, 1, Integer::sum);
+    scheduler.schedule(
+        durationNanos,
+        () -> {
+          if (holdCounts.merge(resource, -1, Integer::sum) == 0) {
+            release.run();
+          }
+        });
+  }
+
+  private Scope stopBrokers(List<BrokerHost> brokers, boolean powerLost, long durationNanos) {
+    for (BrokerHost broker : brokers) {
+      if (powerLost) {
+        broker.losePower();
+      } else {
+        broker.crash();
+      }
+      // Brokers that lost power together return one by one.
+      long downNanos = brokers.size() == 1 ? durationNanos : random.nextLong(durationNanos + 1);
+      holdResource(broker, downNanos, broker::start);
+    }
+    return new Scope(brokers.stream().map(BrokerHost::getHost).toList(), List.of());
+  }
+
+  private Scope stopClient(ClientHost client, long durationNanos) {
+    if (random.nextBoolean()) {
+      client.getProcess().crash();
+    } else {
+      client.getProcess().losePower();
+    }
+    holdResource(client, durationNanos, client::restart);
+    return new Scope(client.getHost());
+  }
+
+  private Scope pauseProcess(String host, @Nullable SimulatedProcess process, long durationNanos) {
+    if (process != null) {
+      process.pause();
+      holdResource(process, durationNanos, process::resume);
+    }
+    return new Scope(host);
+  }
+
+  private Scope partitionHosts(List<String> first, List<String> second, long durationNanos) {
+    blockLinks(second, first, durationNanos);
+    return blockLinks(first, second, durationNanos);
+  }
+
+  /** Blocks links. When they heal, their connections either deliver late or break. */
+  private Scope blockLinks(List<String> sources, List<String> destinations, long durationNanos) {
+    boolean breaksConnections = Draws.drawChance(random, 0.2);
+    for (String source : sources) {
+      for (String destination : destinations) {
+        network.blockLink(source, destination);
+        holdResource(
+            new Link(source, destination),
+            durationNanos,
+            () -> {
+              if (breaksConnections) {
+                network.resetConnections(
+                    connection ->
+                        connection.involvesHost(source) && connection.involvesHost(destination));
+              }
+              network.unblockLink(source, destination);
+            });
+      }
+    }
+    return new Scope(sources, destinations);
+  }
+
+  private Scope stallConnection(String host, long durationNanos) {
+    List<ConnectionInfo> connections =
+        network.listConnections().stream().filter(each -> each.involvesHost(host)).toList();
+    if (connections.isEmpty()) {
+      return new Scope(host);
+    }
+    ConnectionInfo connection = Draws.drawElement(random, connections);
+    stalledConnectionIds.add(connection.id());
+    holdResource(
+        connection,
+        durationNanos,
+        () -> {
+          stalledConnectionIds.remove(connection.id());
+          network.releaseHeldFrames();
+        });
+    return new Scope(List.of(connection.clientHost()), List.of(connection.serverHost()));
+  }
+
+  private Scope impairDisk(BrokerHost target, boolean hung, long durationNanos) {
+    SimulatedDisk disk = target.getDisk();
+    if (hung) {
+      disk.setHung(true);
+    } else {
+      disk.setSyncDelayNanos(Draws.drawNanos(random, 10, 1_500));
+    }
+    holdResource(
+        disk,
+        durationNanos,
+        () -> {
+          disk.setHung(false);
+          disk.setSyncDelayNanos(cluster.getSyncDelayNanos());
+        });
+    return new Scope(target.getHost());
+  }
+
+  private Scope stepClock(BrokerHost target, long durationNanos) {
+    long stepNanos =
+        Draws.drawNanos(random, 10, MAX_CLOCK_STEP_MILLIS) * (random.nextBoolean() ? 1 : -1);
+    target.stepClock(stepNanos);
+    scheduler.schedule(durationNanos, () -> target.stepClock(-stepNanos));
+    // A wrong wall clock excuses no delay.
+    return new Scope(List.of(), List.of());
+  }
+}

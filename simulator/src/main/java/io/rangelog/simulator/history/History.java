@@ -1,0 +1,52 @@
+package io.rangelog.simulator.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The complete client-side history of one run. Times are virtual nanoseconds. */
+public final class History {
+  /** The time of an event that has not happened. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private final List<SentRecord> records = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+  private final List<Impairment> impairments = new ArrayList<>();
+
+  /** Creates a record with the next ID. Records of one producer must be created in send order. */
+  public SentRecord createRecord(Topic topic, String producerName, String key, int valueBytes) {
+    SentRecord record = new SentRecord(records.size(), topic, producerName, key, valueBytes);
+    records.add(record);
+    return record;
+  }
+
+  public Read createRead(Topic topic, String name, Read.Start start, long nowNanos) {
+    Read read = new Read(topic, name, start, nowNanos);
+    reads.add(read);
+    return read;
+  }
+
+  public void addImpairment(Impairment impairment) {
+    impairments.add(impairment);
+  }
+
+  /** Returns the record whose value starts at {@code offset}. */
+  public SentRecord getRecordByValue(byte[] array, int offset, int length) {
+    int id = SentRecord.parseId(array, offset, length);
+    if (id < 0 || id >= records.size()) {
+      throw new Violation(Property.P5, "a value of %d bytes with ID %d was never sent", length, id);
+    }
+    return records.get(id);
+  }
+
+  public List<SentRecord> getRecords() {
+    return records;
+  }
+
+  public List<Read> getReads() {
+    return reads;
+  }
+
+  public List<Impairment> getImpairments() {
+    return impairments;
+  }
+}

@@ -1,0 +1,135 @@
+package io.rangelog.simulator.history;
+
+import io.rangelog.protocol.Hashes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One logical record, with every call that sent it. Its value starts with its ID. */
+public final class SentRecord {
+  /** How a send call ended. */
+  public enum Outcome {
+    /** No answer yet, or the client process ended first. */
+    UNRESOLVED,
+    APPENDED,
+    DUPLICATE,
+    /** Failed, and this call certainly stored nothing. */
+    NOT_STORED,
+    /** Failed, and the record may be stored. */
+    UNKNOWN,
+    STALE_SEQUENCE;
+
+    public boolean isAcknowledgement() {
+      return this == APPENDED || this == DUPLICATE;
+    }
+
+    public boolean isFailure() {
+      return this != UNRESOLVED && !isAcknowledgement();
+    }
+  }
+
+  /** One send call. */
+  public record Send(long startNanos, long endNanos, Outcome outcome) {}
+
+  private final int id;
+  private final Topic topic;
+  private final String producerName;
+  private final String key;
+  private final long keyHash;
+  private final int valueBytes;
+  private final List<Send> sends = new ArrayList<>(1);
+  private long acknowledgedNanos = History.NEVER;
+
+  SentRecord(int id, Topic topic, String producerName, String key, int valueBytes) {
+    this.id = id;
+    this.topic = topic;
+    this.producerName = producerName;
+    this.key = key;
+    this.keyHash = Hashes.hashKey(encodeKey());
+    this.valueBytes = Math.max(Integer.BYTES, valueBytes);
+  }
+
+  /** Returns the ID at the start of a value, or -1 if the value is too short. */
+  public static int parseId(byte[] array, int offset, int length) {
+    return length < Integer.BYTES ? -1 : ByteBuffer.wrap(array).getInt(offset);
+  }
+
+  public byte[] encodeKey() {
+    return key.getBytes(StandardCharsets.UTF_8);
+  }
+
+  public byte[] encodeValue() {
+    byte[] value = new byte[valueBytes];
+    for (int i = Integer.BYTES; i < valueBytes; i++) {
+      value[i] = (byte) (id + i);
+    }
+    ByteBuffer.wrap(value).putInt(id);
+    return value;
+  }
+
+  /** Records the start of a send call, and returns its index for {@link #finishSend}. */
+  public int startSend(long nowNanos) {
+    sends.add(new Send(nowNanos, History.NEVER, Outcome.UNRESOLVED));
+    return sends.size() - 1;
+  }
+
+  public void finishSend(int sendIndex, long nowNanos, Outcome outcome) {
+    sends.set(sendIndex, new Send(sends.get(sendIndex).startNanos(), nowNanos, outcome));
+    if (outcome.isAcknowledgement()) {
+      acknowledgedNanos = Math.min(acknowledgedNanos, nowNanos);
+    }
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public Topic getTopic() {
+    return topic;
+  }
+
+  public String getProducerName() {
+    return producerName;
+  }
+
+  public String getKey() {
+    return key;
+  }
+
+  public long getKeyHash() {
+    return keyHash;
+  }
+
+  public List<Send> getSends() {
+    return sends;
+  }
+
+  public long getFirstSendNanos() {
+    return sends.isEmpty() ? History.NEVER : sends.getFirst().startNanos();
+  }
+
+  /** Returns the time of the first acknowledgement, or {@link History#NEVER}. */
+  public long getAcknowledgedNanos() {
+    return acknowledgedNanos;
+  }
+
+  public boolean isAcknowledged() {
+    return acknowledgedNanos != History.NEVER;
+  }
+
+  public boolean hasFailedSend() {
+    return sends.stream().anyMatch(send -> send.outcome().isFailure());
+  }
+
+  /** Returns whether the record can be older than retention at {@code nowNanos}. */
+  public boolean mayBeExpired(long nowNanos) {
+    return nowNanos - getFirstSendNanos() >= topic.retentionNanos();
+  }
+
+  @Override
+  public String toString() {
+    return "record %d (topic %s, key %s, hash %016x, producer %s, sends %s)"
+        .formatted(id, topic.name(), key, keyHash, producerName, sends);
+  }
+}

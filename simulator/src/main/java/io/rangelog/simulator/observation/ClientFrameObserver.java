@@ -1,0 +1,177 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.FrameObserver;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
+import io.rangelog.simulator.observation.ClusterListener.Subscription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Follows each produce and consume connection from the broker's side, and publishes its answers.
+ */
+public final class ClientFrameObserver implements FrameObserver {
+  private record StreamPosition(long streamId, long position) {}
+
+  private record Barrier(long topicId, long requestedNanos) {}
+
+  private static final class ConnectionState {
+    final List<SentRecord> recordsBySerialNumber = new ArrayList<>();
+    final IntervalMap<StreamPosition> subscriptions = new IntervalMap<>();
+    final Map<Long, Barrier> barriersByRequestId = new HashMap<>();
+  }
+
+  private final ClusterModel model;
+  private final Map<Long, ConnectionState> connections = new HashMap<>();
+
+  public ClientFrameObserver(ClusterModel model) {
+    this.model = model;
+  }
+
+  @Override
+  public void onDeliver(Frame frame) {
+    switch (frame.type()) {
+      case PRODUCE -> recordProduce(frame);
+      case SUBSCRIBE -> recordSubscribe(frame);
+      case BARRIER_REQUEST -> {
+        BarrierRequest request = Messages.parse(BarrierRequest.parser(), frame.payload());
+        getState(frame)
+            .barriersByRequestId
+            .put(request.getRequestId(), new Barrier(request.getTopicId(), model.getNowNanos()));
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onSend(Frame frame) {
+    switch (frame.type()) {
+      case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
+      case DELIVERY -> publishDelivery(frame);
+      case BARRIER_RESPONSE -> publishBarrier(frame);
+      case REDIRECT -> {
+        Redirect redirect = Messages.parse(Redirect.parser(), frame.payload());
+        getState(frame).subscriptions.put(IntervalSet.fromProto(redirect.getIntervalsList()), null);
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onMalformedFrame(Frame frame, MalformedDataException exception) {
+    Violation violation =
+        new Violation(
+            Property.WELL_FORMED,
+            "%s rejected a %s frame from %s: %s",
+            frame.getDestinationHost(),
+            frame.type(),
+            frame.getSourceHost(),
+            exception);
+    violation.initCause(exception);
+    throw violation;
+  }
+
+  private ConnectionState getState(Frame frame) {
+    return connections.computeIfAbsent(frame.connection().id(), _ -> new ConnectionState());
+  }
+
+  private void recordProduce(Frame frame) {
+    List<SentRecord> records = getState(frame).recordsBySerialNumber;
+    ProduceRequest request = new ProduceRequest(frame.payload());
+    while (request.hasNextSection()) {
+      request.readSection();
+      while (request.readRecord()) {
+        records.add(model.resolveRecord(request.getRecord()));
+      }
+    }
+  }
+
+  private void recordSubscribe(Frame frame) {
+    Subscribe subscribe = Messages.parse(Subscribe.parser(), frame.payload());
+    for (IntervalPosition entry : subscribe.getPositionsList()) {
+      getState(frame)
+          .subscriptions
+          .put(
+              HashInterval.fromProto(entry.getInterval()),
+              new StreamPosition(subscribe.getStreamId(), entry.getPosition()));
+    }
+  }
+
+  private void publishOutcomes(Frame frame) {
+    int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
+    List<SentRecord> records = getState(frame).recordsBySerialNumber;
+    WireReader reader = new WireReader(frame.payload());
+    ProduceOutcome outcome = ProduceOutcome.read(reader);
+    SpanSet serialNumbers = SpanSet.read(reader);
+    for (int span = 0; span < serialNumbers.getSpanCount(); span++) {
+      for (long serial = serialNumbers.getFirst(span);
+          serial <= serialNumbers.getLast(span);
+          serial++) {
+        SentRecord record = records.get(Math.toIntExact(serial));
+        model.publish(listener -> listener.onOutcome(brokerId, record, outcome));
+      }
+    }
+  }
+
+  private void publishDelivery(Frame frame) {
+    int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
+    IntervalMap<StreamPosition> state = getState(frame).subscriptions;
+    Delivery delivery = new Delivery(frame.payload());
+    long throughPosition = delivery.getThroughPosition();
+    if (!state.findIntervals(_ -> true).containsAll(delivery.getIntervals())) {
+      throw new Violation(
+          Property.I7,
+          "broker %d delivered intervals %s, but the subscriptions are %s",
+          brokerId,
+          delivery.getIntervals(),
+          state);
+    }
+    List<Subscription> subscriptions = new ArrayList<>();
+    for (HashInterval interval : delivery.getIntervals()) {
+      for (IntervalMap.Entry<StreamPosition> entry : state.getEntries(interval)) {
+        long streamId = entry.value().streamId();
+        subscriptions.add(new Subscription(entry.interval(), streamId, entry.value().position()));
+        state.put(entry.interval(), new StreamPosition(streamId, throughPosition));
+      }
+    }
+    List<DeliveredRecord> records = new ArrayList<>();
+    while (delivery.readRecord()) {
+      SentRecord record = model.resolveRecord(delivery.getRecord());
+      records.add(new DeliveredRecord(record, delivery.getPosition()));
+    }
+    model.publish(
+        listener -> listener.onDelivery(brokerId, subscriptions, throughPosition, records));
+  }
+
+  private void publishBarrier(Frame frame) {
+    BarrierResponse response = Messages.parse(BarrierResponse.parser(), frame.payload());
+    Barrier barrier =
+        Objects.requireNonNull(getState(frame).barriersByRequestId.get(response.getRequestId()));
+    IntervalSet intervals = IntervalSet.fromProto(response.getIntervalsList());
+    model.publish(
+        listener ->
+            listener.onBarrier(
+                barrier.topicId(), intervals, response.getPosition(), barrier.requestedNanos()));
+  }
+}

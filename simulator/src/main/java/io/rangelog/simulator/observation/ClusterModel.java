@@ -1,0 +1,212 @@
+package io.rangelog.simulator.observation;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.storage.RecoveredStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The global state that no single broker has: committed metadata, and every copy of every block.
+ */
+public final class ClusterModel {
+  private final History history;
+  private final LongSupplier clock;
+  private final List<ClusterListener> listeners = new ArrayList<>();
+  private final Map<Long, TopicView> topics = new LinkedHashMap<>();
+  private final Map<Long, StreamModel> streams = new LinkedHashMap<>();
+  private final Map<SentRecord, List<Occurrence>> occurrences = new HashMap<>();
+
+  public ClusterModel(History history, LongSupplier clock) {
+    this.history = history;
+    this.clock = clock;
+  }
+
+  public void addListener(ClusterListener listener) {
+    listeners.add(listener);
+  }
+
+  public void publish(Consumer<ClusterListener> event) {
+    for (int i = 0; i < listeners.size(); i++) {
+      event.accept(listeners.get(i));
+    }
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public long getNowNanos() {
+    return clock.getAsLong();
+  }
+
+  public Collection<TopicView> getTopics() {
+    return topics.values();
+  }
+
+  public TopicView getTopic(long topicId) {
+    return Objects.requireNonNull(topics.get(topicId), "topic is not in committed metadata");
+  }
+
+  public Collection<StreamModel> getStreams() {
+    return streams.values();
+  }
+
+  public List<StreamModel> findStreams(long topicId) {
+    return streams.values().stream().filter(stream -> stream.getTopicId() == topicId).toList();
+  }
+
+  public StreamModel getStream(long streamId) {
+    StreamModel stream = streams.get(streamId);
+    if (stream == null) {
+      throw new Violation(Property.I1, "stream %d is in use but was never committed", streamId);
+    }
+    return stream;
+  }
+
+  public List<Occurrence> getOccurrences(SentRecord record) {
+    return occurrences.getOrDefault(record, List.of());
+  }
+
+  public @Nullable Occurrence findValidOccurrence(SentRecord record) {
+    for (Occurrence occurrence : getOccurrences(record)) {
+      if (occurrence.isValid()) {
+        return occurrence;
+      }
+    }
+    return null;
+  }
+
+  /** Takes the topic's state after the newest committed command. */
+  public void updateTopic(TopicView topic) {
+    TopicView previous = topics.put(topic.topicId(), topic);
+    if (topic.equals(previous)) {
+      return;
+    }
+    List<Consumer<ClusterListener>> events = new ArrayList<>();
+    for (TopicView.Stream metadata : topic.streams()) {
+      StreamModel stream =
+          streams.computeIfAbsent(
+              metadata.streamId(), _ -> new StreamModel(topic.topicId(), metadata));
+      TopicView.Stream previousMetadata = stream.getMetadata();
+      if (!metadata.equals(previousMetadata)) {
+        stream.setMetadata(metadata);
+        events.add(listener -> listener.onStreamChange(stream, previousMetadata));
+      }
+    }
+    Set<Long> listedIds =
+        topic.streams().stream().map(TopicView.Stream::streamId).collect(Collectors.toSet());
+    for (StreamModel stream : findStreams(topic.topicId())) {
+      if (!stream.isRemoved() && !listedIds.contains(stream.getStreamId())) {
+        stream.markRemoved();
+        events.add(listener -> listener.onStreamRemoval(stream));
+      }
+    }
+    events.forEach(this::publish);
+    publish(listener -> listener.onTopicChange(topic));
+  }
+
+  public void recordCommand(int coordinatorId, int targetBrokerId, StreamCommand command) {
+    if (command.hasFence()) {
+      getStream(command.getStream().getStreamId()).markFenced(getNowNanos());
+    }
+    publish(listener -> listener.onCommand(coordinatorId, targetBrokerId, command));
+  }
+
+  public void recordAppend(int brokerId, Block encoded) {
+    StreamModel stream = getStream(encoded.getStreamId());
+    long contentHash =
+        Hashing.xxh3_64()
+            .hashBytesToLong(encoded.getArray(), encoded.getOffset(), encoded.getSizeBytes());
+    Map.Entry<Long, BlockModel> known =
+        stream.getBlocksByLastPosition().higherEntry(encoded.getPreviousPosition());
+    if (known != null && known.getValue().contentHash() != contentHash) {
+      throw new Violation(
+          Property.REPLICA_AGREEMENT,
+          "broker %d appended a second, different block after position %d of %s",
+          brokerId,
+          encoded.getPreviousPosition(),
+          stream);
+    }
+    BlockModel block = known != null ? known.getValue() : addBlock(stream, encoded, contentHash);
+    stream.getCopy(brokerId).appendedPosition = block.lastPosition();
+    if (known == null) {
+      publish(listener -> listener.onNewBlock(brokerId, stream, block));
+    }
+    publish(listener -> listener.onAppend(brokerId, stream, block));
+  }
+
+  public void recordDurable(int brokerId, long streamId, long position) {
+    StreamModel.Copy copy = getStream(streamId).getCopy(brokerId);
+    // The stream may have been deleted since the sync call.
+    copy.durablePosition = Math.min(position, copy.appendedPosition);
+    copy.maxDurablePosition = Math.max(copy.maxDurablePosition, position);
+  }
+
+  public void recordDelete(int brokerId, long streamId) {
+    StreamModel stream = getStream(streamId);
+    publish(listener -> listener.onDelete(brokerId, stream));
+    stream.getCopy(brokerId).appendedPosition = 0;
+    stream.getCopy(brokerId).durablePosition = 0;
+  }
+
+  /** Takes what a restarted broker found on its disk. */
+  public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
+    Map<Long, Long> positions =
+        recoveredStreams.stream()
+            .collect(Collectors.toMap(RecoveredStream::streamId, RecoveredStream::lastPosition));
+    for (StreamModel stream : streams.values()) {
+      long position = positions.getOrDefault(stream.getStreamId(), 0L);
+      if (position < stream.getDurablePosition(brokerId)) {
+        publish(listener -> listener.onDurableSuffixLost(brokerId, stream, position));
+      }
+      stream.getCopy(brokerId).appendedPosition = position;
+      recordDurable(brokerId, stream.getStreamId(), position);
+    }
+  }
+
+  private BlockModel addBlock(StreamModel stream, Block encoded, long contentHash) {
+    List<Occurrence> blockOccurrences = new ArrayList<>();
+    RecordView view = new RecordView();
+    for (int index = 0; index < encoded.getRecordCount(); index++) {
+      int offset = encoded.getRecordOffset(index);
+      view.read(
+          new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
+      SentRecord record = resolveRecord(view);
+      Occurrence occurrence = new Occurrence(record, stream, encoded.getRecordPosition(index));
+      blockOccurrences.add(occurrence);
+      occurrences.computeIfAbsent(record, _ -> new ArrayList<>(1)).add(occurrence);
+    }
+    BlockModel block =
+        new BlockModel(
+            encoded.getPreviousPosition(),
+            encoded.getLastPosition(),
+            getNowNanos(),
+            contentHash,
+            blockOccurrences,
+            encoded.readMarkers());
+    stream.getBlocksByLastPosition().put(block.lastPosition(), block);
+    return block;
+  }
+
+  SentRecord resolveRecord(RecordView view) {
+    return history.getRecordByValue(view.getArray(), view.getValueOffset(), view.getValueLength());
+  }
+}

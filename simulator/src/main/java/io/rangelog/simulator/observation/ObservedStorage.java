@@ -1,0 +1,139 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.DamageListener;
+import io.rangelog.storage.RecoveredStream;
+import io.rangelog.storage.StateLog;
+import io.rangelog.storage.Storage;
+import io.rangelog.storage.Verification;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards to a broker's storage, and reports appends, syncs and deletions to the model. */
+public final class ObservedStorage implements Storage {
+  private final Storage delegate;
+  private final int brokerId;
+  private final ClusterModel model;
+  private Map<Long, Long> unsyncedPositions = new LinkedHashMap<>();
+
+  public ObservedStorage(Storage delegate, int brokerId, ClusterModel model) {
+    this.delegate = delegate;
+    this.brokerId = brokerId;
+    this.model = model;
+    model.recordRecovery(brokerId, delegate.getRecoveredStreams());
+  }
+
+  @Override
+  public void append(Block block) {
+    model.recordAppend(brokerId, block);
+    unsyncedPositions.put(block.getStreamId(), block.getLastPosition());
+    delegate.append(block);
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    Map<Long, Long> positions = unsyncedPositions;
+    unsyncedPositions = new LinkedHashMap<>();
+    delegate.sync(
+        () -> {
+          positions.forEach(
+              (streamId, position) -> model.recordDurable(brokerId, streamId, position));
+          callback.run();
+        });
+  }
+
+  @Override
+  public void deleteStream(long streamId) {
+    model.recordDelete(brokerId, streamId);
+    unsyncedPositions.remove(streamId);
+    delegate.deleteStream(streamId);
+  }
+
+  @Override
+  public long getDiskId() {
+    return delegate.getDiskId();
+  }
+
+  @Override
+  public boolean isNewDisk() {
+    return delegate.isNewDisk();
+  }
+
+  @Override
+  public long getSyncCounter() {
+    return delegate.getSyncCounter();
+  }
+
+  @Override
+  public long getWriteDelayNanos() {
+    return delegate.getWriteDelayNanos();
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return delegate.getUnsyncedBytes();
+  }
+
+  @Override
+  public List<RecoveredStream> getRecoveredStreams() {
+    return delegate.getRecoveredStreams();
+  }
+
+  @Override
+  public void putStreamMetadata(long streamId, byte[] metadata) {
+    delegate.putStreamMetadata(streamId, metadata);
+  }
+
+  @Override
+  public void releaseStream(long streamId) {
+    delegate.releaseStream(streamId);
+  }
+
+  @Override
+  public @Nullable List<Block> readCached(
+      long streamId, long afterPosition, long throughPosition, int maxBytes) {
+    return delegate.readCached(streamId, afterPosition, throughPosition, maxBytes);
+  }
+
+  @Override
+  public void read(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      EventLoop loop,
+      Consumer<List<Block>> callback) {
+    delegate.read(streamId, afterPosition, throughPosition, maxBytes, loop, callback);
+  }
+
+  @Override
+  public void setDamageListener(DamageListener listener) {
+    delegate.setDamageListener(listener);
+  }
+
+  @Override
+  public void verify(long streamId, BlockBoundary start, Consumer<Verification> callback) {
+    delegate.verify(streamId, start, callback);
+  }
+
+  @Override
+  public void overwriteBlocks(
+      long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+    delegate.overwriteBlocks(streamId, start, blocks, onDurable);
+  }
+
+  @Override
+  public List<String> getRecoveredStateLogNames() {
+    return delegate.getRecoveredStateLogNames();
+  }
+
+  @Override
+  public StateLog openStateLog(String name, EventLoop loop) {
+    return delegate.openStateLog(name, loop);
+  }
+}

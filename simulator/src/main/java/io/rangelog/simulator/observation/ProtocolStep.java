@@ -1,0 +1,51 @@
+package io.rangelog.simulator.observation;
+
+/** An observable step of the protocols. Campaigns count all steps, and faults wait for triggers. */
+public enum ProtocolStep {
+  PREPARE_COMMAND(true),
+  END_MARKER(true),
+  OPEN_MARKER(true),
+  SPLIT_MARKER(true),
+  MERGE_MARKER(true),
+  BARRIER_MARKER(true),
+  COMPLETION_REPORT(true),
+  SEAL_APPLIED(true),
+  FENCE_COMMAND(true),
+  FENCED_REPORT(true),
+  COPY_COMMAND(true),
+  STREAM_CLOSED(true),
+  RECORD_BLOCK(true),
+  TRANSFER_REQUEST(true),
+  PRODUCE_REJECTION(true),
+  COORDINATOR_START(true),
+  RAFT_MEMBERSHIP_CHANGE(true),
+  STREAM_REMOVED(true),
+  RAFT_SNAPSHOT_CHUNK(false),
+  RAFT_LEADERSHIP_TRANSFER(false),
+  SNAPSHOT_RESTORE(false),
+  LEADER_SUSPECTED_REPORT(false),
+  UNKNOWN_REPORT(false),
+  INCOMPLETE_REPORT(false),
+  REPLICAS_REPAIRED(false),
+  /** A closed stream has a block above its end, which therefore does not count. */
+  BLOCK_ABOVE_CLOSED_END(false),
+  /** Recovery sealed a segment at its start, above the stream's recovered end. */
+  RUN_ABOVE_CLOSED_END(false),
+  /** A record was appended again because an earlier occurrence was cut off. */
+  RECORD_REAPPENDED(false),
+  DUPLICATE_OUTCOME(false),
+  STALE_SEQUENCE_OUTCOME(false),
+  OWNERSHIP_REDIRECT(false),
+  REPLICA_REDIRECT(false),
+  CURSOR_EXPIRED(false);
+
+  private final boolean trigger;
+
+  ProtocolStep(boolean trigger) {
+    this.trigger = trigger;
+  }
+
+  public boolean isTrigger() {
+    return trigger;
+  }
+}

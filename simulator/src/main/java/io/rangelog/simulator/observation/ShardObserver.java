@@ -1,0 +1,110 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Wraps the topic shards of all brokers. The first member to apply a command updates the model, and
+ * every other member must apply the same command at that index.
+ */
+public final class ShardObserver {
+  private final ClusterModel model;
+  private final Map<Integer, List<byte[]>> commandsByShard = new HashMap<>();
+
+  public ShardObserver(ClusterModel model) {
+    this.model = model;
+  }
+
+  public ShardStateMachine<?> observeShard(int brokerId, int shard, TopicShard topicShard) {
+    return new ObservedShard<>(
+        brokerId, shard, topicShard, () -> TopicViews.copyTopics(topicShard));
+  }
+
+  /** Forwards to one member's state machine. Its snapshots carry the count of applied commands. */
+  final class ObservedShard<R> implements ShardStateMachine<R> {
+    private final int brokerId;
+    private final int shard;
+    private final ShardStateMachine<R> delegate;
+    private final Supplier<List<TopicView>> topics;
+    private final List<byte[]> committedCommands;
+    private int appliedCount;
+
+    ObservedShard(
+        int brokerId, int shard, ShardStateMachine<R> delegate, Supplier<List<TopicView>> topics) {
+      this.brokerId = brokerId;
+      this.shard = shard;
+      this.delegate = delegate;
+      this.topics = topics;
+      this.committedCommands = commandsByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+    }
+
+    @Override
+    public R apply(byte[] command) {
+      R result = delegate.apply(command);
+      if (appliedCount == committedCommands.size()) {
+        committedCommands.add(command.clone());
+        topics.get().forEach(model::updateTopic);
+      } else if (!Arrays.equals(committedCommands.get(appliedCount), command)) {
+        throw new Violation(
+            Property.REPLICA_AGREEMENT,
+            "broker %d applied a different command at index %d of shard %d",
+            brokerId,
+            appliedCount,
+            shard);
+      }
+      appliedCount++;
+      return result;
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return new WireWriter()
+          .writeInt(appliedCount)
+          .writeBytes(delegate.createSnapshot())
+          .toByteArray();
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+      appliedCount = new WireReader(snapshot).readInt();
+      delegate.restoreSnapshot(Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length));
+      model.publish(listener -> listener.onSnapshotRestore(brokerId, shard));
+    }
+
+    @Override
+    public ShardCoordinator startCoordinator(ShardContext<R> context) {
+      checkState();
+      model.publish(listener -> listener.onCoordinatorStart(brokerId, shard));
+      return ObservedCoordinator.start(model, brokerId, delegate, context);
+    }
+
+    /** Detects a snapshot or a command that gives different results on different members. */
+    private void checkState() {
+      if (appliedCount < committedCommands.size()) {
+        return;
+      }
+      for (TopicView topic : topics.get()) {
+        if (!topic.equals(model.getTopic(topic.topicId()))) {
+          throw new Violation(
+              Property.REPLICA_AGREEMENT,
+              "broker %d has %s instead of %s",
+              brokerId,
+              topic,
+              model.getTopic(topic.topicId()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.simulator.history.History;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** All that is known about one stream. It keeps its blocks and tiles after metadata removes it. */
+public final class StreamModel {
+  /** The progress of one broker's copy. */
+  static final class Copy {
+    long appendedPosition;
+    long durablePosition;
+    long maxDurablePosition;
+  }
+
+  private final long topicId;
+  private final List<Integer> initialBrokerIds;
+  private final NavigableMap<Long, BlockModel> blocksByLastPosition = new TreeMap<>();
+  private final Map<Integer, Copy> copies = new TreeMap<>();
+  private TopicView.Stream metadata;
+  private long firstFenceNanos = History.NEVER;
+  private boolean removed;
+
+  StreamModel(long topicId, TopicView.Stream metadata) {
+    this.topicId = topicId;
+    this.initialBrokerIds = metadata.brokerIds();
+    this.metadata = metadata;
+  }
+
+  public long getStreamId() {
+    return metadata.streamId();
+  }
+
+  public long getTopicId() {
+    return topicId;
+  }
+
+  /** Returns the replicas at creation, the leader first. */
+  public List<Integer> getInitialBrokerIds() {
+    return initialBrokerIds;
+  }
+
+  public TopicView.Stream getMetadata() {
+    return metadata;
+  }
+
+  void setMetadata(TopicView.Stream metadata) {
+    this.metadata = metadata;
+  }
+
+  public long getEndPosition() {
+    return metadata.endPosition();
+  }
+
+  public boolean isClosed() {
+    return getEndPosition() != Tile.OPEN_END;
+  }
+
+  public boolean isRemoved() {
+    return removed;
+  }
+
+  void markRemoved() {
+    removed = true;
+  }
+
+  /** Returns when a coordinator first sent a fence, or {@link History#NEVER}. */
+  public long getFirstFenceNanos() {
+    return firstFenceNanos;
+  }
+
+  void markFenced(long nowNanos) {
+    firstFenceNanos = Math.min(firstFenceNanos, nowNanos);
+  }
+
+  NavigableMap<Long, BlockModel> getBlocksByLastPosition() {
+    return blocksByLastPosition;
+  }
+
+  Copy getCopy(int brokerId) {
+    return copies.computeIfAbsent(brokerId, _ -> new Copy());
+  }
+
+  /** Returns the highest position that the broker holds, or held before it deleted its copy. */
+  public long getMaxAppendedPosition(int brokerId) {
+    Copy copy = getCopy(brokerId);
+    return Math.max(copy.appendedPosition, copy.maxDurablePosition);
+  }
+
+  public long getDurablePosition(int brokerId) {
+    return getCopy(brokerId).durablePosition;
+  }
+
+  public int getMajoritySize() {
+    return initialBrokerIds.size() / 2 + 1;
+  }
+
+  /** Returns the highest position that a majority has ever held durably. */
+  public long computeMajorityPosition() {
+    long result = 0;
+    for (Copy candidate : copies.values()) {
+      int holderCount = 0;
+      for (Copy copy : copies.values()) {
+        holderCount += copy.maxDurablePosition >= candidate.maxDurablePosition ? 1 : 0;
+      }
+      if (holderCount >= getMajoritySize()) {
+        result = Math.max(result, candidate.maxDurablePosition);
+      }
+    }
+    return result;
+  }
+
+  public Collection<BlockModel> getBlocksAfter(long position) {
+    return blocksByLastPosition.tailMap(position, false).values();
+  }
+
+  /** Returns the occurrences in {@code interval} and (afterPosition, throughPosition], in order. */
+  public List<Occurrence> findOccurrences(
+      HashInterval interval, long afterPosition, long throughPosition) {
+    List<Occurrence> result = new ArrayList<>();
+    for (BlockModel block : getBlocksAfter(afterPosition)) {
+      if (block.previousPosition() >= throughPosition) {
+        break;
+      }
+      for (Occurrence occurrence : block.occurrences()) {
+        if (occurrence.position() > afterPosition
+            && occurrence.position() <= throughPosition
+            && interval.contains(occurrence.record().getKeyHash())) {
+          result.add(occurrence);
+        }
+      }
+    }
+    return result;
+  }
+
+  public boolean owns(long hash, long position) {
+    List<Tile> tiles = metadata.tiles();
+    for (int i = tiles.size() - 1; i >= 0; i--) {
+      if (tiles.get(i).contains(hash, position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the tiles cover all of {@code interval} in (afterPosition, throughPosition].
+   */
+  public boolean owns(HashInterval interval, long afterPosition, long throughPosition) {
+    List<Tile> tiles = new ArrayList<>();
+    for (Tile tile : metadata.tiles()) {
+      if (tile.endPosition() > afterPosition && tile.interval().overlaps(interval)) {
+        tiles.add(tile);
+      }
+    }
+    tiles.sort(Comparator.comparingLong(Tile::startPosition));
+    IntervalMap<Long> coveredThrough = new IntervalMap<>();
+    coveredThrough.put(interval, afterPosition);
+    for (Tile tile : tiles) {
+      coveredThrough.update(
+          tile.interval().intersect(interval),
+          afterPosition,
+          position ->
+              position >= tile.startPosition() ? Math.max(position, tile.endPosition()) : position);
+    }
+    return coveredThrough.findIntervals(position -> position < throughPosition).isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "stream %d on brokers %s".formatted(getStreamId(), metadata.brokerIds());
+  }
+}

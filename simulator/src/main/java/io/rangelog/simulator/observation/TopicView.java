@@ -1,0 +1,26 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+
+/**
+ * An immutable copy of one topic's committed metadata.
+ *
+ * @param ranges in hash order
+ */
+public record TopicView(
+    long topicId,
+    String name,
+    long retentionNanos,
+    List<HashInterval> ranges,
+    List<Stream> streams,
+    int pendingOperationCount) {
+
+  /**
+   * A stream that metadata still lists.
+   *
+   * @param endPosition {@link Tile#OPEN_END} until the stream is closed
+   */
+  public record Stream(
+      long streamId, List<Integer> brokerIds, long endPosition, List<Tile> tiles) {}
+}

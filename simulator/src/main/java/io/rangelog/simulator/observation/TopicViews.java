@@ -1,0 +1,56 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.IntervalMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Copies a shard's mutable metadata into {@link TopicView}s. */
+final class TopicViews {
+  private TopicViews() {}
+
+  static List<TopicView> copyTopics(TopicShard shard) {
+    return shard.getMetadata().getTopics().stream().map(TopicViews::copyTopic).toList();
+  }
+
+  private static TopicView copyTopic(Topic topic) {
+    List<TopicView.Stream> streams = new ArrayList<>();
+    for (ClosedStream stream : topic.getClosedStreams()) {
+      streams.add(
+          new TopicView.Stream(
+              stream.streamId(),
+              ReplicaId.getBrokerIds(stream.replicas()),
+              stream.endPosition(),
+              copyRuns(stream.runs())));
+    }
+    for (OpenStream stream : topic.getOpenStreams()) {
+      List<Tile> tiles = copyRuns(stream.getSealedRuns());
+      for (IntervalMap.Entry<Long> start : stream.getOwnershipStarts()) {
+        tiles.add(new Tile(stream.getStreamId(), start.interval(), start.value(), Tile.OPEN_END));
+      }
+      streams.add(
+          new TopicView.Stream(stream.getStreamId(), stream.getBrokerIds(), Tile.OPEN_END, tiles));
+    }
+    return new TopicView(
+        topic.getTopicId(),
+        topic.getName(),
+        topic.getRetentionNanos(),
+        topic.getRanges().stream().map(Range::interval).toList(),
+        streams,
+        topic.getPendingOperations().size());
+  }
+
+  private static List<Tile> copyRuns(List<Run> runs) {
+    List<Tile> tiles = new ArrayList<>();
+    for (Run run : runs) {
+      tiles.add(new Tile(run.streamId(), run.interval(), run.startPosition(), run.endPosition()));
+    }
+    return tiles;
+  }
+}

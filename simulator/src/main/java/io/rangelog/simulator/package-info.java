@@ -1,0 +1,5 @@
+/**
+ * Runs the production brokers and clients on one thread from one seed, injects faults, requires
+ * convergence, and checks the promises and invariants. See {@code docs/simulation.md}.
+ */
+package io.rangelog.simulator;

@@ -1,0 +1,39 @@
+package io.rangelog.simulator.scenario;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Which faults a run injects, and how densely. Each run enables only some kinds, because one kind
+ * can mask another.
+ *
+ * @param maxGapNanos upper bound of the time from one fault to the next
+ * @param maxDurationNanos upper bound of the duration of a fault other than a long outage
+ * @param serial whether the cluster gets time to recover from each fault before the next one
+ * @param triggerProbability probability that a fault waits for a protocol step
+ * @param duringFormation whether faults start before the topics exist
+ */
+public record FaultPlan(
+    List<FaultKind> kinds,
+    long maxGapNanos,
+    long maxDurationNanos,
+    boolean serial,
+    double triggerProbability,
+    boolean duringFormation) {
+
+  public static final FaultPlan NONE = new FaultPlan(List.of(), 1, 1, false, 0, false);
+
+  static FaultPlan draw(RandomGenerator random) {
+    if (Draws.drawChance(random, 0.03)) {
+      return NONE;
+    }
+    return new FaultPlan(
+        Draws.drawSubset(random, List.of(FaultKind.values())),
+        Draws.drawNanos(random, 500, 15_000),
+        Draws.drawElement(random, List.of(1L, 5L, 20L, 60L)) * TimeUnit.SECONDS.toNanos(1),
+        Draws.drawChance(random, 0.15),
+        Draws.drawElement(random, List.of(0.0, 0.5, 0.9)),
+        Draws.drawChance(random, 0.1));
+  }
+}

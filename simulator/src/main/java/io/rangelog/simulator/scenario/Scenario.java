@@ -1,0 +1,96 @@
+package io.rangelog.simulator.scenario;
+
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.broker.cluster.ClusterTimeouts;
+import io.rangelog.broker.coordinator.CoordinatorConfig;
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.simulated.NetworkConfig;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.storage.StorageConfig;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The shape and configuration of one run.
+ *
+ * @param founderCount the brokers that form the cluster; the rest join during the workload
+ * @param maxPassDelayNanos upper bound of the scheduling delay of broker loops
+ * @param durationNanos how long the workload and the faults last
+ */
+public record Scenario(
+    long seed,
+    int founderCount,
+    int brokerCount,
+    int rackCount,
+    int shardCount,
+    int deliveryLoopCount,
+    int clientCount,
+    long maxPassDelayNanos,
+    long syncDelayNanos,
+    long maxClockSkewNanos,
+    long durationNanos,
+    NetworkConfig network,
+    ClusterTimeouts timeouts,
+    RaftConfig raft,
+    CoordinatorConfig coordinator,
+    StorageConfig storage,
+    DataPlaneConfig dataPlane,
+    List<TopicPlan> topics,
+    FaultPlan faults) {
+
+  public static Scenario draw(long seed) {
+    RandomGenerator random = new SplittableRandom(seed).split();
+    int brokerCount =
+        Draws.drawElement(random, List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9));
+    boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
+    FaultPlan faults = FaultPlan.draw(random);
+    return new Scenario(
+        seed,
+        joins ? random.nextInt(3, brokerCount) : brokerCount,
+        brokerCount,
+        Draws.drawElement(random, List.of(1, 2, 3, 3, 3, 3, 4)),
+        /* shardCount= */ 1 + random.nextInt(3),
+        /* deliveryLoopCount= */ 1 + random.nextInt(2),
+        /* clientCount= */ 1 + random.nextInt(3),
+        Draws.drawLogUniform(random, 1_000, 1_000_000),
+        Draws.drawLogUniform(random, 1_000, 10_000_000),
+        Draws.drawNanos(random, 1, 1_000),
+        faults.serial() ? TimeUnit.SECONDS.toNanos(100) : Draws.drawNanos(random, 15_000, 90_000),
+        ConfigDraws.drawNetwork(random),
+        ConfigDraws.drawTimeouts(random),
+        ConfigDraws.drawRaft(random),
+        ConfigDraws.drawCoordinator(random),
+        StorageConfig.createForSimulation(1 << random.nextInt(7)),
+        ConfigDraws.drawDataPlane(random),
+        IntStream.range(0, Draws.drawChance(random, 0.25) ? 2 : 1)
+            .mapToObj(index -> TopicPlan.draw(random, "topic" + index))
+            .toList(),
+        faults);
+  }
+
+  public List<String> getSeedAddresses() {
+    return IntStream.range(0, founderCount).mapToObj(Hosts::formatBrokerAddress).toList();
+  }
+
+  public String getRack(int brokerId) {
+    return "rack" + brokerId % rackCount;
+  }
+
+  public BrokerConfig createBrokerConfig(int brokerId) {
+    ClusterConfig cluster =
+        ClusterConfig.createDefault(
+                brokerId,
+                getRack(brokerId),
+                Hosts.formatBrokerAddress(brokerId),
+                getSeedAddresses())
+            .withShardCount(shardCount)
+            .withTimeouts(timeouts)
+            .withRaft(raft);
+    return new BrokerConfig(cluster, coordinator, storage, dataPlane);
+  }
+}

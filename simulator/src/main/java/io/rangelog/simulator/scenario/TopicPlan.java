@@ -1,0 +1,32 @@
+package io.rangelog.simulator.scenario;
+
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.history.Topic;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The settings of one topic, and the number of distinct keys that its writers use. */
+public record TopicPlan(
+    Topic topic, int rangeCount, boolean autoscale, double splitRecordsPerSecond, int keyCount) {
+
+  static TopicPlan draw(RandomGenerator random, String name) {
+    long retentionMillis =
+        Draws.drawChance(random, 0.3)
+            ? Draws.drawLogUniform(random, 5_000, 40_000)
+            : TimeUnit.DAYS.toMillis(7);
+    return new TopicPlan(
+        new Topic(name, TimeUnit.MILLISECONDS.toNanos(retentionMillis)),
+        Draws.drawCount(random, 1, 12),
+        Draws.drawChance(random, 0.7),
+        Draws.drawLogUniform(random, 2, 100),
+        Draws.drawCount(random, 2, 300));
+  }
+
+  public TopicSettings createSettings() {
+    return TopicSettings.newBuilder()
+        .setRetentionMillis(TimeUnit.NANOSECONDS.toMillis(topic.retentionNanos()))
+        .setAutoscale(autoscale)
+        .setSplitRecordsPerSecond(splitRecordsPerSecond)
+        .build();
+  }
+}

@@ -1,0 +1,123 @@
+package io.rangelog.simulator.trace;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.protobuf.TextFormat;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.broker.proto.StreamStart;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.broker.replica.StreamPosition;
+import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.SwimMessage;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.simulated.Frame;
+import io.rangelog.simulator.history.SentRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decodes frame payloads into single lines. */
+final class FrameFormatter {
+  private static final TextFormat.Printer PRINTER = TextFormat.printer().emittingSingleLine(true);
+
+  private FrameFormatter() {}
+
+  static String formatMessage(Message message) {
+    return PRINTER.printToString(message);
+  }
+
+  static String formatPayload(Frame frame) {
+    byte[] payload = frame.payload();
+    return switch (frame.type()) {
+      case HELLO, HELLO_RESPONSE, HEARTBEAT -> "";
+      case CONTROL_REQUEST -> parseAndFormat(ControlRequest.parser(), payload);
+      case CONTROL_RESPONSE -> parseAndFormat(ControlResponse.parser(), payload);
+      case PRODUCE -> formatProduce(new ProduceRequest(payload));
+      case PRODUCE_ACKNOWLEDGEMENT -> {
+        WireReader reader = new WireReader(payload);
+        yield ProduceOutcome.read(reader) + " serials " + SpanSet.read(reader);
+      }
+      case PRODUCE_REJECTION -> parseAndFormat(ProduceRejection.parser(), payload);
+      case BARRIER_REQUEST -> parseAndFormat(BarrierRequest.parser(), payload);
+      case BARRIER_RESPONSE -> parseAndFormat(BarrierResponse.parser(), payload);
+      case SUBSCRIBE -> parseAndFormat(Subscribe.parser(), payload);
+      case CREDIT -> parseAndFormat(Credit.parser(), payload);
+      case DELIVERY -> formatDelivery(new Delivery(payload));
+      case REDIRECT -> parseAndFormat(Redirect.parser(), payload);
+      case PEER_CONTROL -> formatPeerFrame(Messages.parse(PeerFrame.parser(), payload));
+      case STREAM_START -> parseAndFormat(StreamStart.parser(), payload);
+      case STREAM_APPEND -> {
+        Block block = Block.wrap(payload, 0);
+        yield "stream %d through %d".formatted(block.getStreamId(), block.getLastPosition());
+      }
+      case STREAM_COMMIT, STREAM_ACKNOWLEDGEMENT -> StreamPosition.decode(payload).toString();
+      case STREAM_NOTICE -> parseAndFormat(StreamNotice.parser(), payload);
+      case TRANSFER_REQUEST -> parseAndFormat(TransferRequest.parser(), payload);
+      case TRANSFER_RESPONSE -> formatTransfer(Messages.parse(TransferResponse.parser(), payload));
+    };
+  }
+
+  private static String parseAndFormat(Parser<? extends Message> parser, byte[] payload) {
+    return formatMessage(Messages.parse(parser, payload));
+  }
+
+  private static String formatPeerFrame(PeerFrame frame) {
+    if (frame.hasRaft()) {
+      return "raft group %d %s"
+          .formatted(
+              frame.getRaft().getGroup(),
+              parseAndFormat(RaftMessage.parser(), frame.getRaft().getPayload().toByteArray()));
+    }
+    return frame.hasSwim()
+        ? "swim " + parseAndFormat(SwimMessage.parser(), frame.getSwim().toByteArray())
+        : formatMessage(frame);
+  }
+
+  private static String formatTransfer(TransferResponse response) {
+    return "request %d block bytes %d page %s"
+        .formatted(
+            response.getRequestId(),
+            response.getBlocks().size(),
+            formatMessage(response.getPage().toBuilder().clearEntries().build()));
+  }
+
+  private static String formatProduce(ProduceRequest request) {
+    List<Integer> recordIds = new ArrayList<>();
+    while (request.hasNextSection()) {
+      request.readSection();
+      while (request.readRecord()) {
+        recordIds.add(parseRecordId(request.getRecord()));
+      }
+    }
+    return "attempt %d records %s".formatted(request.getAttempt(), recordIds);
+  }
+
+  private static String formatDelivery(Delivery delivery) {
+    List<Integer> recordIds = new ArrayList<>();
+    while (delivery.readRecord()) {
+      recordIds.add(parseRecordId(delivery.getRecord()));
+    }
+    return "%s through %d records %s"
+        .formatted(delivery.getIntervals(), delivery.getThroughPosition(), recordIds);
+  }
+
+  private static int parseRecordId(RecordView record) {
+    return SentRecord.parseId(record.getArray(), record.getValueOffset(), record.getValueLength());
+  }
+}

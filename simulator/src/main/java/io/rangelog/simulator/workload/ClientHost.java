@@ -1,0 +1,63 @@
+package io.rangelog.simulator.workload;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulated.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A machine that runs one client process at a time, with a fixed set of applications. */
+public final class ClientHost {
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final String host;
+  private final ClientConfig config;
+  private final List<Application> applications = new ArrayList<>();
+  private SimulatedProcess process;
+  private ClientSession session;
+
+  ClientHost(Scheduler scheduler, SimulatedNetwork network, String host, ClientConfig config) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.host = host;
+    this.config = config;
+    this.process = scheduler.createProcess(host);
+    this.session = createSession(network, process, config);
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Starts a new process and all applications. The previous process must have ended. */
+  public void restart() {
+    process = scheduler.createProcess(host);
+    session = createSession(network, process, config);
+    applications.forEach(this::startApplication);
+  }
+
+  void addApplication(Application application) {
+    applications.add(application);
+    startApplication(application);
+  }
+
+  private void startApplication(Application application) {
+    ClientSession currentSession = session;
+    currentSession.loop().execute(() -> application.start(currentSession));
+  }
+
+  private static ClientSession createSession(
+      SimulatedNetwork network, SimulatedProcess process, ClientConfig config) {
+    process.setMaxPassDelayNanos(20_000);
+    EventLoop loop = process.createLoop("io");
+    return new ClientSession(
+        process.getScheduler(), loop, RangelogClient.create(config, loop, network.attach(process)));
+  }
+}

@@ -1,0 +1,71 @@
+package io.rangelog.simulator.workload;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Producer;
+import io.rangelog.client.SendException;
+import io.rangelog.client.SendResult;
+import io.rangelog.simulator.history.SentRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends records through one producer instance, and writes each outcome to the history. */
+final class Sender {
+  private final ClientSession session;
+  private final Function<SentRecord, CompletableFuture<SendResult>> sendFunction;
+  private int pendingCount;
+
+  Sender(ClientSession session, Function<SentRecord, CompletableFuture<SendResult>> sendFunction) {
+    this.session = session;
+    this.sendFunction = sendFunction;
+  }
+
+  static Sender createAutomatic(ClientSession session, Producer producer) {
+    return new Sender(
+        session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
+  }
+
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  void sendRecord(SentRecord record) {
+    int sendIndex = record.startSend(session.getNowNanos());
+    pendingCount++;
+    CompletableFuture<SendResult> future = sendFunction.apply(record);
+    // The outcome is recorded inline: a crash before a loop task would hide a failed send.
+    var _ =
+        future.whenComplete(
+            (result, failure) -> {
+              pendingCount--;
+              record.finishSend(sendIndex, session.getNowNanos(), convertOutcome(result, failure));
+            });
+    session.handleResult(future, _ -> {}, Sender::checkFailure);
+  }
+
+  private static void checkFailure(Throwable failure) {
+    ClientSession.requireCode(
+        failure,
+        ErrorCode.TIMEOUT,
+        ErrorCode.BUFFER_FULL,
+        ErrorCode.KEY_UNAVAILABLE,
+        ErrorCode.STALE_SEQUENCE,
+        ErrorCode.TOO_MANY_PRODUCERS);
+  }
+
+  private static SentRecord.Outcome convertOutcome(SendResult result, @Nullable Throwable failure) {
+    if (failure == null) {
+      return result == SendResult.APPENDED
+          ? SentRecord.Outcome.APPENDED
+          : SentRecord.Outcome.DUPLICATE;
+    }
+    Throwable cause = ClientSession.unwrapFailure(failure);
+    if (ClientSession.hasCode(cause, ErrorCode.STALE_SEQUENCE)) {
+      return SentRecord.Outcome.STALE_SEQUENCE;
+    }
+    return cause instanceof SendException exception
+            && exception.getOutcome() == SendException.Outcome.NOT_STORED
+        ? SentRecord.Outcome.NOT_STORED
+        : SentRecord.Outcome.UNKNOWN;
+  }
+}

@@ -1,0 +1,201 @@
+package io.rangelog.simulator.workload;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.TopicPlan;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Creates the client hosts and applications of a run, and leads them through convergence. */
+public final class Workload {
+  /** Runs the operators, the probes and the final checks. No fault targets it. */
+  public static final String PROBE_HOST = "probe";
+
+  /** Bounds the search for a key in each range; a narrower range holds no key of the workload. */
+  private static final int MAX_KEY_INDEX = 1 << 14;
+
+  /** The records and the read of one topic's probe. */
+  public record Probe(List<SentRecord> records, Read read) {}
+
+  private final RandomGenerator random;
+  private final History history;
+  private final ClientHost probeHost;
+  private final List<ClientHost> clientHosts = new ArrayList<>();
+  private final List<Operator> operators = new ArrayList<>();
+  private final List<Writer> writers = new ArrayList<>();
+  private final List<Reader> readers = new ArrayList<>();
+  private final Map<ProbeWriter, Reader> probes = new LinkedHashMap<>();
+  private final List<SentRecord> finalRecords = new ArrayList<>();
+
+  public Workload(
+      Scheduler scheduler, SimulatedNetwork network, History history, Scenario scenario) {
+    this.random = scheduler.splitRandom();
+    this.history = history;
+    List<String> seeds = scenario.getSeedAddresses();
+    this.probeHost =
+        new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds).build());
+    for (int index = 0; index < scenario.clientCount(); index++) {
+      clientHosts.add(
+          new ClientHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
+    }
+    for (TopicPlan plan : scenario.topics()) {
+      operators.add(new Operator(random, plan, () -> startApplications(plan)));
+      probeHost.addApplication(operators.getLast());
+    }
+  }
+
+  public List<ClientHost> getClientHosts() {
+    return clientHosts;
+  }
+
+  public List<String> findMissingTopics() {
+    return operators.stream()
+        .filter(operator -> !operator.isCreated())
+        .map(Operator::toString)
+        .toList();
+  }
+
+  /** Starts no more sends, forced operations, restarts or lag. */
+  public void stop() {
+    operators.forEach(Operator::stop);
+    writers.forEach(Writer::stop);
+    readers.forEach(Reader::beginDraining);
+  }
+
+  public List<String> findPendingCalls() {
+    List<String> callers = new ArrayList<>();
+    operators.stream().filter(Operator::isCalling).forEach(each -> callers.add(each.toString()));
+    writers.stream().filter(Writer::hasPendingSends).forEach(_ -> callers.add("writer"));
+    readers.stream()
+        .filter(each -> !each.isStarted())
+        .forEach(each -> callers.add(each.toString()));
+    return callers;
+  }
+
+  /** Sends one new record to each of the {@code ranges} of {@code topic}. */
+  public void sendFinalRecords(Topic topic, List<HashInterval> ranges) {
+    IntervalMap<HashInterval> emptyRanges = new IntervalMap<>();
+    ranges.forEach(range -> emptyRanges.put(range, range));
+    List<SentRecord> records = new ArrayList<>();
+    for (int index = 1; index <= MAX_KEY_INDEX && !emptyRanges.isEmpty(); index++) {
+      String key = Traffic.formatKey(index);
+      HashInterval range = emptyRanges.get(Hashes.hashKey(key.getBytes(StandardCharsets.UTF_8)));
+      if (range != null) {
+        emptyRanges.put(range, null);
+        records.add(history.createRecord(topic, "final", key, Integer.BYTES));
+      }
+    }
+    finalRecords.addAll(records);
+    probeHost.addApplication(
+        session ->
+            session.callUntilSuccess(
+                () -> session.client().createProducerAsync(topic.name()),
+                producer ->
+                    records.forEach(Sender.createAutomatic(session, producer)::sendRecord)));
+  }
+
+  public List<SentRecord> findUnacknowledgedFinalRecords() {
+    return finalRecords.stream().filter(record -> !record.isAcknowledged()).toList();
+  }
+
+  /** Describes, for each running consumer, the first final record that it lacks. */
+  public List<String> findUnreadFinalRecords() {
+    return readers.stream()
+        .flatMap(
+            reader ->
+                finalRecords.stream()
+                    .filter(record -> record.getTopic().equals(reader.getTopic()))
+                    .filter(record -> !reader.hasReceived(record))
+                    .limit(1)
+                    .map(record -> reader + " lacks " + record))
+        .toList();
+  }
+
+  /** Makes every reader read to the end once more. */
+  public void finishReaders() {
+    readers.forEach(Reader::beginFinishing);
+  }
+
+  /** Reads {@code topic} from earliest to the end. */
+  public void startFinalRead(Topic topic) {
+    addReader(probeHost, topic, "final", ReaderStyle.PROMPT).beginFinishing();
+  }
+
+  public List<String> findUnfinishedReaders() {
+    return readers.stream()
+        .filter(reader -> reader.getStage() != Reader.Stage.FINISHED)
+        .map(Reader::toString)
+        .toList();
+  }
+
+  public List<Probe> getProbes() {
+    return probes.entrySet().stream()
+        .map(
+            probe -> new Probe(probe.getKey().getRecords(), probe.getValue().getReads().getFirst()))
+        .toList();
+  }
+
+  private void startApplications(TopicPlan plan) {
+    Topic topic = plan.topic();
+    ProbeWriter probeWriter = new ProbeWriter(history, topic);
+    addWriter(probeHost, probeWriter);
+    probes.put(probeWriter, addReader(probeHost, topic, "probe", ReaderStyle.PROMPT));
+    for (int index = random.nextInt(4); index >= 0; index--) {
+      ClientHost host = Draws.drawElement(random, clientHosts);
+      String name = host.getHost() + "/writer" + index;
+      Traffic traffic = new Traffic(random, history, plan);
+      addWriter(
+          host,
+          random.nextBoolean()
+              ? new AutomaticWriter(random, name, traffic)
+              : new OutboxWriter(random, name, traffic));
+    }
+    for (int index = random.nextInt(3); index >= 0; index--) {
+      addReader(
+          Draws.drawElement(random, clientHosts),
+          topic,
+          "reader" + index,
+          ReaderStyle.draw(random));
+    }
+  }
+
+  private void addWriter(ClientHost host, Writer writer) {
+    writers.add(writer);
+    host.addApplication(writer);
+  }
+
+  private Reader addReader(ClientHost host, Topic topic, String name, ReaderStyle style) {
+    Reader reader =
+        new Reader(random, history, topic, host.getHost() + "/" + topic.name() + "/" + name, style);
+    readers.add(reader);
+    host.addApplication(reader);
+    return reader;
+  }
+
+  private static ClientConfig drawConfig(RandomGenerator random, Scenario scenario) {
+    return ClientConfig.createBuilder(scenario.getSeedAddresses())
+        .setRack(random.nextBoolean() ? "" : scenario.getRack(random.nextInt(3)))
+        .setSendBufferBytes(Draws.drawLogUniform(random, 16 << 10, 16 << 20))
+        .setConnectionWindowBytes(Draws.drawLogUniform(random, 512, 4 << 20))
+        .setSendTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 60_000)))
+        .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))
+        .setSilenceTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 3_000)))
+        .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)))
+        .build();
+  }
+}

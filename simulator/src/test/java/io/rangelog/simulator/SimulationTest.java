@@ -1,0 +1,51 @@
+package io.rangelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.simulator.observation.ProtocolStep;
+import io.rangelog.simulator.scenario.FaultKind;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** The fixed seeds of the build. */
+@Execution(ExecutionMode.CONCURRENT)
+class SimulationTest {
+  private static final int FIXED_SEED_COUNT = 30;
+
+  private static void assertClean(RunResult result) {
+    if (result.failure() != null) {
+      throw new AssertionError(result.formatFailure(), result.failure());
+    }
+  }
+
+  @Test
+  void fixedSeedsAreCleanAndReachEveryFaultAndTrigger() {
+    CampaignReport report = new CampaignReport();
+    List<RunResult> results =
+        LongStream.rangeClosed(1, FIXED_SEED_COUNT)
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
+    results.forEach(SimulationTest::assertClean);
+    results.forEach(report::addResult);
+    for (FaultKind kind : FaultKind.values()) {
+      assertThat(report.getTotal("fault " + kind)).as("%s", kind).isPositive();
+    }
+    for (ProtocolStep step : ProtocolStep.values()) {
+      if (step.isTrigger()) {
+        assertThat(report.getTotal("step " + step)).as("%s", step).isPositive();
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}: {1}")
+  @CsvFileSource(resources = "/regression-seeds.csv")
+  void regressionSeedIsClean(long seed, String cause) {
+    assertClean(Simulation.runSeed(seed));
+  }
+}

@@ -1,0 +1,311 @@
+package io.rangelog.simulator.checker;
+
+import static io.rangelog.simulator.checker.Violations.assertViolation;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
+import io.rangelog.simulator.observation.ClusterListener.Subscription;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Tile;
+import io.rangelog.simulator.observation.TopicView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Each test feeds the model the events of one broker defect. Stream 1 is on brokers 0, 1 and 2. */
+class InvariantCheckerTest {
+  private static final long TOPIC_ID = 7;
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final Topic TOPIC = new Topic("topic", 100 * SECOND);
+  private static final long OPEN = Tile.OPEN_END;
+  private static final List<Integer> BROKER_IDS = List.of(0, 1, 2);
+
+  private final History history = new History();
+  private final Map<Long, BlockBuilder> builders = new HashMap<>();
+  private long nowNanos;
+  private final ClusterModel model = new ClusterModel(history, () -> nowNanos);
+  private final Checkers checkers = new Checkers(model);
+
+  InvariantCheckerTest() {
+    commitStreams(createStream(1, 0, OPEN, OPEN));
+  }
+
+  private static TopicView.Stream createStream(long id, long start, long end, long closedEnd) {
+    return new TopicView.Stream(
+        id, BROKER_IDS, closedEnd, List.of(new Tile(id, HashInterval.ALL, start, end)));
+  }
+
+  private void commitStreams(TopicView.Stream... streams) {
+    model.updateTopic(
+        new TopicView(
+            TOPIC_ID,
+            TOPIC.name(),
+            TOPIC.retentionNanos(),
+            List.of(HashInterval.ALL),
+            List.of(streams),
+            0));
+  }
+
+  /** Closes stream 1 at {@code position}, and opens stream 2 there. */
+  private void recoverAt(long position) {
+    commitStreams(createStream(1, 0, position, position), createStream(2, position, OPEN, OPEN));
+  }
+
+  private SentRecord sendRecord() {
+    SentRecord record = history.createRecord(TOPIC, "producer", "key", 4);
+    record.startSend(nowNanos);
+    return record;
+  }
+
+  private static Block buildBlock(BlockBuilder builder, SentRecord record, long position) {
+    WireWriter writer = new WireWriter();
+    RecordView.write(writer, record.encodeKey(), record.encodeValue(), new byte[0]);
+    builder.addRecord(record.getKeyHash(), writer.getArray(), 0, writer.getSize());
+    return builder.buildRecordBlock(position, List.of());
+  }
+
+  /** Appends and syncs a block on the first {@code holderCount} brokers. */
+  private SentRecord storeRecord(SentRecord record, long streamId, long position, int holderCount) {
+    Block block =
+        buildBlock(builders.computeIfAbsent(streamId, BlockBuilder::new), record, position);
+    for (int brokerId = 0; brokerId < holderCount; brokerId++) {
+      model.recordAppend(brokerId, block);
+      model.recordDurable(brokerId, streamId, position);
+    }
+    return record;
+  }
+
+  private void acknowledgeRecord(SentRecord record) {
+    model.publish(listener -> listener.onOutcome(0, record, ProduceOutcome.APPENDED));
+  }
+
+  private void deliverThrough(int brokerId, long position, DeliveredRecord... records) {
+    List<Subscription> subscriptions = List.of(new Subscription(HashInterval.ALL, 1, 0));
+    model.publish(
+        listener -> listener.onDelivery(brokerId, subscriptions, position, List.of(records)));
+  }
+
+  private void answerLocate(long position, long locatedPosition, boolean expired) {
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicId(TOPIC_ID);
+    request
+        .getLocateBuilder()
+        .addPositionsBuilder()
+        .setInterval(HashInterval.ALL.toProto())
+        .setPosition(position);
+    ControlResponse.Builder response = ControlResponse.newBuilder();
+    response
+        .getLocationsBuilder()
+        .addLocationsBuilder()
+        .setInterval(HashInterval.ALL.toProto())
+        .setPosition(locatedPosition)
+        .setExpired(expired);
+    model.publish(listener -> listener.onControlResponse(request.build(), response.build()));
+  }
+
+  @Test
+  void acceptsARecoveryThatDropsAnUncommittedRecord() {
+    SentRecord committed = storeRecord(sendRecord(), 1, 10, 2);
+    acknowledgeRecord(committed);
+    deliverThrough(1, 10, new DeliveredRecord(committed, 10));
+    SentRecord retried = storeRecord(sendRecord(), 1, 20, 1);
+    recoverAt(10);
+    acknowledgeRecord(storeRecord(retried, 2, 30, 3));
+    nowNanos = TOPIC.retentionNanos();
+    commitStreams(createStream(2, 10, OPEN, OPEN));
+    answerLocate(5, 5, true);
+    answerLocate(-1, 10, false);
+    SendOrderChecker.checkOccurrences(model);
+  }
+
+  @Test
+  void detectsAGapBetweenSegments() {
+    assertViolation(
+        Property.I1,
+        () -> commitStreams(createStream(1, 0, 10, OPEN), createStream(2, 11, OPEN, OPEN)));
+  }
+
+  @Test
+  void detectsOverlappingSegments() {
+    assertViolation(
+        Property.I1,
+        () -> commitStreams(createStream(1, 0, OPEN, OPEN), createStream(2, 10, OPEN, OPEN)));
+  }
+
+  @Test
+  void detectsASealWithoutASuccessor() {
+    assertViolation(Property.I1, () -> commitStreams(createStream(1, 0, 10, OPEN)));
+  }
+
+  @Test
+  void detectsAnEarlyDeletion() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    recoverAt(10);
+    nowNanos = TOPIC.retentionNanos() - 1;
+    assertViolation(Property.I2, () -> commitStreams(createStream(2, 10, OPEN, OPEN)));
+  }
+
+  @Test
+  void detectsAHiddenExpiry() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    recoverAt(10);
+    nowNanos = TOPIC.retentionNanos();
+    commitStreams(createStream(2, 10, OPEN, OPEN));
+    assertViolation(Property.I2, () -> answerLocate(5, 10, false));
+  }
+
+  @Test
+  void detectsTheRefusalOfACurrentCursor() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    assertViolation(Property.I2, () -> answerLocate(5, 5, true));
+  }
+
+  @Test
+  void detectsAnAcknowledgementBeforeTheMajoritySync() {
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 1);
+    assertViolation(Property.I3, () -> acknowledgeRecord(record));
+  }
+
+  @Test
+  void detectsAnAcknowledgementByAStaleLeader() {
+    recoverAt(0);
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 3);
+    assertViolation(Property.I3, () -> acknowledgeRecord(record));
+  }
+
+  @Test
+  void detectsTheDeliveryOfAnUncommittedRecord() {
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 1);
+    assertViolation(Property.I3, () -> deliverThrough(0, 10, new DeliveredRecord(record, 10)));
+  }
+
+  @Test
+  void detectsASealBelowAnAcknowledgedRecord() {
+    acknowledgeRecord(storeRecord(sendRecord(), 1, 10, 2));
+    assertViolation(Property.I4, () -> recoverAt(0));
+  }
+
+  @Test
+  void detectsASealBelowAConsumer() {
+    deliverThrough(0, 10, new DeliveredRecord(storeRecord(sendRecord(), 1, 10, 2), 10));
+    assertViolation(Property.I4, () -> recoverAt(0));
+  }
+
+  @Test
+  void detectsAChangedEnd() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    recoverAt(0);
+    assertViolation(Property.I4, () -> recoverAt(10));
+  }
+
+  @Test
+  void detectsAStaleBarrier() {
+    acknowledgeRecord(storeRecord(sendRecord(), 1, 10, 2));
+    assertViolation(
+        Property.I4,
+        () -> model.publish(listener -> listener.onBarrier(TOPIC_ID, IntervalSet.ALL, 9, 1)));
+  }
+
+  @Test
+  void detectsASkippedProducerStateImport() {
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 2);
+    recoverAt(10);
+    assertViolation(Property.I5, () -> storeRecord(record, 2, 20, 1));
+  }
+
+  @Test
+  void detectsReorderedPipelinedRecords() {
+    SentRecord earlier = sendRecord();
+    storeRecord(sendRecord(), 1, 10, 3);
+    storeRecord(earlier, 1, 20, 3);
+    assertViolation(Property.I6, checkers::checkFinalState);
+  }
+
+  @Test
+  void detectsAnAdvanceWithoutOwnership() {
+    commitStreams(createStream(1, 0, 5, OPEN), createStream(2, 5, OPEN, OPEN));
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 3);
+    assertViolation(Property.I7, () -> deliverThrough(0, 10, new DeliveredRecord(record, 10)));
+  }
+
+  @Test
+  void detectsAnAdvanceWithoutTheBlocks() {
+    SentRecord record = storeRecord(sendRecord(), 1, 10, 2);
+    assertViolation(Property.I7, () -> deliverThrough(2, 10, new DeliveredRecord(record, 10)));
+  }
+
+  @Test
+  void detectsAnOmittedRecord() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    assertViolation(Property.I7, () -> deliverThrough(0, 10));
+  }
+
+  @Test
+  void detectsDivergentReplicas() {
+    storeRecord(sendRecord(), 1, 10, 1);
+    Block other = buildBlock(new BlockBuilder(1), sendRecord(), 10);
+    assertViolation(Property.REPLICA_AGREEMENT, () -> model.recordAppend(1, other));
+  }
+
+  @Test
+  void detectsALostSync() {
+    storeRecord(sendRecord(), 1, 10, 1);
+    assertViolation(Property.P1, () -> model.recordRecovery(0, List.of()));
+  }
+
+  @Test
+  void detectsAClosureThatOnlyAMinorityHolds() {
+    storeRecord(sendRecord(), 1, 10, 1);
+    assertViolation(Property.P1, () -> recoverAt(10));
+  }
+
+  @Test
+  void detectsTheDeletionOfAListedCopy() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    assertViolation(Property.P1, () -> model.recordDelete(0, 1));
+  }
+
+  @Test
+  void detectsAStalledKeyWhoseReplicasAreHealthy() {
+    assertViolation(Property.P5, () -> checkStalledProbe("broker3", "broker4"));
+  }
+
+  @Test
+  void detectsAMissingFailover() {
+    assertViolation(Property.P5, () -> checkStalledProbe("broker0"));
+  }
+
+  @Test
+  void acceptsAStalledKeyWithoutAQuorum() {
+    checkStalledProbe("broker0", "broker1");
+  }
+
+  /** The first probe record flows, and the second does not while {@code downHosts} are down. */
+  private void checkStalledProbe(String... downHosts) {
+    Read read = history.createRead(TOPIC, "probe", new Read.Earliest(), 0);
+    SentRecord flowing = storeRecord(sendRecord(), 1, 10, 3);
+    flowing.finishSend(0, 1, SentRecord.Outcome.APPENDED);
+    read.addStep(new Read.Step(flowing, 10, null, 1));
+    nowNanos = SECOND;
+    history.addImpairment(
+        new Impairment("CRASH", List.of(downHosts), List.of(), nowNanos, 60 * SECOND));
+    SentRecord stalled = sendRecord();
+    nowNanos = 60 * SECOND;
+    new AvailabilityChecker(model, "probe", true).checkProbe(List.of(flowing, stalled), read);
+  }
+}
