@@ -57,5 +57,7 @@ keeps writing about once a second per broker. That write also reveals a hung dis
 - A rollback whose only witnesses stay unreachable for 30 s, or have lost their own disks.
 - A rollback of writes that no peer has heard of, or whose witnesses all lost power within the second
   before they would have persisted the counter.
-- A data plane acknowledgement of the previous process that a peer reads only after it has answered
-  the restored broker. On control connections such frames are discarded.
+
+At first a delayed data plane acknowledgement of the previous process could still be read after the
+peer had answered the restored broker, and commit a block that the disk no longer held. A witness now
+closes its replication connection to the requester before it answers, as it does on control links.

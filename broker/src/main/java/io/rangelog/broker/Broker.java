@@ -150,6 +150,20 @@ public final class Broker {
     }
 
     @Override
+    public void discardAcknowledgements(int brokerId, Runnable onDone) {
+      runtime
+          .dataLoop()
+          .execute(
+              () -> {
+                DataNode node = dataNode;
+                if (node != null) {
+                  node.discardAcknowledgements(brokerId);
+                }
+                runtime.controlLoop().execute(onDone);
+              });
+    }
+
+    @Override
     public BrokerLoad getLoad() {
       DataNode node = dataNode;
       return node == null ? BrokerLoad.NONE : node.getLoad();

@@ -84,6 +84,10 @@ final class DataNode {
                 checkDrained(onDrained, Math.min(roleCount, lowestRoleCount), nextUnchangedNanos));
   }
 
+  void discardAcknowledgements(int brokerId) {
+    leaderServices.links().disconnectBroker(brokerId);
+  }
+
   ConnectionHandler acceptConnection(Hello hello, Connection connection) {
     return switch (hello.getKind()) {
       case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection);

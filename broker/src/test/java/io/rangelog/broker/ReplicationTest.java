@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus.State;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +146,25 @@ class ReplicationTest extends DataPlaneFixture {
     TestClient consumer = TestClient.createConsumer(this, c, stream, ALL, 0);
     waitUntil(() -> !consumer.redirects.isEmpty());
     assertThat(consumer.values).containsExactly(0L);
+  }
+
+  @Test
+  void delayedAcknowledgementOfARestoredDiskCommitsNothing() {
+    runForMillis(50);
+    c.losePower();
+    SimulatedDisk.Snapshot backup = b.disk.takeSnapshot();
+    holdFrames(FrameType.STREAM_ACKNOWLEDGEMENT, a);
+    producer.send(LOWER_KEY, 0);
+    runForMillis(50);
+    b.losePower();
+    b.disk.restoreSnapshot(backup);
+
+    a.discardAcknowledgements(b);
+    runForMillis(1);
+    releaseFrames();
+    runForMillis(200);
+
+    assertThat(producer.outcomesBySerial).isEmpty();
   }
 
   @Test

@@ -85,6 +85,10 @@ final class TestDataNode implements ControlPlane {
     return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(host + ":7400").build();
   }
 
+  void discardAcknowledgements(TestDataNode follower) {
+    loop.execute(() -> node.discardAcknowledgements(follower.brokerId));
+  }
+
   void sendCommand(StreamCommand.Builder command) {
     loop.execute(() -> node.onCommand(command.build()));
   }

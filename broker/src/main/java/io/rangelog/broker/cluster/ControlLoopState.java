@@ -125,7 +125,10 @@ final class ControlLoopState implements PeerLinks.Listener {
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
       case SYNC_COUNTERS -> counters.merge(frame.getSyncCounters());
-      case WITNESS_REQUEST -> witness.onRequest(sender);
+      // An acknowledgement must not count after an answer whose sync counter does not cover it.
+      case WITNESS_REQUEST ->
+          dataPlane.discardAcknowledgements(
+              sender.getIdentity().getBrokerId(), () -> witness.onRequest(sender));
       case WITNESS_RESPONSE -> {
         if (confirmation != null) {
           confirmation.onResponse(sender, frame.getStateVersion(), frame.getWitnessResponse());

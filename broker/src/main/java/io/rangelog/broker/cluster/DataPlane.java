@@ -14,5 +14,11 @@ public interface DataPlane {
   /** Called only after {@link #start}. */
   void onCommands(StreamCommands commands);
 
+  /**
+   * Discards the acknowledgements that are in flight from a broker that has restarted, then runs
+   * {@code onDone} on the control loop. May be called before {@link #start}.
+   */
+  void discardAcknowledgements(int brokerId, Runnable onDone);
+
   BrokerLoad getLoad();
 }

@@ -77,10 +77,9 @@ final class FollowerLink implements ConnectionHandler {
     silentNanos += DataPlaneConfig.TICK_NANOS;
     connectionSilentNanos += DataPlaneConfig.TICK_NANOS;
     unusedNanos = progressByStreamId.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
-    if (connection != null && connectionSilentNanos >= REDIAL_TIMEOUT_NANOS) {
+    if (connectionSilentNanos >= REDIAL_TIMEOUT_NANOS) {
       // TCP backs off during a partition, so a new connection recovers sooner than the old one.
-      connection.close();
-      connection = null;
+      disconnect();
     }
     if (connection != null) {
       connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
@@ -91,10 +90,17 @@ final class FollowerLink implements ConnectionHandler {
 
   boolean closeIfUnused() {
     boolean unused = unusedNanos >= UNUSED_TIMEOUT_NANOS && progressByStreamId.isEmpty();
-    if (unused && connection != null) {
-      connection.close();
+    if (unused) {
+      disconnect();
     }
     return unused;
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
   }
 
   @Override

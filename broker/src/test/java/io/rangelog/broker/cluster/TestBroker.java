@@ -110,6 +110,11 @@ final class TestBroker implements DataPlane {
   }
 
   @Override
+  public void discardAcknowledgements(int brokerId, Runnable onDone) {
+    onDone.run();
+  }
+
+  @Override
   public BrokerLoad getLoad() {
     return load;
   }
