@@ -67,7 +67,9 @@ final class DefaultClient implements RangelogClient {
     NettyRuntime runtime = new NettyRuntime("rangelog-client", fatalError::complete);
     List<EventLoop> loops = new ArrayList<>();
     for (int i = 0; i < config.ioThreadCount(); i++) {
-      loops.add(runtime.createLoop("io-" + i));
+      EventLoop loop = runtime.createLoop("io-" + i);
+      loop.execute(Futures::markIoThread);
+      loops.add(loop);
     }
     DefaultClient client = new DefaultClient(config, loops, runtime.getNetwork(), runtime::close);
     var unused = fatalError.thenAccept(client::abortAfterFatalError);

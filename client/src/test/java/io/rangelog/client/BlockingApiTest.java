@@ -100,6 +100,15 @@ class BlockingApiTest {
   }
 
   @Test
+  void blockingCallOnIoThreadFailsInsteadOfDeadlocking() {
+    Consumer consumer =
+        client.createConsumer(TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000));
+    CompletableFuture<List<String>> topics =
+        CompletableFuture.supplyAsync(client.getAdmin()::listTopics, consumer::notifyWhenReady);
+    assertThatThrownBy(topics::join).hasMessageContaining("would deadlock");
+  }
+
+  @Test
   void exceptionInReadinessCallbackFailsCallsInsteadOfHangingThem() {
     Consumer failing =
         client.createConsumer(TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000));

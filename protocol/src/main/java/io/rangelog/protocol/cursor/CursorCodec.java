@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * steps that cover the hash space in order, each:
  *   int8   bits 0 to 5: trailing zero bits of the step's hash count, or 63 for the last step
  *          bit 6: the step is outside the key slice
+ *          bit 7: the top bit of the hash count below, which a 63-bit varint cannot hold
  *   varint hash count without its trailing zero bits; absent in the last step
  *   varint highest position minus the step's position; absent outside the key slice
  * int32  CRC32C of all preceding bytes
@@ -31,8 +32,6 @@ public final class CursorCodec {
   private static final int LAST_STEP = SHIFT_MASK;
   private static final int MAX_SHIFT = LAST_STEP - 1;
   private static final int ABSENT_FLAG = 0x40;
-
-  /** Bit 7 of a step's first byte: the top bit of a hash count that exceeds a 63-bit varint. */
   private static final int TOP_BIT_FLAG = 0x80;
 
   private CursorCodec() {}
