@@ -1,0 +1,190 @@
+package io.rangelog.broker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DeleteTopic;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Closure, repair and deletion of closed streams. */
+class HistoryTest {
+  private final FakeCluster cluster = new FakeCluster(6);
+
+  @Test
+  void completeHistoryCostsNoCommandsEvenAfterCoordinatorChange() {
+    cluster.createTopic(1);
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 20));
+    cluster.runForSeconds(3);
+    cluster.sentCommands.clear();
+
+    cluster.replaceCoordinator();
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getTopic().getClosedStreams()).hasSize(20);
+    assertThat(cluster.sentCommands).singleElement().matches(sent -> sent.command().hasAssign());
+  }
+
+  @Test
+  void lostCloseIsRepeatedByNextCoordinator() {
+    cluster.dropsCommand = (brokerId, command) -> command.hasClose();
+    OpenStream stream = createClosedStream();
+
+    cluster.dropsCommand = (brokerId, command) -> false;
+    cluster.replaceCoordinator();
+
+    cluster.waitUntil(() -> getClosed(stream).isComplete(), 3);
+  }
+
+  @Test
+  void replicaThatStaysDeadIsReplacedAndItsCopyDeletedOnReturn() {
+    OpenStream stream = createClosedStream();
+    FakeBroker dead = cluster.getReplica(stream, 1);
+
+    dead.setAlive(false);
+    cluster.runForSeconds(50);
+    assertThat(getClosed(stream).replicas()).isEqualTo(stream.getReplicas());
+
+    cluster.runForSeconds(20);
+    assertThat(ReplicaId.getBrokerIds(getClosed(stream).replicas()))
+        .hasSize(3)
+        .contains((dead.brokerId + 3) % 6);
+    assertThat(getClosed(stream).isComplete()).isTrue();
+
+    dead.restart();
+    cluster.waitUntil(() -> dead.getCopy(stream) == null, 15);
+  }
+
+  @Test
+  void lostReplicaStaysListedUntilItsReplacementIsComplete() {
+    OpenStream stream = createClosedStream();
+    cluster.dropsCommand = (brokerId, command) -> command.hasClose();
+
+    cluster.getReplica(stream, 1).setAlive(false);
+    cluster.runForSeconds(200);
+
+    assertThat(getClosed(stream).replicas()).hasSize(4).containsAll(stream.getReplicas());
+  }
+
+  @Test
+  void emptyDiskIsRefilledWithoutDelay() {
+    OpenStream stream = createClosedStream();
+    FakeBroker wiped = cluster.getReplica(stream, 1);
+
+    wiped.restartWithEmptyDisk();
+    cluster.runForSeconds(4);
+
+    assertThat(getClosed(stream).completeReplicas())
+        .hasSize(3)
+        .contains(new ReplicaId(wiped.brokerId, wiped.diskId));
+  }
+
+  @Test
+  void deposedCoordinatorDeletesNoUnlistedCopy() {
+    OpenStream stream = createClosedStream();
+    FakeBroker unlisted = cluster.brokers.get((stream.getLeaderId() + 3) % 6);
+    cluster.deposed = true;
+
+    unlisted.sendStatus(createCompleteStatus(stream.getStreamId()));
+    unlisted.sendStatus(createCompleteStatus(stream.getStreamId() + 100));
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.sentCommands).noneMatch(sent -> sent.command().hasDelete());
+  }
+
+  @Test
+  void shortRetentionFreesCopiesAndExpiresCursors() {
+    createTopicWithRetention(3_000);
+    OpenStream stream = cluster.getStream();
+    cluster.setUniformTraffic(50);
+
+    cluster.waitUntil(() -> cluster.getMetadata().isStreamDeleted(stream.getStreamId()), 8);
+    cluster.runForSeconds(0.1);
+
+    assertThat(cluster.brokers).allMatch(broker -> broker.getCopy(stream) == null);
+    assertThat(cluster.executeRequest(createLocate(0)).getLocations().getLocations(0).getExpired())
+        .isTrue();
+    cluster.deposed = true;
+    List<ControlResponse> responses = new ArrayList<>();
+    cluster.sendRequest(createLocate(0), responses::add);
+    cluster.sendRequest(createLocate(-1), responses::add);
+    cluster.runForSeconds(1);
+    assertThat(responses)
+        .singleElement()
+        .matches(response -> !response.getLocations().getLocations(0).getExpired());
+  }
+
+  @Test
+  void retentionSurvivesCoordinatorChangesAndIgnoresClockStep() {
+    createTopicWithRetention(60_000);
+    OpenStream stream = cluster.getStream();
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 1));
+    cluster.process.setWallClockOffsetNanos(TimeUnit.HOURS.toNanos(5));
+
+    for (int seconds = 0; seconds < 100; seconds += 10) {
+      if (seconds < 60) {
+        assertThat(getClosed(stream)).isNotNull();
+      }
+      cluster.replaceCoordinator();
+      cluster.runForSeconds(10);
+    }
+
+    assertThat(getClosed(stream)).isNull();
+  }
+
+  @Test
+  void topicDeletionReachesAllCopiesDespiteLostCommands() {
+    createClosedStream();
+    cluster.dropsCommand = (brokerId, command) -> true;
+    cluster.executeRequest(cluster.createRequest().setDeleteTopic(DeleteTopic.getDefaultInstance()));
+    cluster.runForSeconds(0.1);
+
+    cluster.dropsCommand = (brokerId, command) -> false;
+
+    cluster.waitUntil(() -> cluster.brokers.stream().allMatch(broker -> broker.copies.isEmpty()), 15);
+  }
+
+  private void createTopicWithRetention(long retentionMillis) {
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setRetentionMillis(retentionMillis));
+  }
+
+  private OpenStream createClosedStream() {
+    cluster.createTopic(1);
+    OpenStream stream = cluster.getStream();
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 1));
+    cluster.runForSeconds(3);
+    return stream;
+  }
+
+  private ClosedStream getClosed(OpenStream stream) {
+    return cluster.getMetadata().findClosedStream(stream.getStreamId());
+  }
+
+  private static ReplicaStatus.Builder createCompleteStatus(long streamId) {
+    return ReplicaStatus.newBuilder().setStreamId(streamId).setState(ReplicaStatus.State.COMPLETE);
+  }
+
+  private ControlRequest.Builder createLocate(long position) {
+    return cluster
+        .createRequest()
+        .setLocate(
+            Locate.newBuilder()
+                .addPositions(
+                    IntervalPosition.newBuilder()
+                        .setInterval(HashInterval.ALL.toProto())
+                        .setPosition(position)));
+  }
+}

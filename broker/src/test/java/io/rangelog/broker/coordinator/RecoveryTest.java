@@ -1,0 +1,197 @@
+package io.rangelog.broker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.proto.ForceOperations;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  /** Shorter than any resend interval, so that only steps driven by events fit into it. */
+  private static final double EVENT_DRIVEN_SECONDS = 0.02;
+
+  private final FakeCluster cluster = new FakeCluster(6);
+  private OpenStream stream;
+  private FakeBroker leader;
+  private FakeBroker firstFollower;
+  private FakeBroker secondFollower;
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic(4);
+    cluster.runForSeconds(2);
+    stream = cluster.getStream();
+    leader = cluster.getReplica(stream, 0);
+    firstFollower = cluster.getReplica(stream, 1);
+    secondFollower = cluster.getReplica(stream, 2);
+    cluster.sentCommands.clear();
+  }
+
+  @Test
+  void deadLeaderIsReplacedBySurvivorWithoutTimer() {
+    leader.setAlive(false);
+    cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
+
+    OpenStream successor = cluster.getStream();
+    assertThat(successor.getBrokerIds().subList(0, 2))
+        .containsExactlyInAnyOrder(firstFollower.brokerId, secondFollower.brokerId);
+    assertThat(successor.getBrokerIds().get(2)).isEqualTo((leader.brokerId + 3) % 6);
+    assertThat(cluster.sentCommands)
+        .filteredOn(sent -> sent.brokerId() == successor.getLeaderId())
+        .extracting(sent -> sent.command().getKindCase())
+        .startsWith(
+            StreamCommand.KindCase.FENCE, StreamCommand.KindCase.CLOSE, StreamCommand.KindCase.ASSIGN);
+  }
+
+  @Test
+  void recoveryTakesLongestLogOfMajority() {
+    secondFollower.getCopy(stream).lastPosition += 100;
+    long longestPosition = secondFollower.getCopy(stream).lastPosition;
+
+    leader.setAlive(false);
+    cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
+
+    assertThat(getClosedEnd()).isEqualTo(longestPosition);
+  }
+
+  @Test
+  void recoveryWaitsUntilMajorityHoldsLongestLog() {
+    secondFollower.getCopy(stream).lastPosition += 100;
+    cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
+
+    leader.setAlive(false);
+    cluster.runForSeconds(3);
+    assertThat(cluster.isOpen(stream)).isTrue();
+
+    cluster.dropsCommand = (brokerId, command) -> false;
+    cluster.waitUntilReplaced(stream, 1);
+  }
+
+  @Test
+  void recoveryUsesAnotherMajorityIfLongestLogBecomesUnreachable() {
+    long committedPosition = leader.getCopy(stream).lastPosition;
+    secondFollower.getCopy(stream).lastPosition += 100;
+    cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
+    leader.setAlive(false);
+    cluster.runForSeconds(1);
+
+    secondFollower.setAlive(false);
+    leader.restart();
+    cluster.waitUntilReplaced(stream, 1);
+
+    assertThat(getClosedEnd()).isEqualTo(committedPosition);
+  }
+
+  @Test
+  void replyFromAnotherDiskDoesNotCount() {
+    leader.setAlive(false);
+    firstFollower.setAlive(false);
+    cluster.runForSeconds(1);
+
+    firstFollower.diskId++;
+    firstFollower.sendStatus(createStatus(ReplicaStatus.State.FENCED));
+    cluster.runForSeconds(3);
+    assertThat(cluster.isOpen(stream)).isTrue();
+
+    leader.restart();
+    cluster.waitUntilReplaced(stream, 1);
+  }
+
+  @Test
+  void fencedReplicaMakesNextCoordinatorFinishRecovery() {
+    cluster.replaceCoordinator();
+    firstFollower.getCopy(stream).fenced = true;
+
+    cluster.waitUntilReplaced(stream, 0.5);
+  }
+
+  @Test
+  void unansweredAssignStartsRecovery() {
+    cluster.dropsCommand = (brokerId, command) -> brokerId == leader.brokerId;
+
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.SPLIT, 1));
+
+    assertThat(cluster.getStream().getBrokerIds()).doesNotContain(leader.brokerId);
+    assertThat(cluster.getTopic().getRangeCount()).isEqualTo(5);
+  }
+
+  @Test
+  void pauseOfCoordinatorIsNotTimeout() {
+    cluster.dropsCommand = (brokerId, command) -> true;
+    cluster.executeRequest(cluster.createForceRequest(ForceOperations.Kind.SPLIT, 1));
+    cluster.runForSeconds(0.1);
+
+    cluster.process.pause();
+    cluster.runForSeconds(20);
+    cluster.dropsCommand = (brokerId, command) -> false;
+    cluster.process.resume();
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.isOpen(stream)).isTrue();
+  }
+
+  @Test
+  void suspicionOfBothFollowersMovesLeadership() {
+    firstFollower.sendStatus(createStatus(ReplicaStatus.State.LEADER_SUSPECTED));
+    secondFollower.sendStatus(createStatus(ReplicaStatus.State.LEADER_SUSPECTED));
+
+    cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
+
+    assertThat(cluster.getStream().getLeaderId()).isNotEqualTo(leader.brokerId);
+  }
+
+  @Test
+  void suspicionOfOneFollowerReplacesThatFollower() {
+    for (int i = 0; i < 50 && cluster.isOpen(stream); i++) {
+      firstFollower.sendStatus(createStatus(ReplicaStatus.State.LEADER_SUSPECTED));
+      cluster.runForSeconds(0.2);
+    }
+
+    assertThat(cluster.getStream().getBrokerIds())
+        .startsWith(leader.brokerId)
+        .doesNotContain(firstFollower.brokerId);
+    assertThat(cluster.getTopic().getSealLog().getRecoveryCount()).isZero();
+  }
+
+  @Test
+  void gossipThatStaysWrongCausesOneRecovery() {
+    cluster.brokers.forEach(broker -> broker.aliveInGossip = false);
+    cluster.publishGossip();
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getTopic().getClosedStreams()).hasSize(1);
+    assertThat(cluster.getTopic().getPendingOperations()).isEmpty();
+  }
+
+  @Test
+  void leaderWithoutLiveFollowersWaitsAndResumes() {
+    firstFollower.setAlive(false);
+    secondFollower.setAlive(false);
+    cluster.runForSeconds(20);
+    firstFollower.setAlive(true);
+    secondFollower.setAlive(true);
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.isOpen(stream)).isTrue();
+  }
+
+  @Test
+  void leaderWithoutQuorumIsFencedIfFollowersLookAlive() {
+    firstFollower.running = false;
+    secondFollower.running = false;
+
+    cluster.waitUntil(() -> leader.getCopy(stream).fenced, 3);
+  }
+
+  private long getClosedEnd() {
+    return cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition();
+  }
+
+  private ReplicaStatus.Builder createStatus(ReplicaStatus.State state) {
+    return ReplicaStatus.newBuilder().setStreamId(stream.getStreamId()).setState(state);
+  }
+}

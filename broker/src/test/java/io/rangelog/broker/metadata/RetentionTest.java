@@ -1,0 +1,79 @@
+package io.rangelog.broker.metadata;
+
+import static io.rangelog.broker.metadata.MetadataFixture.RETENTION_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private final MetadataFixture fixture = new MetadataFixture(1);
+  private final long firstId = fixture.getTopic().getOwner(0).getStreamId();
+
+  @Test
+  void floorIsLastDeletedRecordSoCaughtUpCursorSurvives() {
+    long secondId = roll(50, 40);
+    fixture.advanceClocks(RETENTION_NANOS + 1);
+    fixture.expire(firstId);
+
+    assertThat(fixture.locate(0, 39).expired()).isTrue();
+    assertThat(fixture.locate(0, 40)).isEqualTo(new Location(50, secondId, false));
+    assertThat(fixture.locate(0, Location.EARLIEST_POSITION)).isEqualTo(fixture.locate(0, 40));
+    assertThat(fixture.locate(0, 1_000)).isEqualTo(new Location(1_000, secondId, false));
+    assertThat(fixture.metadata.isStreamDeleted(firstId)).isTrue();
+    assertThat(fixture.metadata.isStreamDeleted(secondId + 1)).isFalse();
+  }
+
+  @Test
+  void runWithoutRecordsRaisesNoFloorAndIsSkipped() {
+    long emptyId = roll(50, 40);
+    long thirdId = roll(80, 0);
+    roll(90, 85);
+    fixture.advanceClocks(RETENTION_NANOS + 1);
+    fixture.expire(emptyId);
+
+    assertThat(fixture.locate(0, 0)).isEqualTo(new Location(0, firstId, false));
+    assertThat(fixture.locate(0, 50)).isEqualTo(new Location(80, thirdId, false));
+  }
+
+  @Test
+  void wallClockStepDeletesNothing() {
+    roll(50, 40);
+    fixture.wallClockNanos += TimeUnit.HOURS.toNanos(5);
+    fixture.expire(firstId);
+
+    assertThat(fixture.metadata.findClosedStream(firstId)).isNotNull();
+  }
+
+  @Test
+  void elapsedTimeAloneDeletesNothing() {
+    roll(50, 40);
+    fixture.elapsedNanos += 2 * RETENTION_NANOS;
+    fixture.expire(firstId);
+
+    assertThat(fixture.metadata.findClosedStream(firstId)).isNotNull();
+  }
+
+  @Test
+  void retentionKeepsAncestorOfUnconfirmedOpen() {
+    OpenStream target = fixture.sealHandoff(HashInterval.ALL, 50, 40, 3, 4, 5);
+    fixture.advanceClocks(RETENTION_NANOS + 1);
+    assertThat(findExpiredStreams()).isEmpty();
+
+    fixture.completeAll(target, 51, 0);
+    assertThat(findExpiredStreams()).extracting(ClosedStream::streamId).containsExactly(firstId);
+  }
+
+  private List<ClosedStream> findExpiredStreams() {
+    return Retention.findExpiredStreams(
+        fixture.getTopic(), fixture.elapsedNanos, fixture.wallClockNanos, 10);
+  }
+
+  private long roll(long position, long lastRecordPosition) {
+    OpenStream target = fixture.sealHandoff(HashInterval.ALL, position, lastRecordPosition, 0, 1, 2);
+    fixture.completeAll(target, position + 1, 0);
+    return target.getStreamId();
+  }
+}

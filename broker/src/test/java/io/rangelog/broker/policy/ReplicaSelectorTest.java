@@ -1,0 +1,75 @@
+package io.rangelog.broker.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReplicaSelectorTest {
+  @Test
+  void followerLoadIsEvenAndRacksAreDistinct() {
+    ReplicaSelector selector = createSelector(90, id -> true);
+    Map<Integer, Integer> membershipCounts = new TreeMap<>();
+
+    for (int leaderId = 0; leaderId < 90; leaderId++) {
+      List<Integer> brokerIds = selectAndCount(selector, leaderId);
+      assertThat(brokerIds).extracting(id -> id % 3).doesNotHaveDuplicates();
+      brokerIds.forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
+    }
+
+    assertThat(membershipCounts.values()).allMatch(count -> count >= 2 && count <= 4);
+  }
+
+  @Test
+  void leaderUsesFewReplicaSets() {
+    ReplicaSelector selector = createSelector(90, id -> true);
+    Set<List<Integer>> replicaSets = new HashSet<>();
+
+    for (int i = 0; i < 100; i++) {
+      replicaSets.add(selectAndCount(selector, 7));
+    }
+
+    assertThat(replicaSets).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void survivingRacksTakeAllReplicas() {
+    ReplicaSelector selector = createSelector(9, id -> id % 3 != 0);
+
+    List<Integer> brokerIds = selector.selectReplicas(List.of(1), List.of(0, 1, 2), List.of());
+
+    assertThat(brokerIds).startsWith(1, 2).doesNotHaveDuplicates().noneMatch(id -> id % 3 == 0);
+  }
+
+  @Test
+  void avoidedBrokerIsTakenOnlyIfNoOtherExists() {
+    List<Integer> current = List.of(0, 1, 2);
+
+    assertThat(createSelector(4, id -> true).selectReplicas(List.of(0), current, List.of(2)))
+        .containsExactly(0, 1, 3);
+    assertThat(createSelector(3, id -> true).selectReplicas(List.of(0), current, List.of(2)))
+        .containsExactly(0, 1, 2);
+  }
+
+  private static List<Integer> selectAndCount(ReplicaSelector selector, int leaderId) {
+    List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
+    selector.addMemberships(brokerIds, 1);
+    return brokerIds;
+  }
+
+  private static ReplicaSelector createSelector(int brokerCount, IntPredicate isAlive) {
+    PlacementConfig config = PlacementConfig.createDefault();
+    List<BrokerState> brokers =
+        IntStream.range(0, brokerCount)
+            .mapToObj(id -> new BrokerState(id, "rack-" + id % 3, isAlive.test(id), false, BrokerLoad.NONE))
+            .toList();
+    return new ReplicaSelector(new ClusterView(brokers, config), config);
+  }
+}
