@@ -13,7 +13,8 @@ class AutoscalingTest {
   @Test
   void surgeSplitsAndSpreadsThenMergesBack() {
     FakeCluster cluster = new FakeCluster(6);
-    cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(50));
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(50));
     Topic topic = cluster.getTopic();
     cluster.setUniformTraffic(15_000);
     cluster.runForSeconds(30);
@@ -134,7 +135,8 @@ class AutoscalingTest {
   void joiningBrokersTakeWholeQuietTopics() {
     FakeCluster cluster = new FakeCluster(3);
     for (int i = 0; i < 60; i++) {
-      cluster.createTopic("topic-" + i, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(2_000));
+      cluster.createTopic(
+          "topic-" + i, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(2_000));
     }
     cluster.setUniformTraffic(1_000);
     for (int i = 0; i < 3; i++) {
@@ -143,7 +145,13 @@ class AutoscalingTest {
 
     cluster.runForSeconds(180);
 
-    System.out.println("OUT quiet " + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList() + " " + cluster.getMetadata().getTopics().stream().mapToLong(t -> t.getSealLog().getHandoffCount()).sum());
+    System.out.println(
+        "OUT quiet "
+            + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList()
+            + " "
+            + cluster.getMetadata().getTopics().stream()
+                .mapToLong(t -> t.getSealLog().getHandoffCount())
+                .sum());
     assertBalanced(cluster);
     cluster.getMetadata().getTopics().forEach(topic -> assertOneRunPerLeader(topic, 1));
   }
@@ -151,7 +159,8 @@ class AutoscalingTest {
   @Test
   void swingsAndRestartsDoNotFragmentTopic() {
     FakeCluster cluster = new FakeCluster(9);
-    cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(500));
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(500));
     for (int cycle = 0; cycle < 60; cycle++) {
       cluster.setUniformTraffic(cluster.random.nextDouble(1_000, 60_000));
       FakeBroker broker = cluster.brokers.get(cluster.random.nextInt(9));
@@ -167,7 +176,24 @@ class AutoscalingTest {
 
   private static void print(String name, FakeCluster cluster) {
     Topic t = cluster.getTopic();
-    System.out.println("OUT " + name + " ranges=" + t.getRangeCount() + " runs=" + t.getActiveRuns().size() + " splits=" + t.getSealLog().getSplitCount() + " merges=" + t.getSealLog().getMergeCount() + " handoffs=" + t.getSealLog().getHandoffCount() + " closed=" + t.getClosedStreams().size() + " " + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList() + t.getOpenStreams().stream().map(OpenStream::getBrokerIds).toList());
+    System.out.println(
+        "OUT "
+            + name
+            + " ranges="
+            + t.getRangeCount()
+            + " runs="
+            + t.getActiveRuns().size()
+            + " splits="
+            + t.getSealLog().getSplitCount()
+            + " merges="
+            + t.getSealLog().getMergeCount()
+            + " handoffs="
+            + t.getSealLog().getHandoffCount()
+            + " closed="
+            + t.getClosedStreams().size()
+            + " "
+            + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList()
+            + t.getOpenStreams().stream().map(OpenStream::getBrokerIds).toList());
   }
 
   private static void assertOneRunPerLeader(Topic topic, int expectedCount) {
@@ -177,7 +203,9 @@ class AutoscalingTest {
 
   private static void assertBalanced(FakeCluster cluster) {
     LongSummaryStatistics rates =
-        cluster.brokers.stream().mapToLong(broker -> broker.ledRecordsPerSecond).summaryStatistics();
+        cluster.brokers.stream()
+            .mapToLong(broker -> broker.ledRecordsPerSecond)
+            .summaryStatistics();
     assertThat((double) rates.getMax()).isLessThan(1.35 * rates.getAverage());
   }
 }

@@ -173,7 +173,8 @@ final class FakeBroker {
   }
 
   private boolean isListed(Copy copy) {
-    return copy.descriptor.getReplicasList().stream().anyMatch(replica -> replica.getDiskId() == diskId);
+    return copy.descriptor.getReplicasList().stream()
+        .anyMatch(replica -> replica.getDiskId() == diskId);
   }
 
   private boolean isLeading(Copy copy) {
@@ -207,7 +208,8 @@ final class FakeBroker {
 
   /** Commits a block on the reachable replicas. The stream must have a quorum. */
   private void commitBlock(Copy copy, long minPosition, boolean hasRecords) {
-    long position = Math.max(Math.max(copy.lastPosition, minPosition) + 1, cluster.scheduler.getNowNanos());
+    long position =
+        Math.max(Math.max(copy.lastPosition, minPosition) + 1, cluster.scheduler.getNowNanos());
     long lastRecordPosition = hasRecords ? position : copy.lastRecordPosition;
     for (Copy replica : findActiveCopies(copy).values()) {
       replica.lastPosition = position;
@@ -219,7 +221,8 @@ final class FakeBroker {
   }
 
   private LeaderStatus.Load appendRecords(Copy copy) {
-    LeaderStatus.Load.Builder load = LeaderStatus.Load.newBuilder().setDurationNanos(SECONDS.toNanos(1));
+    LeaderStatus.Load.Builder load =
+        LeaderStatus.Load.newBuilder().setDurationNanos(SECONDS.toNanos(1));
     OpenStream stream = cluster.getMetadata().findOpenStream(copy.descriptor.getStreamId());
     if (stream == null || !hasQuorum(copy)) {
       return load.build();

@@ -82,7 +82,7 @@ final class FakeCluster {
   }
 
   static double getWidthFraction(HashInterval interval) {
-    return (Math.scalb((double) ((interval.last() - interval.first()) >>> 11) + 1, -53));
+    return Math.scalb((double) ((interval.last() - interval.first()) >>> 11) + 1, -53);
   }
 
   void setUniformTraffic(double recordsPerSecond) {
@@ -143,7 +143,9 @@ final class FakeCluster {
   }
 
   ControlRequest.Builder createRequest() {
-    return ControlRequest.newBuilder().setTopicName(TOPIC_NAME).setIdempotencyKey(++lastIdempotencyKey);
+    return ControlRequest.newBuilder()
+        .setTopicName(TOPIC_NAME)
+        .setIdempotencyKey(++lastIdempotencyKey);
   }
 
   void sendRequest(ControlRequest.Builder request, Consumer<ControlResponse> responder) {
@@ -162,8 +164,10 @@ final class FakeCluster {
   }
 
   void createTopic(String name, int rangeCount, TopicSettings.Builder settings) {
-    CreateTopic.Builder body = CreateTopic.newBuilder().setRangeCount(rangeCount).setSettings(settings);
-    assertThat(executeRequest(createRequest().setTopicName(name).setCreateTopic(body)).hasTopicState())
+    CreateTopic.Builder body =
+        CreateTopic.newBuilder().setRangeCount(rangeCount).setSettings(settings);
+    assertThat(
+            executeRequest(createRequest().setTopicName(name).setCreateTopic(body)).hasTopicState())
         .isTrue();
     waitUntil(() -> getMetadata().findTopic(name).getPendingOperations().isEmpty(), 1);
   }
@@ -234,7 +238,8 @@ final class FakeCluster {
       for (StreamCommand command : commands.getCommandsList()) {
         sentCommands.add(new SentCommand(brokerId, command));
         if (!dropsCommand.test(brokerId, command) && random.nextDouble() >= lossProbability) {
-          scheduler.schedule(getMessageDelayNanos(), () -> brokers.get(brokerId).onCommand(command));
+          scheduler.schedule(
+              getMessageDelayNanos(), () -> brokers.get(brokerId).onCommand(command));
         }
       }
     }

@@ -79,7 +79,9 @@ class HealingTest {
     FakeCluster cluster = createCluster(30, 480);
     Topic topic = cluster.getTopic();
 
-    cluster.brokers.stream().filter(broker -> broker.brokerId % 3 == 0).forEach(broker -> broker.setAlive(false));
+    cluster.brokers.stream()
+        .filter(broker -> broker.brokerId % 3 == 0)
+        .forEach(broker -> broker.setAlive(false));
     cluster.runForSeconds(0.1);
     assertThat(topic.getOpenStreams()).noneMatch(stream -> stream.getLeaderId() % 3 == 0);
     assertThat(topic.getSealLog().getHandoffCount()).isZero();
@@ -92,7 +94,8 @@ class HealingTest {
     cluster.runForSeconds(15);
     assertThat(topic.getOpenStreams())
         .hasSize(30)
-        .allMatch(stream -> stream.getBrokerIds().stream().map(id -> id % 3).distinct().count() == 3);
+        .allMatch(
+            stream -> stream.getBrokerIds().stream().map(id -> id % 3).distinct().count() == 3);
   }
 
   @Test

@@ -148,12 +148,14 @@ class HistoryTest {
   void topicDeletionReachesAllCopiesDespiteLostCommands() {
     createClosedStream();
     cluster.dropsCommand = (brokerId, command) -> true;
-    cluster.executeRequest(cluster.createRequest().setDeleteTopic(DeleteTopic.getDefaultInstance()));
+    cluster.executeRequest(
+        cluster.createRequest().setDeleteTopic(DeleteTopic.getDefaultInstance()));
     cluster.runForSeconds(0.1);
 
     cluster.dropsCommand = (brokerId, command) -> false;
 
-    cluster.waitUntil(() -> cluster.brokers.stream().allMatch(broker -> broker.copies.isEmpty()), 15);
+    cluster.waitUntil(
+        () -> cluster.brokers.stream().allMatch(broker -> broker.copies.isEmpty()), 15);
   }
 
   private void createTopicWithRetention(long retentionMillis) {

@@ -53,7 +53,8 @@ class RandomFaultTest {
     for (ClosedStream stream : topic.getClosedStreams()) {
       assertThat(stream.endPosition())
           .as("I4")
-          .isGreaterThanOrEqualTo(cluster.markerPositionsByStreamId.getOrDefault(stream.streamId(), 0L));
+          .isGreaterThanOrEqualTo(
+              cluster.markerPositionsByStreamId.getOrDefault(stream.streamId(), 0L));
     }
   }
 

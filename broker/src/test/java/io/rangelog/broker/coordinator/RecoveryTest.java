@@ -43,7 +43,9 @@ class RecoveryTest {
         .filteredOn(sent -> sent.brokerId() == successor.getLeaderId())
         .extracting(sent -> sent.command().getKindCase())
         .startsWith(
-            StreamCommand.KindCase.FENCE, StreamCommand.KindCase.CLOSE, StreamCommand.KindCase.ASSIGN);
+            StreamCommand.KindCase.FENCE,
+            StreamCommand.KindCase.CLOSE,
+            StreamCommand.KindCase.ASSIGN);
   }
 
   @Test

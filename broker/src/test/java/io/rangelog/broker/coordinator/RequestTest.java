@@ -60,7 +60,8 @@ class RequestTest {
 
     assertInvalid(createCreateRequest().setTopicName("a/b"), "'a/b'");
     assertInvalid(createCreateRequest().setTopicName("a".repeat(250)), "limit is 249");
-    assertInvalid(cluster.createRequest().setCreateTopic(CreateTopic.newBuilder().setRangeCount(-1)), "-1");
+    assertInvalid(
+        cluster.createRequest().setCreateTopic(CreateTopic.newBuilder().setRangeCount(-1)), "-1");
     assertInvalid(zeroRetention, "retention of 0 ms");
     assertInvalid(invalidRate, "NaN");
     assertInvalid(reversedInterval, "above last");
@@ -83,7 +84,11 @@ class RequestTest {
     assertThat(responses).singleElement().matches(ControlResponse::hasRoutes);
 
     cluster.deposed = false;
-    assertThat(cluster.executeRequest(createRoutesRequest().setTopicName("missing")).getFailure().getCode())
+    assertThat(
+            cluster
+                .executeRequest(createRoutesRequest().setTopicName("missing"))
+                .getFailure()
+                .getCode())
         .isEqualTo(StatusCode.TOPIC_NOT_FOUND);
   }
 
@@ -95,7 +100,8 @@ class RequestTest {
         cluster
             .createRequest()
             .setAlterTopic(
-                AlterTopic.newBuilder().setSettings(TopicSettings.newBuilder().setAutoscale(false))));
+                AlterTopic.newBuilder()
+                    .setSettings(TopicSettings.newBuilder().setAutoscale(false))));
 
     assertThat(describeTopic().getSettings())
         .isEqualTo(
@@ -135,7 +141,8 @@ class RequestTest {
   @Test
   void childIsHandedToChosenBrokersWithoutTimerAndStaysThere() {
     cluster.createTopic(1);
-    assertThat(cluster.executeRequest(createRoutesRequest()).getRoutes().getRunsCount()).isEqualTo(1);
+    assertThat(cluster.executeRequest(createRoutesRequest()).getRoutes().getRunsCount())
+        .isEqualTo(1);
     OpenStream source = cluster.getStream();
     List<Integer> otherIds = source.getBrokerIds().stream().map(id -> (id + 3) % 6).toList();
     cluster.awaitForcedRequest(cluster.createForceRequest(SPLIT, 1));
@@ -152,7 +159,11 @@ class RequestTest {
         .extracting(Routes.Run::getLeaderAddress)
         .containsExactly("broker-" + source.getLeaderId(), "broker-" + otherIds.getFirst());
     ListSeals.Builder afterSplit = ListSeals.newBuilder().setAfterSealNumber(1);
-    assertThat(cluster.executeRequest(cluster.createRequest().setListSeals(afterSplit)).getSealList().getSealsList())
+    assertThat(
+            cluster
+                .executeRequest(cluster.createRequest().setListSeals(afterSplit))
+                .getSealList()
+                .getSealsList())
         .singleElement()
         .matches(seal -> seal.getKind() == SealList.Seal.Kind.HANDOFF)
         .matches(seal -> seal.getInterval().equals(HashInterval.ALL.getUpperHalf().toProto()));

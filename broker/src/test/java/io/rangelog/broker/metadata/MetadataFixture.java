@@ -141,7 +141,8 @@ final class MetadataFixture {
 
   void expire(long streamId) {
     apply(
-        Change.newBuilder().setExpireStream(Change.ExpireStream.newBuilder().setStreamId(streamId)));
+        Change.newBuilder()
+            .setExpireStream(Change.ExpireStream.newBuilder().setStreamId(streamId)));
   }
 
   Location locate(long hash, long position) {

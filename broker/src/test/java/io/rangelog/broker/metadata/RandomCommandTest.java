@@ -86,7 +86,8 @@ class RandomCommandTest {
       case 3 -> fixture.startHandoff(pickInterval(), 3, 4, 5);
       case 4 ->
           fixture.startHandoff(
-              pickInterval(), Change.StartHandoff.newBuilder().setTargetStreamId(stream.getStreamId()));
+              pickInterval(),
+              Change.StartHandoff.newBuilder().setTargetStreamId(stream.getStreamId()));
       case 5 -> {
         // The log may end before the open marker of an unconfirmed Open.
         long endPosition = getLastPosition(stream) + random.nextInt(3);

@@ -72,7 +72,8 @@ class RetentionTest {
   }
 
   private long roll(long position, long lastRecordPosition) {
-    OpenStream target = fixture.sealHandoff(HashInterval.ALL, position, lastRecordPosition, 0, 1, 2);
+    OpenStream target =
+        fixture.sealHandoff(HashInterval.ALL, position, lastRecordPosition, 0, 1, 2);
     fixture.completeAll(target, position + 1, 0);
     return target.getStreamId();
   }

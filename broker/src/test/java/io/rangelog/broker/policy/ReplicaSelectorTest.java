@@ -68,7 +68,9 @@ class ReplicaSelectorTest {
     PlacementConfig config = PlacementConfig.createDefault();
     List<BrokerState> brokers =
         IntStream.range(0, brokerCount)
-            .mapToObj(id -> new BrokerState(id, "rack-" + id % 3, isAlive.test(id), false, BrokerLoad.NONE))
+            .mapToObj(
+                id ->
+                    new BrokerState(id, "rack-" + id % 3, isAlive.test(id), false, BrokerLoad.NONE))
             .toList();
     return new ReplicaSelector(new ClusterView(brokers, config), config);
   }
