@@ -19,36 +19,28 @@ class AutoscalingTest {
     cluster.setUniformTraffic(15_000);
     cluster.runForSeconds(30);
     long baseSplitCount = topic.getSealLog().getSplitCount();
-    print("base", cluster);
 
     cluster.setUniformTraffic(150_000);
     cluster.runForSeconds(20);
-    print("surge", cluster);
     assertThat(topic.getSealLog().getSplitCount() - baseSplitCount).isBetween(3_000L, 5_000L);
     for (int i = 0; i < 3; i++) {
       cluster.addBroker();
     }
     cluster.runForSeconds(10);
-    print("joined", cluster);
     assertOneRunPerLeader(topic, 9);
     assertBalanced(cluster);
 
-    long changeCount = topic.getSealLog().getMergeCount();
+    long mergeCount = topic.getSealLog().getMergeCount();
     cluster.runForSeconds(30);
-    print("steady", cluster);
-    assertThat(topic.getSealLog().getMergeCount()).isEqualTo(changeCount);
+    assertThat(topic.getSealLog().getMergeCount()).isEqualTo(mergeCount);
 
     int peakRangeCount = topic.getRangeCount();
     cluster.setUniformTraffic(15_000);
     cluster.runForSeconds(30);
-    print("fall+30", cluster);
-    cluster.runForSeconds(15);
-    print("fall+45", cluster);
     assertThat(topic.getRangeCount()).isLessThan(peakRangeCount / 3);
 
     cluster.setUniformTraffic(0);
     cluster.runForSeconds(150);
-    print("idle", cluster);
     assertThat(topic.getRangeCount()).isEqualTo(1);
     assertOneRunPerLeader(topic, 1);
   }
@@ -79,11 +71,9 @@ class AutoscalingTest {
                     : 0);
     cluster.runForSeconds(90);
     long handoffCount = cluster.getTopic().getSealLog().getHandoffCount();
-    print("skew", cluster);
 
     cluster.runForSeconds(60);
 
-    print("skew", cluster);
     assertBalanced(cluster);
     assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isEqualTo(handoffCount);
   }
@@ -145,13 +135,6 @@ class AutoscalingTest {
 
     cluster.runForSeconds(180);
 
-    System.out.println(
-        "OUT quiet "
-            + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList()
-            + " "
-            + cluster.getMetadata().getTopics().stream()
-                .mapToLong(t -> t.getSealLog().getHandoffCount())
-                .sum());
     assertBalanced(cluster);
     cluster.getMetadata().getTopics().forEach(topic -> assertOneRunPerLeader(topic, 1));
   }
@@ -171,29 +154,6 @@ class AutoscalingTest {
 
       assertThat(cluster.getTopic().getActiveRuns()).hasSizeLessThanOrEqualTo(9);
     }
-    print("churn", cluster);
-  }
-
-  private static void print(String name, FakeCluster cluster) {
-    Topic t = cluster.getTopic();
-    System.out.println(
-        "OUT "
-            + name
-            + " ranges="
-            + t.getRangeCount()
-            + " runs="
-            + t.getActiveRuns().size()
-            + " splits="
-            + t.getSealLog().getSplitCount()
-            + " merges="
-            + t.getSealLog().getMergeCount()
-            + " handoffs="
-            + t.getSealLog().getHandoffCount()
-            + " closed="
-            + t.getClosedStreams().size()
-            + " "
-            + cluster.brokers.stream().map(b -> b.ledRecordsPerSecond).toList()
-            + t.getOpenStreams().stream().map(OpenStream::getBrokerIds).toList());
   }
 
   private static void assertOneRunPerLeader(Topic topic, int expectedCount) {

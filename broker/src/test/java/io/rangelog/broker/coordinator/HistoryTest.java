@@ -79,6 +79,21 @@ class HistoryTest {
   }
 
   @Test
+  void lostReplicaWithoutCompletionMarkStaysListed() {
+    cluster.dropsCommand =
+        (brokerId, command) ->
+            command.hasClose()
+                && brokerId != command.getStream().getReplicas(0).getEndpoint().getBrokerId();
+    OpenStream stream = createClosedStream();
+    assertThat(getClosed(stream).completeReplicas()).hasSize(1);
+
+    cluster.getReplica(stream, 1).setAlive(false);
+    cluster.runForSeconds(70);
+
+    assertThat(getClosed(stream).replicas()).hasSize(4).containsAll(stream.getReplicas());
+  }
+
+  @Test
   void emptyDiskIsRefilledWithoutDelay() {
     OpenStream stream = createClosedStream();
     FakeBroker wiped = cluster.getReplica(stream, 1);
