@@ -19,7 +19,8 @@ public final class ClientHost {
   private SimulatedProcess process;
   private ClientSession session;
 
-  ClientHost(Scheduler scheduler, SimulatedNetwork network, String host, ClientConfig config) {
+  public ClientHost(
+      Scheduler scheduler, SimulatedNetwork network, String host, ClientConfig config) {
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
@@ -34,6 +35,10 @@ public final class ClientHost {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public ClientSession getSession() {
+    return session;
   }
 
   /** Starts a new process and all applications. The previous process must have ended. */

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One client process, as its applications see it. */
-record ClientSession(Scheduler scheduler, EventLoop loop, RangelogClient client) {
+public record ClientSession(Scheduler scheduler, EventLoop loop, RangelogClient client) {
   long getNowNanos() {
     return scheduler.getNowNanos();
   }

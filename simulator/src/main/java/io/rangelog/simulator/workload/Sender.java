@@ -10,26 +10,27 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends records through one producer instance, and writes each outcome to the history. */
-final class Sender {
+public final class Sender {
   private final ClientSession session;
   private final Function<SentRecord, CompletableFuture<SendResult>> sendFunction;
   private int pendingCount;
 
-  Sender(ClientSession session, Function<SentRecord, CompletableFuture<SendResult>> sendFunction) {
+  public Sender(
+      ClientSession session, Function<SentRecord, CompletableFuture<SendResult>> sendFunction) {
     this.session = session;
     this.sendFunction = sendFunction;
   }
 
-  static Sender createAutomatic(ClientSession session, Producer producer) {
+  public static Sender createAutomatic(ClientSession session, Producer producer) {
     return new Sender(
         session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
   }
 
-  int getPendingCount() {
+  public int getPendingCount() {
     return pendingCount;
   }
 
-  void sendRecord(SentRecord record) {
+  public void sendRecord(SentRecord record) {
     int sendIndex = record.startSend(session.getNowNanos());
     pendingCount++;
     CompletableFuture<SendResult> future = sendFunction.apply(record);
