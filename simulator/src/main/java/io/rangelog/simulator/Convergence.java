@@ -3,16 +3,21 @@ package io.rangelog.simulator;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.workload.Workload;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** What must happen, in order, once the faults have stopped. */
 record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, Scenario scenario) {
@@ -32,6 +37,8 @@ record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, S
     awaitTopics();
     workload.stop();
     waitUntilEmpty("client calls", workload::findPendingCalls);
+    // New records would wake a consumer that missed a commit notice, and hide that it was stalled.
+    waitUntilEmpty("idle consumers", this::findUnreadRecords);
     scheduler.runFor(SETTLE_NANOS);
     for (TopicPlan plan : scenario.topics()) {
       workload.sendFinalRecords(plan.topic(), findRanges(plan.topic()));
@@ -43,6 +50,42 @@ record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, S
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);
     scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
     waitUntilEmpty("final reads", workload::findUnfinishedReaders);
+    List<StreamModel> closedStreams =
+        model.getStreams().stream().filter(StreamModel::isClosed).toList();
+    waitUntilEmpty(
+        "repair and deletion",
+        () -> closedStreams.stream().filter(stream -> !isSettled(stream)).toList());
+  }
+
+  /** Describes, for each running read, the first acknowledged record that it lacks. */
+  private List<String> findUnreadRecords() {
+    return workload.getActiveReads().stream()
+        .flatMap(
+            read ->
+                model.getHistory().getRecords().stream()
+                    .filter(record -> isUnread(read, record))
+                    .limit(1)
+                    .map(record -> read + " lacks " + record))
+        .toList();
+  }
+
+  private boolean isUnread(Read read, SentRecord record) {
+    if (read.hasReceived(record)
+        || !record.isAcknowledged()
+        || !record.getTopic().equals(read.getTopic())) {
+      return false;
+    }
+    long position = Objects.requireNonNull(model.findValidOccurrence(record)).position();
+    return !read.mayStartAfter(record, position, scheduler.getNowNanos());
+  }
+
+  /** Returns whether a removed stream is on no disk, or a retained one on a full replica set. */
+  private boolean isSettled(StreamModel stream) {
+    if (stream.isRemoved()) {
+      return IntStream.range(0, scenario.brokerCount())
+          .allMatch(brokerId -> stream.getDurablePosition(brokerId) == 0);
+    }
+    return stream.countCompleteReplicas() >= stream.getInitialBrokerIds().size();
   }
 
   private List<HashInterval> findRanges(Topic topic) {

@@ -123,6 +123,9 @@ public final class Simulation {
 
   private void handleFault(Impairment impairment, @Nullable ProtocolStep trigger) {
     printTrace("FAULT " + impairment + " after " + trigger);
+    if (scheduler.getNowNanos() >= scenario.faults().idleAfterNanos()) {
+      workload.stopWriters();
+    }
     addCount("fault " + impairment.description(), 1);
     if (trigger != null) {
       addCount("fault after " + trigger, 1);

@@ -49,7 +49,7 @@ final class AnswerChecker {
       for (SentRecord unread : log.subList(unreadIndex, log.size())) {
         if (unread.getAcknowledgedNanos() < end.requestedNanos()
             && (last != null
-                || !CursorChecker.mayPrecedeStart(read, unread, logs, end.reachedNanos()))) {
+                || !read.mayStartAfter(unread, logs.getPosition(unread), end.reachedNanos()))) {
           throw new Violation(
               Property.P5,
               "%s reached the end requested at %d ns without %s",

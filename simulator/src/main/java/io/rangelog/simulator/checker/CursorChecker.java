@@ -26,15 +26,6 @@ final class CursorChecker {
     }
   }
 
-  /** Returns whether the start of {@code read} may be above a record, at {@code nowNanos}. */
-  static boolean mayPrecedeStart(Read read, SentRecord record, KeyLogs logs, long nowNanos) {
-    return switch (read.getStart()) {
-      case Read.Earliest _ -> record.mayBeExpired(nowNanos);
-      case Read.Latest _ -> record.getFirstSendNanos() <= read.getResolvedNanos();
-      case Read.AtTime start -> logs.getPosition(record) < start.unixNanos();
-    };
-  }
-
   private static boolean mustPrecedeStart(Read read, SentRecord record, KeyLogs logs) {
     return switch (read.getStart()) {
       case Read.Earliest _ -> false;
@@ -52,7 +43,7 @@ final class CursorChecker {
     }
     if (previous == null) {
       for (SentRecord skipped : logs.getLog(record).subList(0, index)) {
-        if (!mayPrecedeStart(read, skipped, logs, step.nanos())) {
+        if (!read.mayStartAfter(skipped, logs.getPosition(skipped), step.nanos())) {
           throw new Violation(Property.P3, "%s began with %s, after %s", read, record, skipped);
         }
       }

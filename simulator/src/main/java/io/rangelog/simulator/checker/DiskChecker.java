@@ -48,10 +48,7 @@ final class DiskChecker implements ClusterListener {
     if (!stream.isClosed() || stream.isRemoved()) {
       return;
     }
-    long holderCount =
-        stream.getMetadata().brokerIds().stream()
-            .filter(brokerId -> stream.getDurablePosition(brokerId) >= stream.getEndPosition())
-            .count();
+    long holderCount = stream.countCompleteReplicas();
     if (holderCount < stream.getMajoritySize()) {
       throw new Violation(
           Property.P1,

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.checker;
 
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
@@ -50,15 +51,23 @@ final class SealChecker implements ClusterListener {
       long throughPosition,
       List<DeliveredRecord> records) {
     for (Subscription subscription : subscriptions) {
-      reachedByStream
-          .computeIfAbsent(subscription.streamId(), _ -> new IntervalMap<>())
-          .update(subscription.interval(), 0L, position -> Math.max(position, throughPosition));
+      markReached(subscription.streamId(), subscription.interval(), throughPosition);
     }
   }
 
   @Override
-  public void onBarrier(long topicId, IntervalSet intervals, long position, long requestedNanos) {
-    for (StreamModel stream : model.findStreams(topicId)) {
+  public void onBarrier(
+      StreamModel source, IntervalSet intervals, long position, long requestedNanos) {
+    if (!source.hasCommitted(intervals, position)) {
+      throw new Violation(
+          Property.I4,
+          "barrier at %d for %s is not committed in a segment of %s",
+          position,
+          intervals,
+          source);
+    }
+    intervals.forEach(interval -> markReached(source.getStreamId(), interval, position));
+    for (StreamModel stream : model.findStreams(source.getTopicId())) {
       if (stream.getEndPosition() <= position) {
         continue;
       }
@@ -87,7 +96,7 @@ final class SealChecker implements ClusterListener {
     }
     for (IntervalMap.Entry<Long> reached :
         reachedByStream.getOrDefault(stream.getStreamId(), new IntervalMap<>()).getEntries()) {
-      if (!stream.owns(reached.interval(), reached.value() - 1, reached.value())) {
+      if (!stream.ownsAt(IntervalSet.of(reached.interval()), reached.value())) {
         throw new Violation(
             Property.I4, "a consumer reached %s, above a seal: %s", reached, stream.getMetadata());
       }
@@ -104,6 +113,12 @@ final class SealChecker implements ClusterListener {
     if (changed) {
       throw new Violation(Property.I4, "a sealed end changed from %s to %s", previous, current);
     }
+  }
+
+  private void markReached(long streamId, HashInterval interval, long position) {
+    reachedByStream
+        .computeIfAbsent(streamId, _ -> new IntervalMap<>())
+        .update(interval, 0L, previous -> Math.max(previous, position));
   }
 
   private List<Acknowledgement> getAcknowledgements(StreamModel stream) {

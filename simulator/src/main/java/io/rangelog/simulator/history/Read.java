@@ -1,6 +1,7 @@
 package io.rangelog.simulator.history;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Read {
   private final long startedNanos;
   private final List<Step> steps = new ArrayList<>();
   private final List<End> ends = new ArrayList<>();
+  private final BitSet receivedIds = new BitSet();
   private long resolvedNanos = History.NEVER;
   private long expiredNanos = History.NEVER;
 
@@ -58,6 +60,7 @@ public final class Read {
 
   public void addStep(Step step) {
     steps.add(step);
+    receivedIds.set(step.record().getId());
   }
 
   public void addEnd(End end) {
@@ -66,6 +69,19 @@ public final class Read {
 
   public void markExpired(long nowNanos) {
     expiredNanos = nowNanos;
+  }
+
+  public boolean hasReceived(SentRecord record) {
+    return receivedIds.get(record.getId());
+  }
+
+  /** Returns whether the start may be above {@code record}, judged at {@code nowNanos}. */
+  public boolean mayStartAfter(SentRecord record, long position, long nowNanos) {
+    return switch (start) {
+      case Earliest _ -> record.mayBeExpired(nowNanos);
+      case Latest _ -> record.getFirstSendNanos() <= resolvedNanos;
+      case AtTime time -> position < time.unixNanos();
+    };
   }
 
   public Topic getTopic() {

@@ -23,6 +23,7 @@ import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
 import io.rangelog.simulator.observation.ClusterListener.Subscription;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +57,11 @@ public final class ClientFrameObserver implements FrameObserver {
       case SUBSCRIBE -> recordSubscribe(frame);
       case BARRIER_REQUEST -> {
         BarrierRequest request = Messages.parse(BarrierRequest.parser(), frame.payload());
+        // Retries share the request ID, and a response may belong to the first of them.
         getState(frame)
             .barriersByRequestId
-            .put(request.getRequestId(), new Barrier(request.getTopicId(), model.getNowNanos()));
+            .putIfAbsent(
+                request.getRequestId(), new Barrier(request.getTopicId(), model.getNowNanos()));
       }
       default -> {}
     }
@@ -169,9 +172,18 @@ public final class ClientFrameObserver implements FrameObserver {
     Barrier barrier =
         Objects.requireNonNull(getState(frame).barriersByRequestId.get(response.getRequestId()));
     IntervalSet intervals = IntervalSet.fromProto(response.getIntervalsList());
+    int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
+    // Two streams of one leader can have barriers at one position, but not for the same keys.
+    StreamModel stream =
+        model.findStreams(barrier.topicId()).stream()
+            .filter(each -> each.getInitialBrokerIds().getFirst() == brokerId)
+            .filter(each -> each.hasBlockAt(response.getPosition()))
+            .max(Comparator.comparing(each -> each.hasCommitted(intervals, response.getPosition())))
+            .orElseThrow(
+                () -> new Violation(Property.I3, "no block has the position of %s", response));
     model.publish(
         listener ->
             listener.onBarrier(
-                barrier.topicId(), intervals, response.getPosition(), barrier.requestedNanos()));
+                stream, intervals, response.getPosition(), barrier.requestedNanos()));
   }
 }

@@ -58,5 +58,6 @@ public interface ClusterListener {
       List<DeliveredRecord> records) {}
 
   /** A broker answered a barrier that it received at {@code requestedNanos}. */
-  default void onBarrier(long topicId, IntervalSet intervals, long position, long requestedNanos) {}
+  default void onBarrier(
+      StreamModel stream, IntervalSet intervals, long position, long requestedNanos) {}
 }

@@ -2,6 +2,7 @@ package io.rangelog.simulator.observation;
 
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.simulator.history.History;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -98,6 +99,13 @@ public final class StreamModel {
     return getCopy(brokerId).durablePosition;
   }
 
+  /** Returns how many listed replicas of a closed stream hold its end durably. */
+  public long countCompleteReplicas() {
+    return metadata.brokerIds().stream()
+        .filter(brokerId -> getDurablePosition(brokerId) >= getEndPosition())
+        .count();
+  }
+
   public int getMajoritySize() {
     return initialBrokerIds.size() / 2 + 1;
   }
@@ -115,6 +123,20 @@ public final class StreamModel {
       }
     }
     return result;
+  }
+
+  boolean hasBlockAt(long lastPosition) {
+    return blocksByLastPosition.containsKey(lastPosition);
+  }
+
+  public boolean ownsAt(IntervalSet intervals, long position) {
+    return intervals.getIntervals().stream()
+        .allMatch(interval -> owns(interval, position - 1, position));
+  }
+
+  /** Returns whether a majority holds {@code position}, and the stream owns the intervals there. */
+  public boolean hasCommitted(IntervalSet intervals, long position) {
+    return position <= computeMajorityPosition() && ownsAt(intervals, position);
   }
 
   public Collection<BlockModel> getBlocksAfter(long position) {

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scenario;
 
+import io.rangelog.simulator.history.History;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,8 @@ import java.util.random.RandomGenerator;
  * @param serial whether the cluster gets time to recover from each fault before the next one
  * @param triggerProbability probability that a fault waits for a protocol step
  * @param duringFormation whether faults start before the topics exist
+ * @param idleAfterNanos writers stop at the first fault after this time, so that faults also meet
+ *     streams that then stay idle
  */
 public record FaultPlan(
     List<FaultKind> kinds,
@@ -20,9 +23,11 @@ public record FaultPlan(
     long maxDurationNanos,
     boolean serial,
     double triggerProbability,
-    boolean duringFormation) {
+    boolean duringFormation,
+    long idleAfterNanos) {
 
-  public static final FaultPlan NONE = new FaultPlan(List.of(), 1, 1, false, 0, false);
+  public static final FaultPlan NONE =
+      new FaultPlan(List.of(), 1, 1, false, 0, false, History.NEVER);
 
   static FaultPlan draw(RandomGenerator random) {
     if (Draws.drawChance(random, 0.03)) {
@@ -34,6 +39,7 @@ public record FaultPlan(
         Draws.drawElement(random, List.of(1L, 5L, 20L, 60L)) * TimeUnit.SECONDS.toNanos(1),
         Draws.drawChance(random, 0.15),
         Draws.drawElement(random, List.of(0.0, 0.5, 0.9)),
-        Draws.drawChance(random, 0.1));
+        Draws.drawChance(random, 0.1),
+        Draws.drawChance(random, 0.2) ? Draws.drawNanos(random, 10_000, 60_000) : History.NEVER);
   }
 }

@@ -43,12 +43,15 @@ final class Traffic {
     return plan.topic();
   }
 
+  SentRecord createRecord(String producerName) {
+    int valueBytes = Draws.drawCount(random, Integer.BYTES, maxValueBytes);
+    return history.createRecord(plan.topic(), producerName, drawKey(random, plan), valueBytes);
+  }
+
   List<SentRecord> createBurst(String producerName) {
     List<SentRecord> records = new ArrayList<>();
     for (int count = 1 + random.nextInt(maxBurstSize); count > 0; count--) {
-      String key = drawKey(random, plan);
-      int valueBytes = Draws.drawCount(random, Integer.BYTES, maxValueBytes);
-      records.add(history.createRecord(plan.topic(), producerName, key, valueBytes));
+      records.add(createRecord(producerName));
     }
     return records;
   }

@@ -70,10 +70,22 @@ public final class Workload {
         .toList();
   }
 
+  public void stopWriters() {
+    writers.forEach(Writer::stop);
+  }
+
+  /** Returns the reads whose consumers are running. */
+  public List<Read> getActiveReads() {
+    return readers.stream()
+        .filter(reader -> reader.getStage() != Reader.Stage.FINISHED)
+        .map(reader -> reader.getReads().getLast())
+        .toList();
+  }
+
   /** Starts no more sends, forced operations, restarts or lag. */
   public void stop() {
     operators.forEach(Operator::stop);
-    writers.forEach(Writer::stop);
+    stopWriters();
     readers.forEach(Reader::beginDraining);
   }
 
@@ -161,9 +173,11 @@ public final class Workload {
       Traffic traffic = new Traffic(random, history, plan);
       addWriter(
           host,
-          random.nextBoolean()
-              ? new AutomaticWriter(random, name, traffic)
-              : new OutboxWriter(random, name, traffic));
+          switch (random.nextInt(3)) {
+            case 0 -> new AutomaticWriter(random, name, traffic);
+            case 1 -> new OutboxWriter(random, name, traffic);
+            default -> new ChurnWriter(random, name, traffic);
+          });
     }
     for (int index = random.nextInt(3); index >= 0; index--) {
       addReader(

@@ -218,7 +218,20 @@ class InvariantCheckerTest {
     acknowledgeRecord(storeRecord(sendRecord(), 1, 10, 2));
     assertViolation(
         Property.I4,
-        () -> model.publish(listener -> listener.onBarrier(TOPIC_ID, IntervalSet.ALL, 9, 1)));
+        () ->
+            model.publish(
+                listener -> listener.onBarrier(model.getStream(1), IntervalSet.ALL, 9, 1)));
+  }
+
+  @Test
+  void detectsABarrierForAnEndedInterval() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    commitStreams(createStream(1, 0, 5, OPEN), createStream(2, 5, OPEN, OPEN));
+    assertViolation(
+        Property.I4,
+        () ->
+            model.publish(
+                listener -> listener.onBarrier(model.getStream(1), IntervalSet.ALL, 10, 1)));
   }
 
   @Test
