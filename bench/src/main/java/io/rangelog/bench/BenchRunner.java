@@ -6,10 +6,9 @@ import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.run.ProgressPrinter;
 import io.rangelog.bench.run.ScenarioRun;
 import io.rangelog.bench.scenario.Scenario;
-import java.io.Closeable;
+import io.rangelog.bench.scenario.ScenarioOverrides;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,15 +28,14 @@ public final class BenchRunner {
    */
   public static boolean runScenario(
       Path scenarioFile,
+      ScenarioOverrides overrides,
       @Nullable String bootstrap,
       @Nullable Path reportFile,
       PrintStream out,
       PrintStream progress)
       throws IOException, InterruptedException {
-    if (!Files.isReadable(scenarioFile) || Files.isDirectory(scenarioFile)) {
-      throw new IllegalArgumentException("scenario " + scenarioFile + " is not a readable file");
-    }
-    Scenario scenario = Scenario.parse(Files.readString(scenarioFile), scenarioFile.toString());
+    Scenario scenario =
+        Scenario.parse(overrides.readScenario(scenarioFile), scenarioFile.toString());
     if (bootstrap != null && scenario.schedule().needsLocalCluster()) {
       throw new IllegalArgumentException(
           scenarioFile + ": kill, restart, pause and join events cannot run with --bootstrap");
@@ -81,29 +79,6 @@ public final class BenchRunner {
     try (RangelogDriver driver = new RangelogDriver(bootstrap, scenario, topicSuffix);
         Cleanup _ = Cleanup.register(() -> driver.deleteTopics(progress::printMessage))) {
       return new ScenarioRun(scenario, driver, null, progress).run();
-    }
-  }
-
-  /** Runs an idempotent action on close, or when the JVM shuts down before that. */
-  private record Cleanup(Closeable action, Thread hook) implements AutoCloseable {
-    static Cleanup register(Closeable action) {
-      Runnable task =
-          () -> {
-            try {
-              action.close();
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          };
-      Thread hook = new Thread(task, "bench-cleanup");
-      Runtime.getRuntime().addShutdownHook(hook);
-      return new Cleanup(action, hook);
-    }
-
-    @Override
-    public void close() throws IOException {
-      action.close();
-      Runtime.getRuntime().removeShutdownHook(hook);
     }
   }
 }

@@ -2,11 +2,13 @@ package io.rangelog.cli;
 
 import io.rangelog.bench.BenchRunner;
 import io.rangelog.cli.common.CommandException;
+import io.rangelog.cli.common.ScenarioOptions;
 import io.rangelog.cli.common.StandardStreams;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -21,6 +23,7 @@ final class BenchCommand {
   @Command(name = "run", description = "Runs a scenario, and fails if any promise was broken.")
   void runScenario(
       @Parameters(paramLabel = "SCENARIO.json") Path scenarioFile,
+      @Mixin ScenarioOptions options,
       @Option(
               names = "--report",
               paramLabel = "FILE",
@@ -34,7 +37,12 @@ final class BenchCommand {
       throws IOException, InterruptedException {
     requirePromisesKept(
         BenchRunner.runScenario(
-            scenarioFile, bootstrap, reportFile, streams.createOutputPrinter(), streams.error()));
+            scenarioFile,
+            options.getOverrides(),
+            bootstrap,
+            reportFile,
+            streams.createOutputPrinter(),
+            streams.error()));
   }
 
   static void requirePromisesKept(boolean kept) {

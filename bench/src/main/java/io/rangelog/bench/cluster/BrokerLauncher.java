@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes a broker's configuration file and builds its command line. */
-final class BrokerLauncher {
+public final class BrokerLauncher {
   private static final String MAIN_CLASS = "io.rangelog.cli.Main";
 
   /** Clusters above this size get smaller heaps, so that they fit on one machine. */
@@ -36,25 +36,33 @@ final class BrokerLauncher {
     Path configFile = directory.resolve("broker.properties");
     writeConfigFile(cluster, brokerId, configFile);
 
+    List<String> arguments = new ArrayList<>(readDefaultJvmOptions());
+    if (cluster.addresses().size() > MAX_BROKERS_WITH_DEFAULT_HEAP) {
+      arguments.add("-Xmx256m");
+    }
+    arguments.addAll(settings.jvmOptions());
+    arguments.addAll(List.of(MAIN_CLASS, "broker", "run", "--config", configFile.toString()));
+    ProcessBuilder builder = prepareJvm(brokerId, directory, settings.coresPerBroker(), arguments);
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return builder;
+  }
+
+  /** Prepares a detached JVM on the current class path, pinned unless {@code coreCount} is 0. */
+  public static ProcessBuilder prepareJvm(
+      int brokerId, Path directory, int coreCount, List<String> arguments) throws IOException {
     // Each prefix command replaces itself with the next, so the PID is that of the JVM.
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
-    if (settings.coresPerBroker() > 0) {
-      command.addAll(List.of("taskset", "-c", selectCores(brokerId, settings.coresPerBroker())));
+    if (coreCount > 0) {
+      command.addAll(List.of("taskset", "-c", selectCores(brokerId, coreCount)));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarkerArgument(directory));
-    command.addAll(readDefaultJvmOptions());
-    if (cluster.addresses().size() > MAX_BROKERS_WITH_DEFAULT_HEAP) {
-      command.add("-Xmx256m");
-    }
-    command.addAll(settings.jvmOptions());
-    command.addAll(List.of(MAIN_CLASS, "broker", "run", "--config", configFile.toString()));
+    command.addAll(arguments);
 
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     // ProcessHandle reports no arguments for a command line that is long enough to hold this.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     return builder;
   }
 

@@ -2,15 +2,11 @@ package io.rangelog.bench.cluster;
 
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,12 +20,6 @@ record ClusterDefinition(
     int version, LocalClusterSettings settings, int seedCount, List<String> addresses) {
   private static final int VERSION = 1;
   private static final int MAX_SEED_COUNT = 3;
-  private static final String HOST = "127.0.0.1";
-
-  // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped broker.
-  private static final int MIN_FREE_PORT = 20_000;
-  private static final int MAX_FREE_PORT = 32_000;
-  private static final int MAX_PORT_ATTEMPTS = 1000;
 
   static ClusterDefinition createEmpty(LocalClusterSettings settings) {
     return new ClusterDefinition(VERSION, settings, 0, List.of());
@@ -75,28 +65,11 @@ record ClusterDefinition(
     while (newAddresses.size() < brokerCount) {
       newAddresses.add(
           settings.basePort() == 0
-              ? findFreeAddress(newAddresses)
-              : new HostAndPort(HOST, settings.basePort() + newAddresses.size()).toString());
+              ? LoopbackAddresses.findFreeAddress(newAddresses)
+              : new HostAndPort(LoopbackAddresses.HOST, settings.basePort() + newAddresses.size())
+                  .toString());
     }
     int newSeedCount = seedCount == 0 ? Math.min(MAX_SEED_COUNT, brokerCount) : seedCount;
     return new ClusterDefinition(version, settings, newSeedCount, newAddresses);
-  }
-
-  private static String findFreeAddress(List<String> usedAddresses) throws IOException {
-    IOException lastFailure = null;
-    for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
-      int port = ThreadLocalRandom.current().nextInt(MIN_FREE_PORT, MAX_FREE_PORT);
-      String address = new HostAndPort(HOST, port).toString();
-      try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
-        if (!usedAddresses.contains(address)) {
-          return address;
-        }
-      } catch (IOException e) {
-        lastFailure = e;
-      }
-    }
-    throw new IOException(
-        "found no free port between " + MIN_FREE_PORT + " and " + MAX_FREE_PORT, lastFailure);
   }
 }

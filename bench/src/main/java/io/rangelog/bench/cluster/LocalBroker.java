@@ -11,17 +11,17 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One broker of a {@link LocalCluster}, across its restarts. Thread-safe. */
+/** One broker process on this machine, across its restarts. Thread-safe. */
 public final class LocalBroker {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final int id;
   private final Path directory;
-  private final Supplier<ClusterDefinition> definition;
+  private final String address;
+  private final ProcessFactory processFactory;
 
   /** The latest process that this object started. Unlike a PID, it cannot name another process. */
   private @Nullable ProcessHandle startedProcess;
@@ -29,10 +29,16 @@ public final class LocalBroker {
   private Duration endedProcessesCpuTime = Duration.ZERO;
   private long peakResidentBytes;
 
-  LocalBroker(int id, Path directory, Supplier<ClusterDefinition> definition) {
+  /** Prepares each start of a broker, with {@link BrokerLauncher#prepareJvm}. */
+  public interface ProcessFactory {
+    ProcessBuilder prepareProcess() throws IOException;
+  }
+
+  public LocalBroker(int id, Path directory, String address, ProcessFactory processFactory) {
     this.id = id;
     this.directory = directory;
-    this.definition = definition;
+    this.address = address;
+    this.processFactory = processFactory;
   }
 
   public int getId() {
@@ -40,7 +46,7 @@ public final class LocalBroker {
   }
 
   public String getAddress() {
-    return definition.get().addresses().get(id);
+    return address;
   }
 
   public Path getDataDirectory() {
@@ -63,7 +69,8 @@ public final class LocalBroker {
     }
     Files.createDirectories(getDataDirectory());
     Process process =
-        BrokerLauncher.prepareProcess(definition.get(), id, directory)
+        processFactory
+            .prepareProcess()
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true)

@@ -172,7 +172,14 @@ public final class LocalCluster implements AutoCloseable {
 
   private void createBrokerObjects() {
     for (int id = brokers.size(); id < definition.addresses().size(); id++) {
-      brokers.add(new LocalBroker(id, directory.resolve("broker-" + id), () -> definition));
+      int brokerId = id;
+      Path brokerDirectory = directory.resolve("broker-" + id);
+      brokers.add(
+          new LocalBroker(
+              id,
+              brokerDirectory,
+              definition.addresses().get(id),
+              () -> BrokerLauncher.prepareProcess(definition, brokerId, brokerDirectory)));
     }
   }
 

@@ -6,6 +6,7 @@ import io.rangelog.bench.driver.DriverConsumer;
 import io.rangelog.bench.driver.RecordBytes;
 import io.rangelog.bench.measure.BoundaryLatency;
 import io.rangelog.bench.measure.LatencySeries;
+import io.rangelog.bench.measure.ReplayMeter;
 import java.util.function.Consumer;
 
 /** Checks and times the batches of one worker, without allocating. */
@@ -29,21 +30,26 @@ final class BatchProcessor {
   private final Stamp stamp;
   private final DeliveryChecker checker;
   private final LatencySeries.Recorder latencies;
+  private final ReplayMeter replay;
   private final ThreadState thread;
   private final Consumer<RecordBytes> recordHandler = this::processRecord;
   private int intactCount;
+  private int backlogCount;
+  private long backlogBytes;
 
   BatchProcessor(
       WorkerPlan plan,
       Stamp stamp,
       DeliveryChecker checker,
       LatencySeries.Recorder latencies,
+      ReplayMeter replay,
       ThreadState thread) {
     this.topicIndex = plan.topicIndex();
     this.isHeadline = plan.consumerClass().isHeadline();
     this.stamp = stamp;
     this.checker = checker;
     this.latencies = latencies;
+    this.replay = replay;
     this.thread = thread;
   }
 
@@ -54,6 +60,11 @@ final class BatchProcessor {
       consumer.readRecords(recordCount, recordHandler);
     }
     latencies.recordLatencies(nowNanos, thread.scheduledNanos, intactCount);
+    if (backlogCount > 0) {
+      replay.addBatch(nowNanos, backlogCount, backlogBytes);
+      backlogCount = 0;
+      backlogBytes = 0;
+    }
     if (isHeadline && intactCount > 0) {
       thread.boundaryLog.appendBatch(
           topicIndex, nowNanos, thread.scheduledNanos, thread.keyHashPrefixes, intactCount);
@@ -75,6 +86,10 @@ final class BatchProcessor {
       return;
     }
     checker.checkDelivery(stamp, record);
+    if (replay.isBacklog(stamp.getScheduledNanos())) {
+      backlogCount++;
+      backlogBytes += record.getKeyLength() + record.getValueLength();
+    }
     thread.scheduledNanos[intactCount] = stamp.getScheduledNanos();
     thread.keyHashPrefixes[intactCount++] = stamp.getKeyHashPrefix();
   }

@@ -139,7 +139,8 @@ public final class ConsumerPool implements AutoCloseable {
         members.size(),
         members.stream().mapToLong(Worker::getRestartCount).sum(),
         members.stream().mapToLong(Worker::getMidBatchRestartCount).sum(),
-        timeline.getDelivery(spec).summarizeTotal());
+        timeline.getDelivery(spec).summarizeTotal(),
+        timeline.getReplay(spec).summarizeReplay());
   }
 
   /** Returns when no worker is running. The consumers close with the driver. */
@@ -217,6 +218,7 @@ public final class ConsumerPool implements AutoCloseable {
             .computeIfAbsent(
                 plan.consumerClass(), spec -> timeline.getDelivery(spec).createRecorder());
     Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
-    return new BatchProcessor(plan, stamp, checker, recorder, thread.state());
+    return new BatchProcessor(
+        plan, stamp, checker, recorder, timeline.getReplay(plan.consumerClass()), thread.state());
   }
 }

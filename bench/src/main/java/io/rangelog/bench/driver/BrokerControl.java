@@ -14,6 +14,9 @@ public interface BrokerControl {
 
   void resumeBroker(int brokerIndex) throws IOException, InterruptedException;
 
+  /** Removes the brokers' files, and no others, from the page cache. */
+  void evictPageCache() throws IOException, InterruptedException;
+
   /** Returns the CPU time of all brokers so far, killed processes included. */
   double getCpuSeconds() throws IOException;
 

@@ -56,14 +56,23 @@ public interface Driver extends AutoCloseable {
     record AfterCursor(String text) implements StartPoint {}
   }
 
-  /** The current range count, and the counts of operations since the topic's creation. */
+  /**
+   * The current range and open stream counts, and the counts of operations since the topic's
+   * creation.
+   */
   record TopicCounts(
-      int rangeCount, long splitCount, long mergeCount, long handoffCount, long recoveryCount) {
-    public static final TopicCounts ZERO = new TopicCounts(0, 0, 0, 0, 0);
+      int rangeCount,
+      int openStreamCount,
+      long splitCount,
+      long mergeCount,
+      long handoffCount,
+      long recoveryCount) {
+    public static final TopicCounts ZERO = new TopicCounts(0, 0, 0, 0, 0, 0);
 
     public TopicCounts add(TopicCounts other) {
       return new TopicCounts(
           rangeCount + other.rangeCount,
+          openStreamCount + other.openStreamCount,
           splitCount + other.splitCount,
           mergeCount + other.mergeCount,
           handoffCount + other.handoffCount,

@@ -91,6 +91,7 @@ final class RangelogTopic implements Driver.Topic {
     TopicState state = adminClient.getAdmin().describeTopic(name, false);
     return new TopicCounts(
         state.getRangeCount(),
+        state.getOpenStreamCount(),
         state.getSplitCount(),
         state.getMergeCount(),
         state.getHandoffCount(),

@@ -3,13 +3,12 @@ package io.rangelog.bench.driver;
 import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.bench.cluster.LocalClusterSettings;
+import io.rangelog.bench.cluster.PageCache;
+import io.rangelog.bench.cluster.TemporaryDirectories;
 import io.rangelog.bench.scenario.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Local Rangelog brokers in a new directory under {@code TMPDIR}, which {@link #close} deletes. */
 public final class TemporaryCluster implements BrokerControl, AutoCloseable {
@@ -20,9 +19,7 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
 
   public TemporaryCluster(ClusterSpec spec) throws IOException {
     this.spec = spec;
-    String parent =
-        Objects.requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"));
-    directory = Files.createTempDirectory(Path.of(parent), "rangelog-bench-");
+    directory = TemporaryDirectories.createDirectory("rangelog-bench-");
     cluster =
         LocalCluster.open(
             directory,
@@ -30,7 +27,8 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
                 .withRackCount(spec.rackCount())
                 .withFsyncDelay(spec.fsyncDelay())
                 .withCoresPerBroker(spec.coresPerBroker())
-                .withJvmOptions(spec.jvmOptions()));
+                .withJvmOptions(spec.jvmOptions())
+                .withBrokerProperties(spec.brokerProperties()));
   }
 
   /** Starts the initial brokers, and returns their addresses when they serve. */
@@ -70,6 +68,11 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
   @Override
   public void resumeBroker(int brokerIndex) throws IOException, InterruptedException {
     cluster.getBroker(brokerIndex).resume();
+  }
+
+  @Override
+  public void evictPageCache() throws IOException, InterruptedException {
+    PageCache.evictDirectory(directory);
   }
 
   @Override
@@ -117,11 +120,7 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
     }
     isClosed = true;
     cluster.close();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    TemporaryDirectories.deleteDirectory(directory);
   }
 
   // A broker started after a shutdown hook's close would outlive the JVM.

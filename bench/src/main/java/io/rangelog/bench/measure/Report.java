@@ -63,7 +63,8 @@ public record Report(
       int consumerCount,
       long restartCount,
       long midBatchRestartCount,
-      LatencySummary deliver) {}
+      LatencySummary deliver,
+      ReplayMeter.@Nullable Result replay) {}
 
   /** What has to be stated beside any figure. */
   public record Conditions(

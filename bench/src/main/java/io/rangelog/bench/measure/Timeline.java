@@ -17,10 +17,14 @@ public final class Timeline {
   private final LatencySeries acknowledgement;
   private final Map<ConsumerClass, LatencySeries> deliveryByClass = new LinkedHashMap<>();
   private final List<Window> windows = new ArrayList<>();
+  private final Map<ConsumerClass, ReplayMeter> replayByClass = new LinkedHashMap<>();
+  private final long warmUpNanos;
   private long windowStartNanos;
   private long deliveryCount;
 
   public Timeline(List<ConsumerClass> classes, long warmUpNanos) {
+    this.warmUpNanos = warmUpNanos;
+    classes.forEach(spec -> replayByClass.put(spec, new ReplayMeter(spec)));
     schedulingDelay = new LatencySeries(warmUpNanos);
     acknowledgement = new LatencySeries(warmUpNanos);
     classes.forEach(spec -> deliveryByClass.put(spec, new LatencySeries(warmUpNanos)));
@@ -38,6 +42,10 @@ public final class Timeline {
     return Objects.requireNonNull(deliveryByClass.get(consumerClass));
   }
 
+  public ReplayMeter getReplay(ConsumerClass consumerClass) {
+    return Objects.requireNonNull(replayByClass.get(consumerClass));
+  }
+
   public Window closeWindow(long nowNanos, Phase phase, TopicCounts ranges) {
     Histogram headline = LatencySummary.createHistogram();
     Map<String, LatencySummary> summaries = new LinkedHashMap<>();
@@ -49,6 +57,9 @@ public final class Timeline {
       if (entry.getKey().isHeadline()) {
         headline.add(histogram);
       }
+    }
+    if (windowStartNanos >= warmUpNanos) {
+      replayByClass.values().forEach(replay -> replay.addWindow(nowNanos, headline));
     }
     Histogram acknowledged = acknowledgement.closeWindow();
     long lengthNanos = nowNanos - windowStartNanos;

@@ -102,6 +102,7 @@ final class EventRunner implements AutoCloseable {
       case Event.Restart restart -> getBrokers().restartBroker(restart.brokerIndex());
       case Event.Pause pause -> getBrokers().pauseBroker(pause.brokerIndex());
       case Event.Resume resume -> getBrokers().resumeBroker(resume.brokerIndex());
+      case Event.EvictPageCache _ -> getBrokers().evictPageCache();
       case Event.Join join -> getBrokers().addBrokers(join.count());
     }
   }
@@ -118,6 +119,7 @@ final class EventRunner implements AutoCloseable {
       case Event.Restart restart -> "restart broker " + restart.brokerIndex();
       case Event.Pause pause -> "pause broker " + pause.brokerIndex();
       case Event.Resume resume -> "resume broker " + resume.brokerIndex();
+      case Event.EvictPageCache _ -> "evict the brokers' files from the page cache";
       case Event.Join join -> "add " + join.count() + " brokers";
     };
   }

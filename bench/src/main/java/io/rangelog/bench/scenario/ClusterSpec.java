@@ -2,6 +2,7 @@ package io.rangelog.bench.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The shape of the local cluster at the start of the run.
@@ -13,7 +14,8 @@ public record ClusterSpec(
     int rackCount,
     Duration fsyncDelay,
     int coresPerBroker,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    Map<String, String> brokerProperties) {
 
   static ClusterSpec parse(JsonFields fields) {
     return new ClusterSpec(
@@ -21,6 +23,7 @@ public record ClusterSpec(
         fields.readInt("racks", 3, 1, 1000),
         fields.readDuration("fsyncDelay", Duration.ZERO),
         fields.readInt("coresPerBroker", 0, 0, 1024),
-        fields.readStrings("jvmOptions", List.of()));
+        fields.readStrings("jvmOptions", List.of()),
+        fields.readProperties("properties"));
   }
 }

@@ -28,6 +28,9 @@ public sealed interface Event {
   /** Sends SIGCONT to a paused broker. */
   record Resume(Duration time, int brokerIndex) implements Event {}
 
+  /** Removes the brokers' files from the page cache. */
+  record EvictPageCache(Duration time) implements Event {}
+
   /** Starts {@code count} new brokers, which take the next indexes. */
   record Join(Duration time, int count) implements Event {}
 }

@@ -22,6 +22,7 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
     KILL,
     RESTART,
     PAUSE,
+    EVICT_PAGE_CACHE,
     JOIN
   }
 
@@ -46,7 +47,7 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
     for (Event event : events) {
       boolean isValid =
           switch (event) {
-            case Event.Force _ -> true;
+            case Event.Force _, Event.EvictPageCache _ -> true;
             case Event.Join join ->
                 states.addAll(Collections.nCopies(join.count(), BrokerState.RUNNING));
             case Event.Kill kill ->
@@ -95,6 +96,7 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
               new Event.Resume(
                   time.plus(fields.readPositiveDuration("duration", null)),
                   readBrokerIndex(fields)));
+      case EVICT_PAGE_CACHE -> List.of(new Event.EvictPageCache(time));
       case JOIN -> List.of(new Event.Join(time, fields.readInt("count", 1, 1, 1000)));
     };
   }

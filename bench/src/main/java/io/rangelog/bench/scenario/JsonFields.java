@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -14,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** Typed access to one JSON object. A null default value makes a field required. */
-final class JsonFields {
+public final class JsonFields {
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
 
   private final JsonNode object;
@@ -27,7 +29,7 @@ final class JsonFields {
   }
 
   /** Applies {@code parser} to {@code node}, then refuses any field that it did not ask for. */
-  static <T> T parseObject(JsonNode node, String path, Function<JsonFields, T> parser) {
+  public static <T> T parseObject(JsonNode node, String path, Function<JsonFields, T> parser) {
     if (!node.isObject()) {
       throw new IllegalArgumentException(path + ": expected an object, found " + node);
     }
@@ -53,7 +55,7 @@ final class JsonFields {
     return object.has(name);
   }
 
-  int readInt(String name, @Nullable Integer defaultValue, int min, int max) {
+  public int readInt(String name, @Nullable Integer defaultValue, int min, int max) {
     return readField(
         name,
         defaultValue,
@@ -84,7 +86,7 @@ final class JsonFields {
     return readDouble("weight", 1.0, 1e-9, 1e9);
   }
 
-  boolean readBoolean(String name, boolean defaultValue) {
+  public boolean readBoolean(String name, boolean defaultValue) {
     return readField(
         name, defaultValue, "true or false", JsonNode::isBoolean, JsonNode::booleanValue);
   }
@@ -126,7 +128,7 @@ final class JsonFields {
         node -> constants[names.indexOf(node.stringValue())]);
   }
 
-  List<String> readStrings(String name, List<String> defaultValue) {
+  public List<String> readStrings(String name, List<String> defaultValue) {
     return readField(
         name,
         defaultValue,
@@ -135,8 +137,13 @@ final class JsonFields {
         node -> node.valueStream().map(JsonNode::stringValue).toList());
   }
 
+  /** Reads configuration properties. The names of nested objects are joined with dots. */
+  public Map<String, String> readProperties(String name) {
+    return readObject(name, JsonFields::flattenProperties);
+  }
+
   /** Reads a nested object; an absent one is parsed as an empty object. */
-  <T> T readObject(String name, Function<JsonFields, T> parser) {
+  public <T> T readObject(String name, Function<JsonFields, T> parser) {
     JsonNode node = hasField(name) ? object.get(name) : JsonNodeFactory.instance.objectNode();
     return parseObject(node, path + "." + name, parser);
   }
@@ -157,6 +164,25 @@ final class JsonFields {
           }
           return List.copyOf(elements);
         });
+  }
+
+  private Map<String, String> flattenProperties() {
+    Map<String, String> properties = new TreeMap<>();
+    for (String name : object.propertyNames()) {
+      if (object.get(name).isObject()) {
+        readProperties(name).forEach((suffix, value) -> properties.put(name + "." + suffix, value));
+      } else {
+        properties.put(
+            name,
+            readField(
+                name,
+                null,
+                "a string, number or boolean",
+                node -> node.isValueNode() && !node.isNull(),
+                JsonNode::asString));
+      }
+    }
+    return properties;
   }
 
   private <T> T readField(

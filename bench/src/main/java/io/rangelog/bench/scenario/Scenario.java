@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -39,8 +40,16 @@ public record Scenario(
    * @throws IllegalArgumentException with {@code sourceName} and the JSON path or line of the error
    */
   public static Scenario parse(String json, String sourceName) {
+    return parse(readTree(json, sourceName), sourceName);
+  }
+
+  public static Scenario parse(JsonNode root, String sourceName) {
+    return JsonFields.parseObject(root, sourceName + ": $", Scenario::parse);
+  }
+
+  static JsonNode readTree(String json, String sourceName) {
     try {
-      return JsonFields.parseObject(MAPPER.readTree(json), sourceName + ": $", Scenario::parse);
+      return MAPPER.readTree(json);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -50,6 +59,8 @@ public record Scenario(
 
   private static Scenario parse(JsonFields fields) {
     fields.readInt("version", FORMAT_VERSION, FORMAT_VERSION, FORMAT_VERSION);
+    // Only bin/compare reads this section.
+    fields.hasField("kafka");
     Duration duration = fields.readPositiveDuration("duration", null);
     Duration warmUp = fields.readDuration("warmUp", Duration.ZERO);
     fields.check(warmUp.compareTo(duration) < 0, "warmUp", "must be shorter than duration");

@@ -33,7 +33,7 @@ class TimelineTest {
     for (long second = 1; second <= 400; second++) {
       splitCount += second > 100 && second <= 200 ? 10 : 1;
       long nanos = second * SECOND_NANOS;
-      monitor.addSample(nanos, nanos, new TopicCounts(1, splitCount, 0, 0, 0));
+      monitor.addSample(nanos, nanos, new TopicCounts(1, 1, splitCount, 0, 0, 0));
     }
 
     assertThat(monitor.getMaxSplitsIn120Seconds()).isEqualTo(100 * 10 + 20);

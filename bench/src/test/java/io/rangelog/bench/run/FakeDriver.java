@@ -159,7 +159,7 @@ final class FakeDriver implements Driver {
 
     @Override
     public synchronized TopicCounts getCounts() {
-      return new TopicCounts(1 + seals.size(), seals.size(), 0, 0, 0);
+      return new TopicCounts(1 + seals.size(), 1, seals.size(), 0, 0, 0);
     }
 
     @Override

@@ -54,6 +54,9 @@ class ScenarioRunTest {
     assertThat(classes.get("live").deliver().count()).isEqualTo(10_000);
     assertThat(classes.get("lagging").deliver().count()).isEqualTo(10_000);
     assertThat(classes.get("restarting").midBatchRestartCount()).isPositive();
+    assertThat(classes.get("live").replay()).isNull();
+    // Uniform arrivals put 6,000 records before joinAt.
+    assertThat(classes.get("replay").replay().recordCount()).isBetween(5999L, 6001L);
     long headlineCount =
         List.of("live", "sliced", "restarting", "latest").stream()
             .mapToLong(name -> classes.get(name).deliver().count())
@@ -217,6 +220,11 @@ class ScenarioRunTest {
     @Override
     public void resumeBroker(int brokerIndex) {
       calls.add("resume " + brokerIndex);
+    }
+
+    @Override
+    public void evictPageCache() {
+      calls.add("evict");
     }
 
     @Override

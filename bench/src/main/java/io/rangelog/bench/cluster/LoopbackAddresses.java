@@ -1,0 +1,39 @@
+package io.rangelog.bench.cluster;
+
+import io.rangelog.runtime.HostAndPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Selects the listen addresses of local brokers. */
+public final class LoopbackAddresses {
+  static final String HOST = "127.0.0.1";
+
+  // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped broker.
+  private static final int MIN_FREE_PORT = 20_000;
+  private static final int MAX_FREE_PORT = 32_000;
+  private static final int MAX_PORT_ATTEMPTS = 1000;
+
+  private LoopbackAddresses() {}
+
+  public static String findFreeAddress(List<String> usedAddresses) throws IOException {
+    IOException lastFailure = null;
+    for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
+      int port = ThreadLocalRandom.current().nextInt(MIN_FREE_PORT, MAX_FREE_PORT);
+      String address = new HostAndPort(HOST, port).toString();
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+        if (!usedAddresses.contains(address)) {
+          return address;
+        }
+      } catch (IOException e) {
+        lastFailure = e;
+      }
+    }
+    throw new IOException(
+        "found no free port between " + MIN_FREE_PORT + " and " + MAX_FREE_PORT, lastFailure);
+  }
+}
