@@ -69,3 +69,14 @@ just the slow deliveries would be smaller, but wrong whenever the boundary p99 i
 each delivery is logged as 8 bytes (hash prefix and latency), and evaluated 10 s later against an
 index of seals by second and hash prefix, at 3 to 5 ns each. The log is capped at 512 MiB, which is
 2 s at 30 M deliveries/s. A seal that arrives too late is counted in `missedSealCount`.
+
+## The generator's heap
+
+The first `rise-and-fall.json` run had no violation but a p99 of 34 s. Deliveries collapsed at
+about 2 M/s and recovered 40 s later under a higher load, and the generator's own scheduling delay
+had a p99 of 442 ms, which pointed away from the brokers. The generator was 25 GiB resident: ZGC
+grows toward its maximum heap before it reuses memory, the client allocates every received frame,
+and these virtual machines fault in fresh pages at about 0.4 GB/s, which is 2 M records of 216 B.
+With a pre-touched heap of 3 GiB as the soft limit, the same build had a p99 of 122 ms and a
+scheduling delay p99 of 3.6 ms (one run each, with a load average near 40 on 32 cores from other
+work). The launcher now pre-touches 4% of memory, and `HeapLimit` makes that the soft limit.

@@ -90,6 +90,7 @@ public final class ScenarioRun {
 
   /** Runs the load and the drain. It may be called once. */
   public Report run() throws IOException, InterruptedException {
+    HeapLimit.applySoftLimit();
     Thread rangePoller = Thread.ofVirtual().unstarted(this::pollRanges);
     ResourceUsage usage;
     try (consumers;
