@@ -1,11 +1,16 @@
 package io.rangelog.cli;
 
 import io.rangelog.bench.BenchRunner;
+import io.rangelog.bench.measure.IterationRate;
+import io.rangelog.bench.plot.ReportPlot;
+import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.ScenarioOptions;
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.RangelogClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +48,38 @@ final class BenchCommand {
             reportFile,
             streams.createOutputPrinter(),
             streams.error()));
+  }
+
+  @Command(name = "plot", description = "Prints an SVG of a report's latency over time.")
+  void plotReport(@Parameters(paramLabel = "REPORT.json") Path reportFile) throws IOException {
+    streams.printLine(ReportPlot.drawReport(reportFile).strip());
+  }
+
+  @Command(name = "iterate", description = "Times one consumer thread that reads a whole topic.")
+  void iterateTopic(
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Option(
+              names = "--passes",
+              paramLabel = "N",
+              defaultValue = "3",
+              description = "How often to read the topic (default: 3).")
+          int passCount,
+      @Mixin ClientOptions options)
+      throws IOException {
+    try (RangelogClient client = options.connectClient()) {
+      for (int pass = 1; pass <= passCount; pass++) {
+        IterationRate rate = IterationRate.measureTopic(client, topic);
+        streams.printLine(
+            String.format(
+                Locale.ROOT,
+                "iterate, pass %d: %d records/s, %d per thread CPU second (%d records, checksum %d)",
+                pass,
+                rate.recordsPerSecond(),
+                rate.recordsPerThreadCpuSecond(),
+                rate.recordCount(),
+                rate.checksum()));
+      }
+    }
   }
 
   static void requirePromisesKept(boolean kept) {

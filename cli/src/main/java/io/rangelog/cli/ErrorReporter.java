@@ -15,11 +15,11 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints a failure as {@code CODE: cause}, and selects the exit code. */
-final class ErrorReporter
+public final class ErrorReporter
     implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
   private final PrintStream error;
 
-  ErrorReporter(PrintStream error) {
+  public ErrorReporter(PrintStream error) {
     this.error = error;
   }
 

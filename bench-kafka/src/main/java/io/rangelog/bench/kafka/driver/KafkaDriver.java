@@ -1,0 +1,85 @@
+package io.rangelog.bench.kafka.driver;
+
+import io.rangelog.bench.driver.Driver;
+import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.bench.scenario.TopicSpec;
+import io.rangelog.protocol.Hashes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Drives Kafka through its Java clients. The producer IDs of one client share a {@link
+ * KafkaProducer}, as a Kafka application's would, because each has its own thread and connections.
+ */
+public final class KafkaDriver implements Driver {
+  private final KafkaSettings settings;
+  private final Admin admin;
+  private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
+  private final Map<String, Object> consumerProperties;
+  private final List<KafkaTopic> topics = new CopyOnWriteArrayList<>();
+
+  public KafkaDriver(String bootstrap, Scenario scenario, KafkaSettings settings) {
+    this.settings = settings;
+    Map<String, Object> common =
+        Map.of("bootstrap.servers", bootstrap, "enable.metrics.push", false);
+    admin = Admin.create(common);
+
+    int timeoutMillis = Math.toIntExact(scenario.load().sendTimeout().toMillis());
+    Map<String, Object> producerProperties = new HashMap<>(common);
+    producerProperties.put("delivery.timeout.ms", timeoutMillis);
+    producerProperties.put("max.block.ms", timeoutMillis);
+    producerProperties.put("request.timeout.ms", timeoutMillis / 2);
+    producerProperties.putAll(settings.producerProperties());
+    for (int i = 0; i < scenario.load().clientCount(); i++) {
+      producers.add(
+          new KafkaProducer<>(
+              producerProperties, new ByteArraySerializer(), new ByteArraySerializer()));
+    }
+
+    consumerProperties = new HashMap<>(common);
+    consumerProperties.put("auto.offset.reset", "none");
+    consumerProperties.putAll(settings.consumerProperties());
+  }
+
+  @Override
+  public Topic createTopic(TopicSpec spec) {
+    NewTopic request =
+        new NewTopic(spec.name(), Optional.of(settings.partitionCount()), Optional.empty());
+    if (spec.retention() != null) {
+      request.configs(Map.of("retention.ms", Long.toString(spec.retention().toMillis())));
+    }
+    admin.createTopics(List.of(request)).all().toCompletionStage().toCompletableFuture().join();
+    // The first send would otherwise block on the topic's metadata.
+    producers.forEach(producer -> producer.partitionsFor(spec.name()));
+    KafkaTopic topic = new KafkaTopic(spec.name(), settings, producers, consumerProperties);
+    topics.add(topic);
+    return topic;
+  }
+
+  @Override
+  public long hashKey(byte[] key) {
+    return Hashes.hashKey(key);
+  }
+
+  @Override
+  public int getBrokerCount() {
+    return admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size();
+  }
+
+  @Override
+  public void close() {
+    topics.forEach(KafkaTopic::closeConsumers);
+    producers.forEach(producer -> producer.close(Duration.ZERO));
+    admin.close(Duration.ZERO);
+  }
+}
