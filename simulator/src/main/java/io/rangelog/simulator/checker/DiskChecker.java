@@ -48,7 +48,7 @@ final class DiskChecker implements ClusterListener {
     if (!stream.isClosed() || stream.isRemoved()) {
       return;
     }
-    long holderCount = stream.countCompleteReplicas();
+    long holderCount = stream.countCompleteOrLostReplicas();
     if (holderCount < stream.getMajoritySize()) {
       throw new Violation(
           Property.P1,

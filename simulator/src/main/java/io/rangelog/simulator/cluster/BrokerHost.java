@@ -1,5 +1,6 @@
 package io.rangelog.simulator.cluster;
 
+import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
@@ -13,6 +14,7 @@ public final class BrokerHost {
   private final SimulatedDisk disk;
   private final long clockSkewNanos;
   private @Nullable SimulatedProcess process;
+  private @Nullable Broker broker;
   private long clockStepNanos;
 
   BrokerHost(
@@ -46,7 +48,29 @@ public final class BrokerHost {
 
   /** Starts a process, which recovers the disk. The broker must be down. */
   public void start() {
-    process = cluster.startProcess(config, disk, clockSkewNanos + clockStepNanos);
+    process = cluster.createProcess(getBrokerId(), clockSkewNanos + clockStepNanos);
+    broker = cluster.startBroker(config, process, disk, this::crash);
+  }
+
+  /** Drains the broker and then ends its process, as SIGTERM does. */
+  public void stopGracefully() {
+    if (process != null && broker != null) {
+      broker.drain(this::crash);
+    }
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipeDisk() {
+    crash();
+    disk.wipe();
+    cluster.recordDiskLoss(getBrokerId());
+  }
+
+  /** Kills the process and returns the disk to an earlier state. */
+  public void restoreDisk(SimulatedDisk.Snapshot snapshot) {
+    crash();
+    disk.restoreSnapshot(snapshot);
+    cluster.recordDiskLoss(getBrokerId());
   }
 
   /** Kills the process. The page cache survives. */

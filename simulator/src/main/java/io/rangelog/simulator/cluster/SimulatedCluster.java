@@ -63,17 +63,30 @@ public final class SimulatedCluster {
     return scenario.syncDelayNanos();
   }
 
-  SimulatedProcess startProcess(BrokerConfig config, SimulatedDisk device, long clockOffsetNanos) {
-    int brokerId = config.cluster().brokerId();
+  void recordDiskLoss(int brokerId) {
+    model.recordDiskLoss(brokerId);
+  }
+
+  SimulatedProcess createProcess(int brokerId, long clockOffsetNanos) {
     SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
     process.setWallClockOffsetNanos(clockOffsetNanos);
     process.setMaxPassDelayNanos(scenario.maxPassDelayNanos());
+    return process;
+  }
+
+  /** {@code onDiskFailure} ends the process after an injected write or fsync failure. */
+  Broker startBroker(
+      BrokerConfig config, SimulatedProcess process, SimulatedDisk device, Runnable onDiskFailure) {
+    int brokerId = config.cluster().brokerId();
     Disk disk =
         device.mount(
             process.createLoop("disk"),
             failure -> {
-              throw new IllegalStateException(
-                  "the disk of broker " + brokerId + " failed", failure);
+              if (!String.valueOf(failure.getMessage()).startsWith("injected")) {
+                throw new IllegalStateException(
+                    "the disk of broker " + brokerId + " failed", failure);
+              }
+              onDiskFailure.run();
             });
     BrokerRuntime runtime =
         new BrokerRuntime(
@@ -84,7 +97,7 @@ public final class SimulatedCluster {
                 .toList(),
             network.attach(process),
             disk);
-    Broker.start(
+    return Broker.start(
         config,
         runtime,
         new ObservedStorage(
@@ -92,6 +105,5 @@ public final class SimulatedCluster {
         shard ->
             shardObserver.observeShard(
                 brokerId, shard, new TopicShard(shard, config.coordinator())));
-    return process;
   }
 }

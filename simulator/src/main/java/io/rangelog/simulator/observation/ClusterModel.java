@@ -167,6 +167,16 @@ public final class ClusterModel {
     stream.getCopy(brokerId).durablePosition = 0;
   }
 
+  /** An injected fault may have destroyed any of the broker's copies. The broker is down. */
+  public void recordDiskLoss(int brokerId) {
+    for (StreamModel stream : streams.values()) {
+      StreamModel.Copy copy = stream.getCopy(brokerId);
+      copy.lostPosition = Math.max(copy.lostPosition, copy.durablePosition);
+      copy.appendedPosition = 0;
+      copy.durablePosition = 0;
+    }
+  }
+
   /** Takes what a restarted broker found on its disk. */
   public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
     Map<Long, Long> positions =

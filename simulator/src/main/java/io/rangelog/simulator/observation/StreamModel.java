@@ -19,6 +19,9 @@ public final class StreamModel {
     long appendedPosition;
     long durablePosition;
     long maxDurablePosition;
+
+    /** The durable position at the time of an injected disk loss. */
+    long lostPosition;
   }
 
   private final long topicId;
@@ -103,6 +106,14 @@ public final class StreamModel {
   public long countCompleteReplicas() {
     return metadata.brokerIds().stream()
         .filter(brokerId -> getDurablePosition(brokerId) >= getEndPosition())
+        .count();
+  }
+
+  /** Like {@link #countCompleteReplicas}, and counts those that lost the end only with a disk. */
+  public long countCompleteOrLostReplicas() {
+    return metadata.brokerIds().stream()
+        .map(this::getCopy)
+        .filter(copy -> Math.max(copy.durablePosition, copy.lostPosition) >= getEndPosition())
         .count();
   }
 
