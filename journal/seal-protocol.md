@@ -1,0 +1,63 @@
+# The coordinator's side of the seals
+
+## Problem
+
+Any message can be lost, any coordinator can die between two steps, and gossip can be wrong in both
+directions. The time from an end marker to the successor's Open, and all of a recovery, is visible
+to clients. Thousands of operations run at once.
+
+## Choices
+
+**State, not events.** Pending operations live in the Raft state, per stream, with a version. The
+coordinator repeats the whole list until the leader has completed it. A new coordinator sends one
+Assign per open stream and has then caught up. Each change in a command is a compare-and-set that is
+ignored if its precondition fails, so the changes of one loop pass share one Raft entry, and no
+caller needs a result: administrative requests read the state afterwards.
+
+**One pending plan per range,** with an unconfirmed Open counting as one. This single lock is what
+keeps a plan's marker behind its parents' open markers.
+
+**Steps run on events.** Timers only resend and time out, and are not scheduled while nothing is
+pending. With 1 ms per message and per commit, the tests require a recovery and a handoff to finish
+in 20 ms of virtual time, which no timer could meet.
+
+**The recovered end is the longest log of the majority with the shortest logs.** With two of three
+replies that is the longer one; with three it is the median, which a majority already holds. The
+alternative, fixing the end at the first majority, waits forever if the holder of the longest log
+fails during the copy, although the other two replicas could finish.
+
+**A handoff whose target has failed reopens on the source.** Opening on a third stream would need a
+placement decision in the client-visible part, and a stream without producer state. The source has
+just committed a marker, so it has a quorum and the state. The policy then plans again.
+
+**A recovery always opens a new stream,** with a majority that has just replied. Reusing a stream
+that the survivor already leads would save a later handoff, but its followers may lack the producer
+state, and it may be failing for the same reason.
+
+**A draining leader is handed off, not recovered.** A handoff serves until its end marker, and a
+recovery pauses from the fence on. Recovery is the fallback after 900 ms.
+
+## Keeping recoveries from looping
+
+| Input | Would loop because | Rule |
+|---|---|---|
+| Gossip says the leader is dead | The survivor that replied may be dead in the gossip too | Only a change in the gossip acts |
+| Gossip has another incarnation | It may be older than the stream's | The broker is probed with an Assign |
+| Both followers suspect a leader that reaches the coordinator | It answers the fence and could lead again | It gets no leadership for 10 s |
+| A follower answers UNKNOWN for every new stream | With three brokers it is in every successor | Ignored while the stream is younger than 900 ms |
+| The coordinator was paused | Every Assign looks timed out | The timeout counts polls, not time |
+
+## What went wrong
+
+The first repair rule dropped a lost replica from a closed stream's list when it added the
+replacement, unless the lost one was marked complete. Marks are committed once a second, so an
+unmarked replica could be one of the only two holders of the end. The tests with fake brokers missed
+it; the simulator found it in 6 of 1,500 seeds. A lost replica now stays listed until a majority is
+marked complete.
+
+## Evidence
+
+`RandomCommandTest` applies valid, stale and repeated changes, and checks tiling, Locate against a
+linear scan, and that a member restored from snapshots stays byte-identical. `RandomFaultTest` runs
+the coordinator against fake brokers with 10% loss, reordering, crashes, wrong gossip and coordinator
+changes; 1,500 seeds converged (`-DseedCount=1500`).
