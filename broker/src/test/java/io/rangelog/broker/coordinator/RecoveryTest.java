@@ -94,7 +94,8 @@ class RecoveryTest {
     cluster.runForSeconds(1);
 
     firstFollower.diskId++;
-    firstFollower.sendStatus(createStatus(ReplicaStatus.State.FENCED));
+    long position = secondFollower.getCopy(stream).lastPosition;
+    firstFollower.sendStatus(createStatus(ReplicaStatus.State.FENCED).setLastPosition(position));
     cluster.runForSeconds(3);
     assertThat(cluster.isOpen(stream)).isTrue();
 
