@@ -28,6 +28,10 @@ final class PendingSequences {
   private @Nullable ProducerSummary cachedSection;
   private @Nullable Producer cachedProducer;
 
+  // A section's spans go into one block only. They can fill a block by themselves, so repeating
+  // them would cut a block, with a copy of them, for each record of the section.
+  private @Nullable ProducerSummary mergedSection;
+
   private static final class Producer {
     final ProducerId producerId;
     final Queue<SpanSet> uncommittedSequences = new ArrayDeque<>(1);
@@ -70,10 +74,14 @@ final class PendingSequences {
     }
     if (isNewSection) {
       // Followers see only blocks, and need both facts to keep their tables small.
-      sequences.addAll(section.sequences());
+      if (section != mergedSection) {
+        mergedSection = section;
+        sequences.addAll(section.sequences());
+        nextBlockSummaryBytes += section.sequences().getSpanCount() * SPAN_BYTES;
+      }
       producer.lowestUnresolvedSequence =
           Math.min(producer.lowestUnresolvedSequence, section.lowestUnresolvedSequence());
-      nextBlockSummaryBytes += (section.sequences().getSpanCount() + 1) * SPAN_BYTES;
+      nextBlockSummaryBytes += SPAN_BYTES;
       cachedSection = section;
       cachedProducer = producer;
     }
