@@ -146,6 +146,10 @@ public final class DeliveryChecker {
     return ownLanes;
   }
 
+  synchronized long getDeliveryCount() {
+    return deliveryCount;
+  }
+
   /** Returns how many gaps and suspicions were dropped to bound memory. */
   synchronized long getSkippedCheckCount() {
     return skippedCheckCount;

@@ -42,6 +42,10 @@ public final class RunVerifier {
     return lanes.stream().mapToLong(Lane::getFailedCount).sum();
   }
 
+  public long getDeliveryCount() {
+    return checkers.stream().mapToLong(DeliveryChecker::getDeliveryCount).sum();
+  }
+
   public long getSkippedCheckCount() {
     return checkers.stream().mapToLong(DeliveryChecker::getSkippedCheckCount).sum();
   }
@@ -56,13 +60,20 @@ public final class RunVerifier {
    */
   public boolean isComplete() {
     Violations omissions = new Violations(_ -> {});
-    findOmissions(omissions);
-    return omissions.getTotalCount() == 0;
+    Map<Lane, SequenceSet> storedUnknowns = collectStoredUnknowns();
+    for (DeliveryChecker checker : checkers) {
+      findOmissions(checker, storedUnknowns, omissions);
+      if (omissions.getTotalCount() > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Reports what keeps {@link #isComplete} false. */
   public void reportOmissions() {
-    findOmissions(violations);
+    Map<Lane, SequenceSet> storedUnknowns = collectStoredUnknowns();
+    checkers.forEach(checker -> findOmissions(checker, storedUnknowns, violations));
   }
 
   /** Reports delivered records whose send failed as certainly not stored. */
@@ -85,40 +96,38 @@ public final class RunVerifier {
     }
   }
 
-  private void findOmissions(Violations sink) {
-    // Collected before the comparison, so that a delivery during it cannot look like a difference.
-    Map<Lane, SequenceSet> storedUnknowns = collectStoredUnknowns();
-    for (DeliveryChecker checker : checkers) {
-      for (LaneProgress progress : checker.getOwnLanes()) {
-        long firstSequence;
-        synchronized (checker) {
-          firstSequence = Math.max(progress.requiredFrom, progress.delivered.getFullPrefixLength());
-        }
+  private static void findOmissions(
+      DeliveryChecker checker, Map<Lane, SequenceSet> storedUnknowns, Violations sink) {
+    for (LaneProgress progress : checker.getOwnLanes()) {
+      long firstSequence;
+      synchronized (checker) {
+        firstSequence = Math.max(progress.requiredFrom, progress.delivered.getFullPrefixLength());
+      }
+      reportMatches(
+          sink,
+          Kind.LOST,
+          "did not receive acknowledged records before the drain timeout",
+          checker,
+          progress,
+          firstSequence,
+          word ->
+              progress.lane.getWord(SendOutcome.ACKNOWLEDGED, word)
+                  & ~progress.delivered.getWord(word));
+      SequenceSet stored = storedUnknowns.get(progress.lane);
+      if (stored != null) {
         reportMatches(
             sink,
-            Kind.LOST,
-            "did not receive acknowledged records before the drain timeout",
+            Kind.SERVICES_DISAGREE,
+            "did not receive records with an unknown outcome that another service received",
             checker,
             progress,
             firstSequence,
-            word ->
-                progress.lane.getWord(SendOutcome.ACKNOWLEDGED, word)
-                    & ~progress.delivered.getWord(word));
-        SequenceSet stored = storedUnknowns.get(progress.lane);
-        if (stored != null) {
-          reportMatches(
-              sink,
-              Kind.SERVICES_DISAGREE,
-              "did not receive records with an unknown outcome that another service received",
-              checker,
-              progress,
-              firstSequence,
-              word -> stored.getWord(word) & ~progress.delivered.getWord(word));
-        }
+            word -> stored.getWord(word) & ~progress.delivered.getWord(word));
       }
     }
   }
 
+  /** Runs before a comparison, so that a delivery during it cannot look like a difference. */
   private Map<Lane, SequenceSet> collectStoredUnknowns() {
     Map<Lane, SequenceSet> storedByLane = new HashMap<>();
     for (DeliveryChecker checker : checkers) {

@@ -36,6 +36,7 @@ public final class ScenarioRun {
   /** How long workers keep polling after they are complete, to expose a trailing duplicate. */
   private static final long SETTLE_NANOS = 300_000_000;
 
+  private static final long MAX_DELIVERY_GAP_NANOS = 5_000_000_000L;
   private static final long MAX_BOUNDARY_LOG_BYTES = 512 << 20;
 
   private final Scenario scenario;
@@ -149,7 +150,21 @@ public final class ScenarioRun {
     if (!isQuiet.getAsBoolean()) {
       violations.add(Violations.Kind.NOT_DRAINED, this::describeDrainState);
     }
-    verifier.reportOmissions();
+    if (isStillDelivering()) {
+      violations.add(
+          Violations.Kind.NOT_DRAINED,
+          () -> "after drainTimeout, workers are still catching up, so loss cannot be checked");
+    } else {
+      verifier.reportOmissions();
+    }
+  }
+
+  /** Distinguishes an overloaded run, whose missing records may yet arrive, from a loss. */
+  private boolean isStillDelivering() throws InterruptedException {
+    long deliveryCount = verifier.getDeliveryCount();
+    long timeoutNanos = Math.min(MAX_DELIVERY_GAP_NANOS, scenario.drainTimeout().toNanos() / 4);
+    return waitUntil(
+        () -> verifier.getDeliveryCount() > deliveryCount, clock.getNanos() + timeoutNanos);
   }
 
   private String describeDrainState() {

@@ -44,6 +44,8 @@ final class FakeDriver implements Driver {
     OVERLAPPING_SLICES,
     POLL_ERROR,
     NEVER_ACKNOWLEDGE,
+    /** Delivers every record correctly, but only one per block interval. */
+    SLOW_DELIVERY,
     /** Legal under a quorum loss: sends fail, and each outcome is truthful. */
     TRUTHFUL_FAILURES,
     STORE_REFUSED,
@@ -183,7 +185,7 @@ final class FakeDriver implements Driver {
         }
       }
       block.forEach(this::commitRecord);
-      if (!block.isEmpty()) {
+      if (!block.isEmpty() || fault == Fault.SLOW_DELIVERY) {
         readyCallbacks.forEach(Runnable::run);
         readyCallbacks.clear();
       }
@@ -286,7 +288,11 @@ final class FakeDriver implements Driver {
       public void close() {}
 
       private int getVisibleCount() {
-        return fault == Fault.DROP_LAST_RECORD ? log.size() - 1 : log.size();
+        return switch (fault) {
+          case DROP_LAST_RECORD -> log.size() - 1;
+          case SLOW_DELIVERY -> Math.min(log.size(), blockCount);
+          default -> log.size();
+        };
       }
     }
   }

@@ -159,6 +159,13 @@ class ScenarioRunTest {
   }
 
   @Test
+  void reportsBacklogAtDrainTimeoutAsNotDrainedInsteadOfLost() throws Exception {
+    Report report = runScenario(Fault.SLOW_DELIVERY, "500ms", "2s", TWO_SERVICES, "");
+
+    assertThat(report.verification().violationCounts()).containsOnlyKeys(Kind.NOT_DRAINED);
+  }
+
+  @Test
   void failsWhenBrokerExitsByItself() throws Exception {
     brokers.hasExited = true;
     Report report = runScenario(Fault.NONE, "1d", "30s", TWO_SERVICES, "");
