@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster;
 
+import java.util.List;
+
 /**
  * A broker's measured load over all topics.
  *
@@ -14,6 +16,24 @@ public record BrokerLoad(
     long writeDelayNanos,
     boolean draining) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false);
+
+  /** The default write delay below which no disk counts as slow. */
+  public static final long MIN_SLOW_WRITE_DELAY_NANOS = 40_000_000;
+
+  private static final int OUTLIER_FACTOR = 4;
+
+  /** Returns the write delay above which a disk is an outlier among {@code loads}. */
+  public static long computeSlowWriteDelayNanos(List<BrokerLoad> loads, long minDelayNanos) {
+    // A delay of 0 means that the broker has not measured a write, which says nothing of its disk.
+    long[] delays =
+        loads.stream()
+            .mapToLong(BrokerLoad::writeDelayNanos)
+            .filter(delay -> delay > 0)
+            .sorted()
+            .toArray();
+    long medianDelay = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+    return Math.max(minDelayNanos, OUTLIER_FACTOR * medianDelay);
+  }
 
   public BrokerLoad withDraining() {
     return new BrokerLoad(

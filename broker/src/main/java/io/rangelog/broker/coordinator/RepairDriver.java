@@ -7,6 +7,7 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.ReplicaSelector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,9 +15,9 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /**
- * Restores the replication factor of closed streams, a few at a time and the fewest surviving
- * copies first. A lost replica stays listed until its replacement is complete, since it may return
- * with the only copy.
+ * Restores the replication factor and the rack spread of closed streams, a few at a time and the
+ * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
+ * since it may return with the only copy.
  */
 final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
@@ -82,7 +83,8 @@ final class RepairDriver {
   }
 
   private void addIfDegraded(ClosedStream stream) {
-    boolean isDegraded = stream.replicas().size() != getExpectedCount(stream);
+    boolean isDegraded =
+        stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
     for (ReplicaId replica : stream.replicas()) {
       isDegraded |=
           services.brokers().isLost(replica.brokerId())
@@ -121,7 +123,7 @@ final class RepairDriver {
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
     if (survivors.size() >= expectedCount) {
-      return survivors.subList(0, expectedCount);
+      return planRackSpread(stream, survivors, expectedCount);
     }
     List<ReplicaId> replicas =
         new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
@@ -143,6 +145,38 @@ final class RepairDriver {
               });
     }
     return replicas;
+  }
+
+  /** Drops surplus copies, and adds one in an unused rack. It replaces another once complete. */
+  private List<ReplicaId> planRackSpread(
+      ClosedStream stream, List<ReplicaId> survivors, int expectedCount) {
+    ClusterView cluster = services.brokers().getView();
+    List<ReplicaId> replicas = new ArrayList<>(survivors);
+    while (replicas.size() > expectedCount) {
+      List<String> racks =
+          replicas.stream().map(replica -> cluster.getRack(replica.brokerId())).toList();
+      String crowdedRack =
+          Collections.max(
+              racks.reversed(),
+              Comparator.comparingInt(rack -> Collections.frequency(racks, rack)));
+      replicas.remove(racks.lastIndexOf(crowdedRack));
+    }
+    if (hasUnusedRack(replicas)) {
+      new ReplicaSelector(cluster, services.config().placement())
+          .selectUsableBroker(
+              ReplicaId.getBrokerIds(replicas),
+              ReplicaId.getBrokerIds(stream.replicas()),
+              List.of())
+          .ifPresent(brokerId -> replicas.add(services.brokers().getReplicaId(brokerId)));
+    }
+    return replicas;
+  }
+
+  /** Returns whether two of the replicas share a rack, while a usable rack has none of them. */
+  private boolean hasUnusedRack(List<ReplicaId> replicas) {
+    ClusterView cluster = services.brokers().getView();
+    return cluster.countRacks(ReplicaId.getBrokerIds(replicas))
+        < Math.min(replicas.size(), cluster.getUsableRacks().size());
   }
 
   /** A lagging copy of the registry must not lower the replica count. */

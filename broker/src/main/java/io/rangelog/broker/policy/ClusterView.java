@@ -13,8 +13,6 @@ import java.util.random.RandomGenerator;
 public final class ClusterView {
   public static final int MAX_REPLICATION_FACTOR = 3;
 
-  private static final int OUTLIER_FACTOR = 4;
-
   // Rough costs relative to one led record. They only rank the candidates for a new leadership.
   private static final double REPLICATED_BYTE_COST = 1.0 / 1024;
   private static final double DELIVERED_BYTE_COST = 1.0 / 4096;
@@ -27,16 +25,10 @@ public final class ClusterView {
 
   public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
     brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
-    // A delay of 0 means that the broker has not written lately, which says nothing of its disk.
-    long[] delays =
-        brokerStates.stream()
-            .filter(BrokerState::alive)
-            .mapToLong(broker -> broker.load().writeDelayNanos())
-            .filter(delay -> delay > 0)
-            .sorted()
-            .toArray();
-    long medianDelay = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
-    slowWriteDelayNanos = Math.max(config.slowWriteDelayNanos(), OUTLIER_FACTOR * medianDelay);
+    slowWriteDelayNanos =
+        BrokerLoad.computeSlowWriteDelayNanos(
+            brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
+            config.slowWriteDelayNanos());
     for (BrokerState broker : brokers.values()) {
       if (isUsable(broker.brokerId())) {
         usableIdsByRack
@@ -129,7 +121,7 @@ public final class ClusterView {
   }
 
   /** Returns the racks that have a usable broker, in name order. */
-  List<String> getUsableRacks() {
+  public List<String> getUsableRacks() {
     return List.copyOf(usableIdsByRack.keySet());
   }
 

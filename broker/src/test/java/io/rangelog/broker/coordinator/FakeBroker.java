@@ -114,7 +114,7 @@ final class FakeBroker {
 
   void onCommand(StreamCommand command) {
     long streamId = command.getStream().getStreamId();
-    if (!running || deletedStreamIds.contains(streamId)) {
+    if (!running) {
       return;
     }
     if (command.hasDelete()) {

@@ -12,7 +12,7 @@ class PendingSequencesTest {
   void piggybackedSpansOfOneSectionEnterOnlyOneBlock() {
     SpanSet acknowledged = new SpanSet();
     for (int i = 0; i < 1000; i++) {
-      acknowledged.add(3 * i, 3 * i + 1);
+      acknowledged.add(3L * i, 3 * i + 1);
     }
     ProducerSummary section = new ProducerSummary(new ProducerId(1, 2), 2, acknowledged);
     PendingSequences pending = new PendingSequences();
