@@ -37,7 +37,9 @@ final class LoadSampler {
   }
 
   void onTick() {
-    writeDelaySumNanos += context.storage().getWriteDelayNanos();
+    // A broker without streams rarely has a write waiting, but its disk must still look slow.
+    writeDelaySumNanos +=
+        Math.max(context.storage().getWriteDelayNanos(), context.storage().getLastCommitNanos());
     tickCount++;
     long nowNanos = context.loop().getMonotonicNanos();
     if (nowNanos - previous.timeNanos() < SAMPLE_INTERVAL_NANOS) {

@@ -102,6 +102,11 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public long getLastCommitNanos() {
+    return log.getLastCommitNanos();
+  }
+
+  @Override
   public long getUnsyncedBytes() {
     return log.getUnsyncedBytes();
   }

@@ -30,6 +30,9 @@ public interface Storage {
   /** Returns how long the oldest unfinished write has waited, or 0. Any thread may call this. */
   long getWriteDelayNanos();
 
+  /** Returns how long the latest group commit took, or 0. Any thread may call this. */
+  long getLastCommitNanos();
+
   /** Returns the bytes that were accepted and are not yet durable. Any thread may call this. */
   long getUnsyncedBytes();
 

@@ -170,7 +170,11 @@ final class ConfirmedMember implements ControlPlane {
     if (draining || load.draining() || local.getUptimeNanos() < diskHealthyNanos) {
       continueHandover();
     } else if (local.isIntervalDue(RECONCILE_INTERVAL_NANOS)) {
-      groups.reconcile();
+      boolean isHandingOver =
+          environment.directory().hasSlowDisk(local.getBrokerId()) && groups.handOverLeaderships();
+      if (!isHandingOver) {
+        groups.reconcile();
+      }
     }
     if (local.isIntervalDue(FOUNDER_PROBE_INTERVAL_NANOS)) {
       probeSoleFounder();

@@ -102,13 +102,24 @@ final class StreamReplacer {
     long nowNanos = services.getElapsedNanos();
     long sinceNanos =
         improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
-    if (nowNanos - sinceNanos < config.replacementDelayNanos()
+    if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
         || remainingReplacementCount == 0
         || !isReplaceable(stream)) {
       return Optional.empty();
     }
     remainingReplacementCount--;
     return better;
+  }
+
+  /**
+   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
+   * replaced as soon as a second evaluation confirms it.
+   */
+  private long getReplacementDelayNanos(OpenStream stream) {
+    ClusterView cluster = services.brokers().getView();
+    return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
+        ? config.intervalNanos() / 2
+        : config.replacementDelayNanos();
   }
 
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {

@@ -1,7 +1,8 @@
 package io.rangelog.broker.policy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rangelog.broker.cluster.BrokerLoad;
 
 /**
  * The settings of leader and follower placement.
@@ -26,6 +27,12 @@ public record PlacementConfig(
     long slowWriteDelayNanos) {
   public static PlacementConfig createDefault() {
     return new PlacementConfig(
-        5_000, 16, 0.25, SECONDS.toNanos(3), SECONDS.toNanos(10), 2, MILLISECONDS.toNanos(40));
+        5_000,
+        16,
+        0.25,
+        SECONDS.toNanos(3),
+        SECONDS.toNanos(10),
+        2,
+        BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS);
   }
 }

@@ -75,6 +75,11 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public long getLastCommitNanos() {
+    return delegate.getLastCommitNanos();
+  }
+
+  @Override
   public long getUnsyncedBytes() {
     return delegate.getUnsyncedBytes();
   }

@@ -34,7 +34,6 @@ public final class WriteAheadLog {
   private final ArrayDeque<Committer> busyCommitters = new ArrayDeque<>();
   private boolean writing;
   private long lastGroupNumber;
-  private long lastCommitNanos;
 
   // Offsets in the sequence of this process's record bytes.
   private long appendedOffset;
@@ -44,6 +43,7 @@ public final class WriteAheadLog {
 
   private volatile long durableGroupNumber;
   private volatile long unsyncedBytes;
+  private volatile long lastCommitNanos;
   private volatile long oldestRequestNanos = NOT_WAITING;
 
   /** Is called under the log's lock, so it must not block. */
@@ -83,6 +83,11 @@ public final class WriteAheadLog {
   public long getWriteDelayNanos() {
     long requestNanos = oldestRequestNanos;
     return requestNanos == NOT_WAITING ? 0 : disk.getMonotonicNanos() - requestNanos;
+  }
+
+  /** Returns how long the latest group took to write and sync, or 0. */
+  public long getLastCommitNanos() {
+    return lastCommitNanos;
   }
 
   /** Returns the size of the filled segments that no checkpoint has released. */

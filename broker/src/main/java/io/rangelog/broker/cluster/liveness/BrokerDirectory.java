@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerDirectory {
   private static final long REVIEW_INTERVAL_NANOS = 250_000_000;
 
+  /** Spans several load reports, so that one slow fsync moves no leadership. */
+  private static final long SLOW_DISK_TIMEOUT_NANOS = 4_000_000_000L;
+
   /** The process that serves a broker's registered disk, or none if {@code serving} is false. */
   private record Presence(BrokerIdentity identity, boolean serving) {
     static final Presence NONE = new Presence(BrokerIdentity.getDefaultInstance(), false);
@@ -45,6 +48,7 @@ public final class BrokerDirectory {
     long incarnation;
     boolean alive;
     long changedNanos;
+    long slowDiskNanos;
 
     Entry(Registration registration, long nowNanos) {
       this.registration = registration;
@@ -113,13 +117,23 @@ public final class BrokerDirectory {
     return entry != null && entry.alive && entry.incarnation == process.getIncarnation();
   }
 
-  /** Returns whether the broker has been alive for {@code durationNanos} and is not stopping. */
+  /**
+   * Returns whether the broker has been alive for {@code durationNanos}, is not stopping, and has
+   * no slow disk.
+   */
   public boolean canLead(int brokerId, long durationNanos) {
     Entry entry = entries.get(brokerId);
     return entry != null
         && entry.alive
         && !entry.load.draining()
+        && !hasSlowDisk(brokerId)
         && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
+  }
+
+  /** Returns whether the broker's write delay has been an outlier for some seconds. */
+  public boolean hasSlowDisk(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && entry.slowDiskNanos >= SLOW_DISK_TIMEOUT_NANOS;
   }
 
   /** Sends to a registered broker, and drops a frame for any other ID. */
@@ -209,6 +223,21 @@ public final class BrokerDirectory {
   public void tick() {
     if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
       entries.values().forEach(this::reviewDirectEvidence);
+      reviewWriteDelays();
+    }
+  }
+
+  private void reviewWriteDelays() {
+    long slowDelayNanos =
+        BrokerLoad.computeSlowWriteDelayNanos(
+            entries.values().stream()
+                .filter(entry -> entry.alive)
+                .map(entry -> entry.load)
+                .toList(),
+            BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS);
+    for (Entry entry : entries.values()) {
+      boolean isSlow = entry.load.writeDelayNanos() > slowDelayNanos;
+      entry.slowDiskNanos = isSlow ? entry.slowDiskNanos + REVIEW_INTERVAL_NANOS : 0;
     }
   }
 
