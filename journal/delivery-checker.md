@@ -43,7 +43,7 @@ A restart keeps the worker's bits, so an inexact resume needs no check of its ow
 - A model with full per-key state gives the same verdict on 5,000 random histories with failed
   sends, drops, repeats and moves (`DeliveryCheckerTest`).
 - `ScenarioRunTest` runs the whole benchmark against an in-memory log that reorders different keys.
-  It passes without a fault, and fails on each of 18 planted ones.
+  It passes without a fault, and fails on each of 19 planted ones.
 - The planted swap went undetected at first. It exchanged two adjacent records of one key from
   different generator threads, whose order nobody promises; it now picks two of one producer. That
   shows a limit: order is checked per key and generator thread. To cover order across producers, a
@@ -80,3 +80,9 @@ and these virtual machines fault in fresh pages at about 0.4 GB/s, which is 2 M 
 With a pre-touched heap of 3 GiB as the soft limit, the same build had a p99 of 122 ms and a
 scheduling delay p99 of 3.6 ms (one run each, with a load average near 40 on 32 cores from other
 work). The launcher now pre-touches 4% of memory, and `HeapLimit` makes that the soft limit.
+
+`fanout.json` stalled the same way at 0.5 M deliveries/s, probably because 600 consumers that fall
+behind may each prefetch 16 MiB, far above the soft limit. With 1 MiB each, the heap stayed under
+4 GiB and the run drained, at 13 M deliveries/s on the busy machine. The stalled run also showed a
+wrong verdict: records that were still arriving at the drain timeout were reported as lost. A run
+in which deliveries continue now fails as `NOT_DRAINED` instead.
