@@ -66,6 +66,12 @@ final class BrokerOptions {
   private Duration fsyncDelay = Duration.ZERO;
 
   @Option(
+      names = "--write-delay-per-mib",
+      paramLabel = "DURATION",
+      description = "Added to every write, per MiB, to simulate a slower disk (default: 0).")
+  private Duration writeDelayPerMebibyte = Duration.ZERO;
+
+  @Option(
       names = "--delivery-threads",
       paramLabel = "N",
       description = "Threads that serve consumers (default: half the cores, from 1 to 4).")
@@ -143,6 +149,10 @@ final class BrokerOptions {
 
   Duration getFsyncDelay() {
     return fsyncDelay;
+  }
+
+  Duration getWriteDelayPerMebibyte() {
+    return writeDelayPerMebibyte;
   }
 
   int getDeliveryThreadCount() {

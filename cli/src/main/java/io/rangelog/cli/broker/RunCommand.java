@@ -31,6 +31,7 @@ final class RunCommand implements Callable<Integer> {
             new FileDisk(
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess)) {
+      disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
       Broker.start(
           config,
           new BrokerRuntime(

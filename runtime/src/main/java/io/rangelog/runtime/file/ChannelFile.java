@@ -7,16 +7,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** A {@link DiskFile} over a file channel. */
 final class ChannelFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
+  private final IntConsumer beforeWrite;
   private final Consumer<ChannelFile> onClose;
 
-  ChannelFile(Path path, FileChannel channel, Consumer<ChannelFile> onClose) {
+  ChannelFile(
+      Path path, FileChannel channel, IntConsumer beforeWrite, Consumer<ChannelFile> onClose) {
     this.path = path;
     this.channel = channel;
+    this.beforeWrite = beforeWrite;
     this.onClose = onClose;
   }
 
@@ -44,6 +48,7 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
+    beforeWrite.accept(source.remaining());
     try {
       while (source.hasRemaining()) {
         offset += channel.write(source, offset);

@@ -60,6 +60,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private volatile long fsyncDelayNanos;
+  private volatile long writeDelayNanosPerMebibyte;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it.
@@ -89,6 +90,11 @@ public final class FileDisk implements Disk, Closeable {
     fsyncDelayNanos = fsyncDelay.toNanos();
   }
 
+  /** Makes each later write slower in proportion to its size. Any thread may call this. */
+  public void setWriteDelayPerMebibyte(Duration delay) {
+    writeDelayNanosPerMebibyte = delay.toNanos();
+  }
+
   @Override
   public DiskFile open(String name, OpenMode mode) throws IOException {
     Path path = directory.resolve(name);
@@ -99,7 +105,9 @@ public final class FileDisk implements Disk, Closeable {
           case CREATE_DIRECT -> directOptions;
         };
     try {
-      ChannelFile file = new ChannelFile(path, FileChannel.open(path, options), openFiles::remove);
+      ChannelFile file =
+          new ChannelFile(
+              path, FileChannel.open(path, options), this::delayWrite, openFiles::remove);
       openFiles.add(file);
       return file;
     } catch (NoSuchFileException e) {
@@ -252,6 +260,10 @@ public final class FileDisk implements Disk, Closeable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void delayWrite(int sizeBytes) {
+    sleepNanos((long) (sizeBytes / (double) (1 << 20) * writeDelayNanosPerMebibyte));
   }
 
   private static void sleepNanos(long durationNanos) {

@@ -29,7 +29,6 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "compare",
     description = "Runs a scenario on Rangelog and on Kafka alternately, and prints every run.",
-    mixinStandardHelpOptions = true,
     sortOptions = false,
     usageHelpWidth = 100)
 public final class CompareCommand implements Callable<Integer> {
@@ -59,6 +58,12 @@ public final class CompareCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Fills at most this much free memory before each run (default: all of it).")
   private int maxFillGibibytes = Integer.MAX_VALUE;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help message.")
+  boolean isHelpRequested;
 
   public static void main(String[] arguments) {
     ErrorReporter errorReporter = new ErrorReporter(System.err);

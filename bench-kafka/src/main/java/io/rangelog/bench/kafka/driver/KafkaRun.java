@@ -31,9 +31,10 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
   /** Refuses a scenario that Kafka would run under other conditions than its report states. */
   public static KafkaRun parse(JsonNode json, String sourceName, boolean usesFsync) {
     Scenario scenario = Scenario.parse(json, sourceName);
-    if (scenario.cluster().fsyncDelay().isPositive()) {
+    if (scenario.cluster().fsyncDelay().isPositive()
+        || !scenario.cluster().brokerProperties().isEmpty()) {
       throw new IllegalArgumentException(
-          sourceName + ": $.cluster.fsyncDelay must be 0s on Kafka, which has no such setting");
+          sourceName + ": $.cluster: fsyncDelay must be 0s and properties empty on Kafka");
     }
     for (Event event : scenario.schedule().events()) {
       if (!isSupported(event)) {
