@@ -40,6 +40,30 @@ These were chosen by reasoning; the alternatives were not built.
   removal, and the check fell into the handover. It now allows one election during the backlog, and
   all four pass with no change to Raft.
 
+## Review of the convergence check (model-reviewed)
+
+Both relaxations above were made after examining one seed each, so a model that had not written them
+restored the earlier checks and ran seeds 0 to 29,999 again.
+
+| Check | Failed seeds | Cause |
+|---|---|---|
+| A fixed 7 s | 306 | All have a window of 200 bytes or messages of 100 bytes. The five that were traced drain a backlog steadily, at 130 to 200 entries per second. With constant delays of 0.25 ms per message and 0.5 ms per write after healing, all 306 pass this same check. |
+| Logs grow within one term | 4: 8130, 13461, 14837, 25620 | Each was traced. The backlog holds the leader's own removal, which commits after 11 to 19 s. The leader hands over, in one election, while the check runs. |
+
+The test was wrong both times, and Raft is unchanged. The relaxed check was nevertheless weaker than
+it had to be: it allowed one election for any reason, and waited without bound for a log that kept
+growing. Planted bugs, and the failures in 100 seeds:
+
+| Planted bug | Fixed 7 s | Relaxed | Now |
+|---|---|---|---|
+| Each leader steps down after 300 ms | 28 | 12 | 100 |
+| Each leader steps down after 2 s | 1 | 1 | 100 |
+| A leader appends a membership entry every 100 ms, forever | 8 | Never returns (all 100 stopped after 600 s of virtual time) | 100 |
+| A rejected probe never moves back | 99 | 99 | 99 |
+
+The check now bounds the log during the wait, allows an election only if it removed the leader, and
+requires an unchanged leader status for 2 s after convergence. All 30,000 seeds pass it.
+
 ## A wrong guess: retransmission
 
 The simulation sends about 44 entries per committed command. That looked like delayed rejections

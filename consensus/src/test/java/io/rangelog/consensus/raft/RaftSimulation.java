@@ -4,8 +4,10 @@ import static io.rangelog.consensus.VirtualScheduler.NANOS_PER_MILLI;
 
 import io.rangelog.consensus.proto.RaftMessage;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -15,10 +17,12 @@ import java.util.stream.Collectors;
 final class RaftSimulation {
   private static final int BROKER_COUNT = 6;
   private static final long FAULT_PHASE_MILLIS = 20_000;
+  private static final long IDLE_PHASE_MILLIS = 2000;
 
   private final SplittableRandom random;
   private final RaftCluster cluster;
   private final boolean[][] linkCut = new boolean[BROKER_COUNT][BROKER_COUNT];
+  private final TreeMap<Long, MemberId> leadersByTerm = new TreeMap<>();
   private final double lossProbability;
   private final double churnProbability;
   private final double proposalProbability;
@@ -115,6 +119,9 @@ final class RaftSimulation {
 
   private void onStatusChanged(SimulatedMember member, RaftStatus status) {
     boolean leader = member.id.equals(status.leader());
+    if (leader) {
+      leadersByTerm.put(status.term(), member.id);
+    }
     if (faultsEnabled && drawBoolean(targetedFaultProbability / (leader ? 1 : 10))) {
       member.schedule(drawNanos(choose(1, 30)), () -> injectFault(member));
     }
@@ -215,27 +222,47 @@ final class RaftSimulation {
           member.getStatus(),
           leader.getStatus());
     }
+    RaftStatus convergedStatus = leader.getStatus();
+    cluster.runForMillis(IDLE_PHASE_MILLIS);
+    RaftChecker.check(
+        leader.getStatus().equals(convergedStatus),
+        "convergence: status changed when idle",
+        convergedStatus,
+        leader.getStatus());
   }
 
   /**
-   * A window of two entries can take long to drain a backlog. It must keep advancing, with at most
-   * one election: the backlog may end in the leader's own removal.
+   * A small window or reordered messages drain a backlog slowly. The wait is bounded, because logs
+   * must keep advancing, and a leader without load appends only promotions and its first entry. An
+   * election is allowed only if the backlog ends in the leader's own removal.
    */
   private void waitForBacklog() {
     long term = getMaxTerm();
+    long maxIndex = getLastIndexes().getMax() + cluster.members.size();
+    MemberId leaderId = leadersByTerm.lastEntry().getValue();
     long previousCount;
     do {
-      previousCount = getTotalEntryCount();
+      previousCount = getLastIndexes().getSum();
       cluster.runForMillis(200);
-    } while (getTotalEntryCount() > previousCount && getMaxTerm() <= term + 1);
+      RaftChecker.check(getLastIndexes().getMax() <= maxIndex, "convergence: log grows when idle");
+      RaftChecker.check(getMaxTerm() <= term + 1, "convergence: repeated elections");
+    } while (getLastIndexes().getSum() > previousCount);
+    RaftChecker.check(
+        getMaxTerm() == term
+            || cluster.findLeader().stream()
+                .noneMatch(leader -> leader.getStatus().membership().voters().contains(leaderId)),
+        "convergence: election without removal of the leader",
+        leaderId);
   }
 
   private long getMaxTerm() {
     return cluster.members.stream().mapToLong(member -> member.getStatus().term()).max().orElse(0);
   }
 
-  private long getTotalEntryCount() {
-    return cluster.members.stream().mapToLong(member -> member.getStatus().lastIndex()).sum();
+  private LongSummaryStatistics getLastIndexes() {
+    return cluster.members.stream()
+        .mapToLong(member -> member.getStatus().lastIndex())
+        .summaryStatistics();
   }
 
   private String describeMembers() {
