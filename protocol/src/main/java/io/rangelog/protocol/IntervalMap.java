@@ -46,6 +46,11 @@ public final class IntervalMap<V> {
     return stepCount == 1 && values[0] == null;
   }
 
+  /** Returns the count of entries and of the gaps around them. */
+  public int getStepCount() {
+    return stepCount;
+  }
+
   /** Sets the value of {@code interval}; null removes it. */
   public void put(HashInterval interval, @Nullable V value) {
     int firstStep = findStep(interval.first());

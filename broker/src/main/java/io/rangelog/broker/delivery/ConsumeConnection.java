@@ -4,6 +4,7 @@ import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
@@ -29,6 +30,9 @@ final class ConsumeConnection implements ConnectionHandler {
   /** Bounds the broker memory of a consumer that grants credit but does not read. */
   private static final long MAX_QUEUED_BYTES = 512 << 10;
 
+  /** Bounds the broker memory of a consumer's subscriptions. */
+  private static final int MAX_SUBSCRIPTION_STEP_COUNT = 1 << 16;
+
   private static final long MAX_CREDIT_BYTES = 1L << 40;
   private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
 
@@ -37,7 +41,8 @@ final class ConsumeConnection implements ConnectionHandler {
   private final Connection connection;
   private final ClientHeartbeat heartbeat;
   private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
-  private IntervalSet subscribedIntervals = IntervalSet.EMPTY;
+  private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
+  private long subscriptionCount;
   private long creditBytes;
   private long lastFlushNumber;
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
@@ -83,7 +88,7 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {
-    subscribedIntervals = subscribedIntervals.subtract(intervals);
+    subscriptionNumbers.put(intervals, null);
     connection.send(FrameType.REDIRECT, redirect.addAllIntervals(intervals.toProto()).build());
   }
 
@@ -105,12 +110,22 @@ final class ConsumeConnection implements ConnectionHandler {
     intervalsByPosition.forEach(
         (position, intervalList) -> {
           IntervalSet intervals = IntervalSet.copyOf(intervalList);
-          if (!subscribedIntervals.intersect(intervals).isEmpty()) {
-            throw new MalformedDataException("intervals " + intervals + " are already subscribed");
-          }
-          subscribedIntervals = subscribedIntervals.union(intervals);
+          intervals.forEach(this::registerInterval);
           worker.subscribe(this, request.getStreamId(), intervals, position);
         });
+  }
+
+  private void registerInterval(HashInterval interval) {
+    if (!subscriptionNumbers.getEntries(interval).isEmpty()) {
+      throw new MalformedDataException("interval " + interval + " is already subscribed");
+    }
+    // Distinct numbers keep adjacent subscriptions from counting as one step.
+    subscriptionNumbers.put(interval, ++subscriptionCount);
+    if (subscriptionNumbers.getStepCount() > MAX_SUBSCRIPTION_STEP_COUNT) {
+      throw new MalformedDataException(
+          "subscriptions cut the hash space into more than %d intervals"
+              .formatted(MAX_SUBSCRIPTION_STEP_COUNT));
+    }
   }
 
   private void onCredit(long sizeBytes) {

@@ -3,11 +3,13 @@ package io.rangelog.broker.delivery;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -253,6 +255,7 @@ final class StreamSubscribers {
   private void mergeSubscriptions() {
     mergeRequested = false;
     Map<MergeKey, Subscription> targets = new HashMap<>();
+    Map<Subscription, List<HashInterval>> mergedIntervals = new LinkedHashMap<>();
     for (Subscription subscription : subscriptions) {
       if (subscription.removed || subscription.reading || !subscription.isOwned()) {
         continue;
@@ -261,13 +264,18 @@ final class StreamSubscribers {
           targets.putIfAbsent(
               new MergeKey(subscription.consumer, subscription.position), subscription);
       if (target != null) {
-        target.intervals = target.intervals.union(subscription.intervals);
+        mergedIntervals
+            .computeIfAbsent(target, _ -> new ArrayList<>(target.intervals.getIntervals()))
+            .addAll(subscription.intervals.getIntervals());
         target.hasUnsentAdvance |= subscription.hasUnsentAdvance;
         target.checkedOwnership = null;
         subscription.removed = true;
         requestService();
       }
     }
+    // One union per target: a union per subscription takes quadratic time.
+    mergedIntervals.forEach(
+        (target, intervals) -> target.intervals = IntervalSet.copyOf(intervals));
     subscriptions.removeIf(subscription -> subscription.removed);
   }
 }
