@@ -88,8 +88,12 @@ public final class Delivery {
     } else if (reader.hasRemaining()) {
       position = throughPosition - reader.readVarint();
       remainingInSlice = reader.readCount();
-      if (remainingInSlice == 0) {
-        throw new MalformedDataException("delivery slice at position " + position + " is empty");
+      if (position < 1
+          || remainingInSlice < 1
+          || remainingInSlice > throughPosition - position + 1) {
+        throw new MalformedDataException(
+            "slice of %d records from position %d is not within a delivery through position %d"
+                .formatted(remainingInSlice, position, throughPosition));
       }
     } else {
       return false;

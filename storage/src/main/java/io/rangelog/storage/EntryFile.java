@@ -71,7 +71,9 @@ final class EntryFile {
     }
     byte[] bytes;
     try (DiskFile file = disk.open(fileName, Disk.OpenMode.EXISTING)) {
-      bytes = new byte[Math.toIntExact(sizeBytes == WHOLE_FILE ? file.getSizeBytes() : sizeBytes)];
+      long fileBytes = file.getSizeBytes();
+      long readBytes = sizeBytes == WHOLE_FILE ? fileBytes : Math.clamp(sizeBytes, 0, fileBytes);
+      bytes = new byte[Math.toIntExact(readBytes)];
       for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
         file.read(wrapTransfer(bytes, offset, bytes.length), offset);
       }
@@ -79,7 +81,7 @@ final class EntryFile {
       return new Contents(List.of(), false);
     }
     List<ByteString> entries = new ArrayList<>();
-    boolean intact = true;
+    boolean intact = sizeBytes == WHOLE_FILE || sizeBytes == bytes.length;
     WireReader reader = new WireReader(bytes);
     while (reader.getRemaining() >= HEADER_BYTES) {
       int start = reader.getOffset();

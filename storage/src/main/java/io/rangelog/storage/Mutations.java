@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireReader;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
@@ -44,7 +45,7 @@ final class Mutations {
   /** Applies a durable record. A block that does not continue its stream marks that damaged. */
   void replayRecord(byte type, byte[] array, int offset, int length) {
     switch (type) {
-      case BLOCK_TYPE -> replayBlock(Block.wrap(array, offset));
+      case BLOCK_TYPE -> replayBlock(Block.read(new WireReader(array, offset, length)));
       case MUTATION_TYPE ->
           prepareEffect(Messages.parse(Mutation.parser(), array, offset, length)).run();
       default -> throw new MalformedDataException("unknown log record type " + type);

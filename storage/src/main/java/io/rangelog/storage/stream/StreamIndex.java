@@ -101,6 +101,7 @@ final class StreamIndex {
   private static boolean isValid(ByteBuffer entry) {
     return !entry.hasRemaining()
         && entry.get(0) == VERSION
+        && entry.getLong(1) >= 0
         && entry.getInt(CHECKSUM_OFFSET) == computeChecksum(entry);
   }
 
