@@ -26,6 +26,7 @@
     <module>storage</module>
     <module>broker</module>
     <module>simulator</module>
+    <module>fuzz</module>
     <module>bench</module>
     <module>cli</module>
     <module>bench-kafka</module>

@@ -1,0 +1,70 @@
+package io.rangelog.fuzz;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The client's end of a simulated connection. Whatever the broker sends must be well-formed. */
+final class ClientConnection implements ConnectionHandler {
+  private final EventLoop loop;
+  private Connection connection;
+  final List<ControlResponse> responses = new ArrayList<>();
+  final SpanSet acknowledgedSerials = new SpanSet();
+  int deliveredRecordCount;
+  boolean closed;
+
+  ClientConnection(EventLoop loop, Network network, String address, Hello hello) {
+    this.loop = loop;
+    loop.execute(() -> connection = network.connect(loop, address, hello, this));
+  }
+
+  void sendFrame(FrameType type, byte[] payload) {
+    loop.execute(() -> connection.send(type, payload));
+  }
+
+  void close() {
+    closed = true;
+    loop.execute(() -> connection.close());
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    ParserCheck.checkAccepted(() -> parseFrame(type, payload));
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    closed = true;
+  }
+
+  private void parseFrame(FrameType type, byte[] payload) {
+    switch (type) {
+      case CONTROL_RESPONSE -> responses.add(Messages.parse(ControlResponse.parser(), payload));
+      case DELIVERY -> deliveredRecordCount += DeliveryFuzzTest.countRecords(payload);
+      case PRODUCE_ACKNOWLEDGEMENT -> {
+        WireReader reader = new WireReader(payload);
+        ProduceOutcome.read(reader);
+        acknowledgedSerials.addAll(SpanSet.read(reader));
+      }
+      case PRODUCE_REJECTION -> Messages.parse(ProduceRejection.parser(), payload);
+      case BARRIER_RESPONSE -> Messages.parse(BarrierResponse.parser(), payload);
+      case REDIRECT -> Messages.parse(Redirect.parser(), payload);
+      case HEARTBEAT -> {}
+      default -> throw new AssertionError("the broker sent " + type + " to a client");
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.rangelog.fuzz;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.rangelog.client.common.HeaderCodec;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DeliveryFuzzTest {
+  static Stream<byte[]> createSeeds() {
+    Block block = Samples.buildRecordBlock(new BlockBuilder(1));
+    IntervalSet twoIntervals = IntervalSet.of(new HashInterval(5, 9)).getComplement();
+    return Stream.of(encodeDelivery(block, IntervalSet.ALL), encodeDelivery(block, twoIntervals));
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest
+  void readDelivery(byte[] input) {
+    ParserCheck.checkParser(input, () -> checkDelivery(new Delivery(input)));
+  }
+
+  static byte[] encodeDelivery(Block block, IntervalSet intervals) {
+    WireWriter writer = new WireWriter();
+    Delivery.write(
+        writer, intervals, block.getPreviousPosition(), block.getLastPosition(), List.of(block));
+    return writer.toByteArray();
+  }
+
+  static int countRecords(byte[] payload) {
+    Delivery delivery = new Delivery(payload);
+    int recordCount = 0;
+    while (delivery.readRecord()) {
+      recordCount++;
+    }
+    return recordCount;
+  }
+
+  /** A consumer builds cursors from the positions. */
+  private static void checkDelivery(Delivery delivery) {
+    while (delivery.readRecord()) {
+      if (delivery.getPosition() < 1 || delivery.getPosition() > delivery.getThroughPosition()) {
+        throw new AssertionError("record position " + delivery.getPosition() + " is out of bounds");
+      }
+      RecordView record = delivery.getRecord();
+      HeaderCodec.decode(record.getArray(), record.getHeadersOffset(), record.getHeadersLength());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.rangelog.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ProduceRequestFuzzTest {
+  static Stream<byte[]> createSeeds() {
+    return Stream.of(Samples.encodeProduceRequest(1, new ProducerId(1, 2)));
+  }
+
+  @MethodSource("createSeeds")
+  @FuzzTest
+  void readProduceRequest(byte[] input) {
+    ParserCheck.checkParser(input, () -> checkRequest(new ProduceRequest(input)));
+  }
+
+  /** What a leader accepts must make a block that followers and consumers can read. */
+  private static void checkRequest(ProduceRequest request) {
+    BlockBuilder builder = new BlockBuilder(1);
+    List<ProducerSummary> summaries = new ArrayList<>();
+    while (request.hasNextSection()) {
+      ProducerSummary summary = request.readSection();
+      summaries.add(summary);
+      while (request.readRecord()) {
+        RecordView record = request.getRecord();
+        ParserCheck.checkAccepted(() -> summary.sequences().add(request.getSequence()));
+        builder.addRecord(
+            record.computeKeyHash(), record.getArray(), record.getOffset(), record.getLength());
+      }
+    }
+    int recordCount = builder.getRecordCount();
+    if (recordCount > 0) {
+      byte[] bytes = Samples.copyBytes(builder.buildRecordBlock(1, summaries));
+      ParserCheck.checkAccepted(
+          () -> {
+            Block block = Block.read(new WireReader(bytes));
+            assertThat(block.readProducerSummaries()).isEqualTo(summaries);
+            byte[] payload = DeliveryFuzzTest.encodeDelivery(block, IntervalSet.ALL);
+            assertThat(DeliveryFuzzTest.countRecords(payload)).isEqualTo(recordCount);
+          });
+    }
+  }
+}
