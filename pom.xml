@@ -29,6 +29,7 @@
     <module>fuzz</module>
     <module>bench</module>
     <module>cli</module>
+    <module>audit</module>
     <module>bench-kafka</module>
   </modules>
 

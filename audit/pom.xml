@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.rangelog</groupId>
+    <artifactId>rangelog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>rangelog-audit</artifactId>
+  <description>Records what clients send and receive, and checks that history offline.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-client</artifactId>
+    </dependency>
+  </dependencies>
+
+  <profiles>
+    <!-- Collects the runtime class path for bin/audit. -->
+    <profile>
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>launcher.jars</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
+</project>

@@ -1,0 +1,47 @@
+package io.rangelog.audit;
+
+import io.rangelog.audit.check.HistoryChecker;
+import io.rangelog.audit.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The entry point of {@code bin/audit}. */
+public final class Main {
+  private static final String USAGE =
+      """
+      Usage: audit record DIRECTORY BOOTSTRAP TOPIC RECORDS_PER_SECOND SECONDS
+             audit read-back DIRECTORY BOOTSTRAP TOPIC
+             audit check DIRECTORY""";
+
+  private Main() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    // A history with a dead thread would look complete to the checker.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          System.err.println("Thread " + thread.getName() + " failed");
+          failure.printStackTrace(System.err);
+          Runtime.getRuntime().halt(70);
+        });
+    String command = arguments.length == 0 ? "" : arguments[0];
+    if (command.equals("record") && arguments.length == 6) {
+      createWorkload(arguments)
+          .record(Integer.parseInt(arguments[4]), Duration.ofSeconds(Long.parseLong(arguments[5])));
+    } else if (command.equals("read-back") && arguments.length == 4) {
+      createWorkload(arguments).readBack();
+    } else if (command.equals(Workload.OUTBOX_COMMAND) && arguments.length == 6) {
+      createWorkload(arguments)
+          .runOutboxProcess(Long.parseLong(arguments[4]), Long.parseLong(arguments[5]));
+    } else if (command.equals("check") && arguments.length == 2) {
+      System.exit(HistoryChecker.checkHistory(Path.of(arguments[1]), System.out).isEmpty() ? 0 : 1);
+    } else {
+      System.err.println(USAGE);
+      System.exit(2);
+    }
+  }
+
+  private static Workload createWorkload(String[] arguments) {
+    return new Workload(Path.of(arguments[1]), arguments[2], arguments[3], Main.class.getName());
+  }
+}

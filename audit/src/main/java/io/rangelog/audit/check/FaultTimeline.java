@@ -1,0 +1,101 @@
+package io.rangelog.audit.check;
+
+import io.rangelog.audit.history.Event;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Divides a run into phases, and reports the delays and errors of each. A line of the fault file is
+ * {@code EPOCH_MILLIS NAME [no-quorum]}, and its phase lasts until the next line's.
+ */
+final class FaultTimeline {
+  private static final long SLOW_DELIVERY_NANOS = 1_000_000_000;
+
+  private static final class Phase {
+    final String name;
+    final boolean hasQuorum;
+    final Map<String, Long> errorCounts = new TreeMap<>();
+    long deliveryCount;
+    long slowDeliveryCount;
+    long maxAcknowledgeNanos;
+    long maxDeliverNanos;
+    long maxDeliveryGapNanos;
+
+    Phase(String name, boolean hasQuorum) {
+      this.name = name;
+      this.hasQuorum = hasQuorum;
+    }
+  }
+
+  private final NavigableMap<Long, Phase> phases = new TreeMap<>();
+  private long lastDeliveryNanos = Long.MAX_VALUE;
+
+  FaultTimeline() {
+    phases.put(Long.MIN_VALUE, new Phase("start", true));
+  }
+
+  void readFaults(Path path, Event.ClockSampled clock) throws IOException {
+    for (String line : Files.readAllLines(path)) {
+      String[] fields = line.strip().split(" +", 3);
+      long offsetNanos = (Long.parseLong(fields[0]) - clock.epochMillis()) * 1_000_000;
+      phases.put(
+          clock.timeNanos() + offsetNanos, new Phase(fields[1], !line.endsWith(" no-quorum")));
+    }
+  }
+
+  /** Counts an error, and returns whether every range had a quorum throughout the failed call. */
+  boolean addError(long invokedNanos, long failedNanos, String error) {
+    getPhase(failedNanos).errorCounts.merge(error.split(":", 2)[0], 1L, Long::sum);
+    return getPhase(invokedNanos).hasQuorum
+        && phases.subMap(invokedNanos, true, failedNanos, true).values().stream()
+            .allMatch(phase -> phase.hasQuorum);
+  }
+
+  /** Adds a delivery to the tail reader. Delays belong to the phase that scheduled the record. */
+  void addDelivery(SentRecord record, long timeNanos) {
+    if (lastDeliveryNanos < timeNanos) {
+      Phase phase = getPhase(lastDeliveryNanos);
+      phase.maxDeliveryGapNanos =
+          Math.max(phase.maxDeliveryGapNanos, timeNanos - lastDeliveryNanos);
+    }
+    lastDeliveryNanos = timeNanos;
+    if (record.timed && record.isAcknowledged()) {
+      Phase phase = getPhase(record.scheduledNanos);
+      long delayNanos = timeNanos - record.scheduledNanos;
+      phase.deliveryCount++;
+      phase.slowDeliveryCount += delayNanos > SLOW_DELIVERY_NANOS ? 1 : 0;
+      phase.maxDeliverNanos = Math.max(phase.maxDeliverNanos, delayNanos);
+      phase.maxAcknowledgeNanos =
+          Math.max(
+              phase.maxAcknowledgeNanos, record.firstAcknowledgedNanos - record.scheduledNanos);
+    }
+  }
+
+  void printReport(PrintStream output) {
+    output.println(
+        "| Phase | Quorum | Records | Over 1 s | Max acknowledge, ms | Max deliver, ms"
+            + " | Max gap, ms | Errors |\n|---|---|---|---|---|---|---|---|");
+    for (Phase phase : phases.values()) {
+      output.printf(
+          "| %s | %s | %d | %d | %d | %d | %d | %s |%n",
+          phase.name,
+          phase.hasQuorum ? "yes" : "no",
+          phase.deliveryCount,
+          phase.slowDeliveryCount,
+          phase.maxAcknowledgeNanos / 1_000_000,
+          phase.maxDeliverNanos / 1_000_000,
+          phase.maxDeliveryGapNanos / 1_000_000,
+          phase.errorCounts.isEmpty() ? "" : phase.errorCounts);
+    }
+  }
+
+  private Phase getPhase(long timeNanos) {
+    return Objects.requireNonNull(phases.floorEntry(timeNanos)).getValue();
+  }
+}

@@ -1,0 +1,219 @@
+package io.rangelog.audit.check;
+
+import io.rangelog.audit.check.Violations.Kind;
+import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.Event.Outcome;
+import io.rangelog.audit.history.HistoryFile;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the files of one history directory against each promise. */
+public final class HistoryChecker {
+  private static final String FAULT_FILE_NAME = "faults";
+
+  private final Path directory;
+  private final Violations violations;
+  private final FaultTimeline timeline = new FaultTimeline();
+  private final Map<Long, SentRecord> sentRecords = new HashMap<>();
+  private final List<KeyLog> logs = new ArrayList<>();
+  private final Map<String, Long> statistics = new TreeMap<>();
+  private Event.SenderStarted sender = new Event.SenderStarted(false, false);
+
+  private HistoryChecker(Path directory, PrintStream output) {
+    this.directory = directory;
+    violations = new Violations(output);
+  }
+
+  /** Prints a report, and returns the count of each kind of violation that occurred. */
+  public static Map<Kind, Long> checkHistory(Path directory, PrintStream output)
+      throws IOException {
+    HistoryChecker checker = new HistoryChecker(directory, output);
+    checker.readAdminFile();
+    for (Path path : checker.listFiles(HistoryFile.SENDER_PREFIX)) {
+      HistoryFile.readEvents(path, checker::addSenderEvent);
+    }
+    checker.readLogs();
+    checker.checkStoredRecords();
+    checker.checkReader(directory.resolve(HistoryFile.READ_BACK));
+    for (Path path : checker.listFiles(HistoryFile.READER_PREFIX)) {
+      checker.checkReader(path);
+    }
+    checker.timeline.printReport(output);
+    output.println("Statistics: " + checker.statistics);
+    output.println("Violations: " + checker.violations.getCounts());
+    return checker.violations.getCounts();
+  }
+
+  private void readAdminFile() throws IOException {
+    List<Event> events = new ArrayList<>();
+    HistoryFile.readEvents(directory.resolve(HistoryFile.ADMIN), events::add);
+    Path faultFile = directory.resolve(FAULT_FILE_NAME);
+    for (Event event : events) {
+      if (event instanceof Event.ClockSampled clock && Files.exists(faultFile)) {
+        timeline.readFaults(faultFile, clock);
+      } else if (event instanceof Event.CallFailed failure) {
+        checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), HistoryFile.ADMIN);
+      } else if (event instanceof Event.TopicSampled topic) {
+        statistics.put("splits", topic.splitCount());
+        statistics.put("merges", topic.mergeCount());
+        statistics.put("handoffs", topic.handoffCount());
+        statistics.put("recoveries", topic.recoveryCount());
+      }
+    }
+  }
+
+  private void addSenderEvent(Event event) {
+    switch (event) {
+      case Event.SenderStarted started -> {
+        sender = started;
+        incrementStatistic("senders");
+      }
+      case Event.SendInvoked send -> {
+        SentRecord record =
+            sentRecords.computeIfAbsent(
+                getRecordId(send.producer(), send.sequence()),
+                _ -> new SentRecord(send, !sender.sequenced() && !sender.shortTimeout()));
+        record.firstInvokedNanos = Math.min(record.firstInvokedNanos, send.timeNanos());
+        record.sendCount++;
+      }
+      case Event.SendCompleted completion -> addCompletion(completion);
+      default -> throw new IllegalStateException("unexpected event of a sender: " + event);
+    }
+  }
+
+  private void addCompletion(Event.SendCompleted event) {
+    SentRecord record =
+        Objects.requireNonNull(sentRecords.get(getRecordId(event.producer(), event.sequence())));
+    Outcome outcome = event.outcome();
+    incrementStatistic(outcome.name());
+    if (outcome == Outcome.APPENDED || outcome == Outcome.DUPLICATE) {
+      record.firstAcknowledgedNanos = Math.min(record.firstAcknowledgedNanos, event.timeNanos());
+      if (outcome == Outcome.APPENDED && record.reportedAppended) {
+        violations.add(Kind.APPENDED_TWICE, record, event);
+      }
+      record.reportedAppended |= outcome == Outcome.APPENDED;
+      return;
+    }
+    record.refusedCount += outcome == Outcome.NOT_STORED ? 1 : 0;
+    if (!sender.shortTimeout() || !event.error().startsWith("TIMEOUT")) {
+      checkError(event.invokedNanos(), event.timeNanos(), event.error(), record);
+    }
+  }
+
+  private void readLogs() throws IOException {
+    List<List<SentRecord>> recordsByKey =
+        Stream.<List<SentRecord>>generate(ArrayList::new).limit(Event.KEY_COUNT).toList();
+    HistoryFile.readEvents(
+        directory.resolve(HistoryFile.READ_BACK),
+        event -> {
+          if (event instanceof Event.RecordPolled polled) {
+            SentRecord record = findSentRecord(polled);
+            if (record == null) {
+              return;
+            }
+            if (record.index >= 0) {
+              violations.add(Kind.DUPLICATED, record, polled);
+              return;
+            }
+            record.index = recordsByKey.get(record.key).size();
+            record.appendTimeNanos = polled.appendTimeNanos();
+            recordsByKey.get(record.key).add(record);
+          }
+        });
+    recordsByKey.forEach(records -> logs.add(new KeyLog(records)));
+  }
+
+  private void checkStoredRecords() {
+    for (SentRecord record : sentRecords.values()) {
+      boolean stored = record.index >= 0;
+      if (record.isAcknowledged() && !stored) {
+        violations.add(Kind.LOST, record);
+      } else if (stored && record.refusedCount == record.sendCount) {
+        violations.add(Kind.STORED_AFTER_REFUSAL, record);
+      }
+      if (stored) {
+        incrementStatistic(record.isAcknowledged() ? "stored" : "storedUnacknowledged");
+      }
+    }
+    if (!statistics.containsKey("stored")) {
+      violations.add(Kind.INCOMPLETE, "the read-back has no acknowledged record");
+    }
+    logs.forEach(log -> log.checkOrder(violations));
+  }
+
+  private void checkReader(Path path) throws IOException {
+    String name = path.getFileName().toString();
+    ReaderChecker reader = new ReaderChecker(name, logs, violations);
+    HistoryFile.readEvents(
+        path,
+        event -> {
+          incrementStatistic(event.getClass().getSimpleName());
+          switch (event) {
+            case Event.ConsumerOpened opened -> reader.openConsumer(opened);
+            case Event.RecordPolled polled -> checkPolledRecord(name, reader, polled);
+            case Event.CursorSaved saved -> reader.saveCursor(saved);
+            case Event.CursorSplit split -> reader.splitCursor(split);
+            case Event.CursorsMerged merged -> reader.mergeCursors(merged);
+            case Event.EndReached _ -> reader.checkEnd();
+            case Event.CallFailed failure ->
+                checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), name);
+            default -> throw new IllegalStateException("unexpected event of a reader: " + event);
+          }
+        });
+    reader.checkCompleteness();
+  }
+
+  private void checkPolledRecord(String name, ReaderChecker reader, Event.RecordPolled polled) {
+    SentRecord record = findSentRecord(polled);
+    if (record == null) {
+      violations.add(Kind.NEVER_SENT, name, polled);
+      return;
+    }
+    reader.checkRecord(polled, record);
+    if (name.equals(HistoryFile.TAIL_READER)) {
+      timeline.addDelivery(record, polled.timeNanos());
+    }
+  }
+
+  /** Only unavailability may be reported without a quorum; any other error is never expected. */
+  private void checkError(long invokedNanos, long failedNanos, String error, Object source) {
+    boolean hadQuorum = timeline.addError(invokedNanos, failedNanos, error);
+    if (hadQuorum
+        || Stream.of("TIMEOUT", "KEY_UNAVAILABLE", "BUFFER_FULL").noneMatch(error::startsWith)) {
+      violations.add(
+          Kind.UNEXPECTED_ERROR, source, "invoked", invokedNanos, "failed", failedNanos, error);
+    }
+  }
+
+  private @Nullable SentRecord findSentRecord(Event.RecordPolled polled) {
+    SentRecord record = sentRecords.get(getRecordId(polled.producer(), polled.sequence()));
+    return record != null && record.key == polled.key() && record.checksum == polled.checksum()
+        ? record
+        : null;
+  }
+
+  private void incrementStatistic(String name) {
+    statistics.merge(name, 1L, Long::sum);
+  }
+
+  private List<Path> listFiles(String prefix) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.filter(p -> p.getFileName().toString().startsWith(prefix)).sorted().toList();
+    }
+  }
+
+  /** Puts the producer in bits that {@link Long#hashCode} does not fold onto the sequence. */
+  private static long getRecordId(int producer, int sequence) {
+    return ((long) Integer.reverse(producer) << 32) | Integer.toUnsignedLong(sequence);
+  }
+}

@@ -1,0 +1,67 @@
+package io.rangelog.audit.history;
+
+/**
+ * One line of a history file. A record is identified by (producer, sequence), which its value
+ * holds. A reader has one consumer at a time, and its events refer to the last one opened.
+ */
+public sealed interface Event {
+  /** Keys are the decimal integers below this count. */
+  int KEY_COUNT = 2048;
+
+  enum Outcome {
+    APPENDED,
+    DUPLICATE,
+    NOT_STORED,
+    UNKNOWN
+  }
+
+  enum Start {
+    EARLIEST,
+    LATEST,
+    AT_TIME,
+    AFTER_CURSOR
+  }
+
+  /** The first event of a sender. A short timeout makes failed sends expected. */
+  record SenderStarted(boolean sequenced, boolean shortTimeout) implements Event {}
+
+  record SendInvoked(
+      long timeNanos, long scheduledNanos, int producer, int sequence, int key, int checksum)
+      implements Event {}
+
+  record SendCompleted(
+      long timeNanos, long invokedNanos, int producer, int sequence, Outcome outcome, String error)
+      implements Event {}
+
+  /** {@code argument} is the append time for AT_TIME, and the cursor ID for AFTER_CURSOR. */
+  record ConsumerOpened(
+      long timeNanos, long invokedNanos, Start start, long argument, boolean stopAtEnd)
+      implements Event {}
+
+  record RecordPolled(
+      long timeNanos, int producer, int sequence, int key, int checksum, long appendTimeNanos)
+      implements Event {}
+
+  /** A cursor after the preceding polled record, which may be in the middle of its batch. */
+  record CursorSaved(int cursorId, String text) implements Event {}
+
+  /**
+   * Slice i has the ID {@code firstSliceId + i}. Digit k of {@code sliceMasks} has bit i set if
+   * slice i contains key k.
+   */
+  record CursorSplit(int parentId, int firstSliceId, int sliceCount, String sliceMasks)
+      implements Event {}
+
+  record CursorsMerged(int cursorId, int leftId, int rightId) implements Event {}
+
+  record EndReached(long timeNanos) implements Event {}
+
+  record CallFailed(long timeNanos, long invokedNanos, String error) implements Event {}
+
+  /** Relates the monotonic clock to the wall-clock times of the fault file. */
+  record ClockSampled(long timeNanos, long epochMillis) implements Event {}
+
+  record TopicSampled(
+      long timeNanos, long splitCount, long mergeCount, long handoffCount, long recoveryCount)
+      implements Event {}
+}

@@ -1,0 +1,178 @@
+package io.rangelog.audit.workload;
+
+import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.Event.Start;
+import io.rangelog.audit.history.HistoryFile;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.client.StartPosition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Reads with one consumer after another. Every way of reading ends with a read to the end. */
+final class Reader {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration READ_TO_END_TIMEOUT = Duration.ofMinutes(3);
+
+  /** A start position, and its description in the history. */
+  private record Position(Start start, long argument, StartPosition value) {
+    static final Position EARLIEST = new Position(Start.EARLIEST, 0, StartPosition.earliest());
+    static final Position LATEST = new Position(Start.LATEST, 0, StartPosition.latest());
+  }
+
+  private final HistoryFile history;
+  private final RangelogClient client;
+  private final String topic;
+  private final SplittableRandom random = new SplittableRandom();
+  private int nextCursorId;
+  private long lastAppendTimeNanos;
+
+  Reader(HistoryFile history, RangelogClient client, String topic) {
+    this.history = history;
+    this.client = client;
+    this.topic = topic;
+  }
+
+  void readAll() {
+    readToEnd(Position.EARLIEST);
+  }
+
+  /** Keeps one consumer through all faults. */
+  void followTail(BooleanSupplier stopped) {
+    readToEnd(readUntil(Position.EARLIEST, false, stopped));
+  }
+
+  /** Resumes again and again, with lag, from batch, mid-batch, split and merged cursors. */
+  void resumeRepeatedly(BooleanSupplier stopped) {
+    Position position = Position.EARLIEST;
+    while (!stopped.getAsBoolean()) {
+      position = readBriefly(position);
+      if (position.value() instanceof StartPosition.AfterCursor after && random.nextBoolean()) {
+        position = readSlices((int) position.argument(), after.cursor());
+      }
+      LockSupport.parkNanos(random.nextLong(1_000_000_000));
+    }
+    readToEnd(position);
+  }
+
+  /** Starts at the latest position or at a recent time, then resumes and reads to the end. */
+  void probeBounds(BooleanSupplier stopped) {
+    do {
+      Position position = Position.LATEST;
+      if (lastAppendTimeNanos > 0 && random.nextInt(4) == 0) {
+        Instant time = Instant.ofEpochSecond(0, lastAppendTimeNanos);
+        position = new Position(Start.AT_TIME, lastAppendTimeNanos, StartPosition.at(time));
+      }
+      readToEnd(readUntil(position, false, createDeadline(Duration.ofMillis(random.nextInt(200)))));
+      LockSupport.parkNanos(random.nextLong(300_000_000));
+    } while (!stopped.getAsBoolean());
+  }
+
+  private Position readSlices(int parentId, Cursor parent) {
+    List<Cursor> slices = parent.split(random.nextInt(2, 4));
+    StringBuilder sliceMasks = new StringBuilder();
+    for (int key = 0; key < Event.KEY_COUNT; key++) {
+      int mask = 0;
+      for (int i = 0; i < slices.size(); i++) {
+        mask |= slices.get(i).containsKey(Payload.encodeKey(key)) ? 1 << i : 0;
+      }
+      sliceMasks.append(mask);
+    }
+    history.append(
+        new Event.CursorSplit(parentId, nextCursorId, slices.size(), sliceMasks.toString()));
+    List<Position> positions = new ArrayList<>();
+    slices.forEach(slice -> positions.add(createPosition(slice)));
+    Position merged = readBriefly(positions.getFirst());
+    for (Position position : positions.subList(1, positions.size())) {
+      Position left = merged;
+      Position right = readBriefly(position);
+      merged = createPosition(getCursor(left).merge(getCursor(right)));
+      history.append(
+          new Event.CursorsMerged(
+              (int) merged.argument(), (int) left.argument(), (int) right.argument()));
+    }
+    return merged;
+  }
+
+  private Position readBriefly(Position position) {
+    Duration duration = Duration.ofMillis(random.nextInt(50, 1000));
+    return readUntil(position, random.nextInt(4) == 0, createDeadline(duration));
+  }
+
+  private void readToEnd(Position position) {
+    long invokedNanos = System.nanoTime();
+    BooleanSupplier timedOut = createDeadline(READ_TO_END_TIMEOUT);
+    readUntil(position, true, timedOut);
+    if (timedOut.getAsBoolean()) {
+      recordFailure(invokedNanos, "STALLED: no end within " + READ_TO_END_TIMEOUT);
+    }
+  }
+
+  /** Returns the position to resume from, which may be inside the last batch. */
+  private Position readUntil(Position position, boolean stopAtEnd, BooleanSupplier stopped) {
+    ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(stopAtEnd);
+    long invokedNanos = System.nanoTime();
+    try (Consumer consumer = client.createConsumer(topic, position.value(), options)) {
+      history.append(
+          new Event.ConsumerOpened(
+              System.nanoTime(), invokedNanos, position.start(), position.argument(), stopAtEnd));
+      while (!consumer.isAtEnd()) {
+        boolean lastBatch = stopped.getAsBoolean();
+        invokedNanos = System.nanoTime();
+        RecordBatch batch = consumer.poll(POLL_TIMEOUT, random.nextInt(1, 20_000));
+        long nowNanos = System.nanoTime();
+        boolean midBatch = lastBatch && !batch.isEmpty() && random.nextBoolean();
+        int cursorIndex = midBatch ? random.nextInt(batch.getRecordCount()) : -1;
+        int index = 0;
+        for (ConsumerRecord record : batch) {
+          history.append(Payload.describeRecord(nowNanos, record));
+          lastAppendTimeNanos = record.getAppendTimeNanos();
+          if (index++ == cursorIndex) {
+            position = saveCursor(batch.getCursorAfter(record));
+          }
+        }
+        if (lastBatch) {
+          return midBatch ? position : saveCursor(batch.getCursor());
+        }
+      }
+      history.append(new Event.EndReached(System.nanoTime()));
+      return saveCursor(consumer.getCursor());
+    } catch (RangelogException e) {
+      recordFailure(invokedNanos, String.valueOf(e.getMessage()));
+      return position;
+    }
+  }
+
+  private Position saveCursor(Cursor cursor) {
+    String text = cursor.encode();
+    history.append(new Event.CursorSaved(nextCursorId, text));
+    return createPosition(Cursor.parse(text));
+  }
+
+  private Position createPosition(Cursor cursor) {
+    return new Position(Start.AFTER_CURSOR, nextCursorId++, StartPosition.after(cursor));
+  }
+
+  private void recordFailure(long invokedNanos, String error) {
+    history.append(new Event.CallFailed(System.nanoTime(), invokedNanos, error));
+  }
+
+  private static Cursor getCursor(Position position) {
+    return ((StartPosition.AfterCursor) position.value()).cursor();
+  }
+
+  private static BooleanSupplier createDeadline(Duration duration) {
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    return () -> System.nanoTime() >= deadlineNanos;
+  }
+}

@@ -1,0 +1,297 @@
+package io.rangelog.audit.check;
+
+import static io.rangelog.audit.history.Event.Outcome.APPENDED;
+import static io.rangelog.audit.history.Event.Outcome.DUPLICATE;
+import static io.rangelog.audit.history.Event.Outcome.NOT_STORED;
+import static io.rangelog.audit.history.Event.Outcome.UNKNOWN;
+import static io.rangelog.audit.history.Event.Start.AFTER_CURSOR;
+import static io.rangelog.audit.history.Event.Start.AT_TIME;
+import static io.rangelog.audit.history.Event.Start.EARLIEST;
+import static io.rangelog.audit.history.Event.Start.LATEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.audit.check.Violations.Kind;
+import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Each test changes a valid history. Its records have key 0: 0 and 1 are pipelined and acknowledged
+ * at 20 ms, 2 runs from 30 to 40 ms, 3 has an unknown outcome, and 4 is refused.
+ */
+final class HistoryCheckerTest {
+  private static final long MILLIS = 1_000_000;
+  private static final Event END = new Event.EndReached(0);
+
+  @TempDir Path directory;
+  private final List<Event> sends = new ArrayList<>();
+  private final List<Event> reads = new ArrayList<>();
+  private final ByteArrayOutputStream report = new ByteArrayOutputStream();
+  private List<Event> storedRecords = createPolls(0, 1, 2);
+  private String faults = "";
+
+  @BeforeEach
+  void addValidSends() {
+    sends.add(new Event.SenderStarted(false, false));
+    addSend(0, 10, 20, APPENDED, "");
+    addSend(1, 11, 20, APPENDED, "");
+    addSend(2, 30, 40, APPENDED, "");
+    sends.add(new Event.SenderStarted(true, true));
+    addSend(3, 50, 60, UNKNOWN, "TIMEOUT: test");
+    addSend(4, 50, 60, NOT_STORED, "TIMEOUT: test");
+  }
+
+  @Test
+  void acceptsValidHistory() throws IOException {
+    addSend(2, 70, 80, DUPLICATE, "");
+    addConsumer(EARLIEST, 0, 0, false, 0);
+    reads.add(new Event.CursorSaved(7, ""));
+    reads.addAll(createPolls(1));
+    addSplit('2');
+    addConsumer(AFTER_CURSOR, 9, 45, false, 1);
+    reads.add(new Event.CursorSaved(10, ""));
+    reads.add(new Event.CursorsMerged(11, 8, 10));
+    addConsumer(AFTER_CURSOR, 11, 45, true, 2);
+    addConsumer(LATEST, 0, 15, false, 1);
+    addConsumer(LATEST, 0, 25, false, 2);
+    addConsumer(AT_TIME, 101, 25, true, 1);
+    assertViolations();
+  }
+
+  @Test
+  void acceptsStoredRecordWithUnknownOutcome() throws IOException {
+    storedRecords = createPolls(0, 1, 2, 3);
+    assertViolations();
+  }
+
+  @Test
+  void detectsLostRecord() throws IOException {
+    storedRecords = createPolls(0, 2);
+    assertViolations(Kind.LOST);
+  }
+
+  @Test
+  void detectsLostRecordReportedAsDuplicate() throws IOException {
+    addSend(3, 70, 80, DUPLICATE, "");
+    assertViolations(Kind.LOST);
+  }
+
+  @Test
+  void detectsTimedOutRecordStoredTwice() throws IOException {
+    storedRecords = createPolls(0, 1, 2, 3, 3);
+    assertViolations(Kind.DUPLICATED, Kind.REPEAT);
+  }
+
+  @Test
+  void detectsRepeatReportedAsAppended() throws IOException {
+    addSend(2, 70, 80, APPENDED, "");
+    assertViolations(Kind.APPENDED_TWICE);
+  }
+
+  @Test
+  void detectsStoredRecordThatWasRefused() throws IOException {
+    storedRecords = createPolls(0, 1, 2, 4);
+    assertViolations(Kind.STORED_AFTER_REFUSAL);
+  }
+
+  @Test
+  void detectsChangedValue() throws IOException {
+    storedRecords.add(new Event.RecordPolled(0, 0, 3, 0, -1, 103));
+    assertViolations(Kind.NEVER_SENT);
+  }
+
+  @Test
+  void detectsRecordBeforeEarlierAcknowledgedRecord() throws IOException {
+    storedRecords = createPolls(0, 1);
+    storedRecords.add(createPoll(3, 102));
+    storedRecords.add(createPoll(2, 103));
+    assertViolations(Kind.ACKNOWLEDGED_ORDER);
+  }
+
+  @Test
+  void detectsReorderedPipeline() throws IOException {
+    storedRecords = List.of(createPoll(1, 100), createPoll(0, 101), createPoll(2, 102));
+    assertViolations(Kind.SEND_ORDER);
+  }
+
+  @Test
+  void detectsRepeatedAppendTime() throws IOException {
+    storedRecords.set(2, createPoll(2, 101));
+    assertViolations(Kind.APPEND_TIME_ORDER);
+  }
+
+  @Test
+  void detectsPolledRecordMissingFromReadBack() throws IOException {
+    addConsumer(EARLIEST, 0, 70, true, 0, 1, 2, 3);
+    assertViolations(Kind.READERS_DISAGREE);
+  }
+
+  @Test
+  void detectsGapAfterMidBatchCursor() throws IOException {
+    addConsumer(EARLIEST, 0, 0, false, 0);
+    reads.add(new Event.CursorSaved(7, ""));
+    reads.addAll(createPolls(1));
+    addConsumer(AFTER_CURSOR, 7, 45, true, 2);
+    assertViolations(Kind.GAP);
+  }
+
+  @Test
+  void detectsRepeatAfterMergedCursor() throws IOException {
+    addConsumer(EARLIEST, 0, 0, false, 0);
+    reads.add(new Event.CursorSaved(7, ""));
+    addSplit('2');
+    reads.add(new Event.CursorsMerged(10, 8, 9));
+    addConsumer(AFTER_CURSOR, 10, 45, true, 0, 1, 2);
+    assertViolations(Kind.REPEAT);
+  }
+
+  @Test
+  void detectsRecordOutsideSlice() throws IOException {
+    reads.add(new Event.CursorSaved(7, ""));
+    addSplit('2');
+    addConsumer(AFTER_CURSOR, 8, 45, true, 0);
+    assertViolations(Kind.WRONG_SLICE);
+  }
+
+  @Test
+  void detectsOverlappingSlices() throws IOException {
+    reads.add(new Event.CursorSaved(7, ""));
+    addSplit('3');
+    assertViolations(Kind.WRONG_SLICE);
+  }
+
+  @Test
+  void detectsLatestBeforeAcknowledgedRecord() throws IOException {
+    addConsumer(LATEST, 0, 25, false, 1, 2);
+    assertViolations(Kind.REPEAT);
+  }
+
+  @Test
+  void detectsLatestAfterLaterRecord() throws IOException {
+    addConsumer(LATEST, 0, 5, false, 1, 2);
+    assertViolations(Kind.GAP);
+  }
+
+  @Test
+  void detectsStartAfterRequestedTime() throws IOException {
+    addConsumer(AT_TIME, 101, 45, false, 2);
+    assertViolations(Kind.GAP);
+  }
+
+  @Test
+  void detectsEndBeforeAcknowledgedRecord() throws IOException {
+    addConsumer(EARLIEST, 0, 45, true, 0, 1);
+    assertViolations(Kind.END_TOO_EARLY);
+  }
+
+  @Test
+  void detectsEndAfterLaterRecord() throws IOException {
+    addConsumer(EARLIEST, 0, 25, true, 0, 1, 2);
+    assertViolations(Kind.END_TOO_LATE);
+  }
+
+  @Test
+  void detectsReaderWithoutEnd() throws IOException {
+    addConsumer(EARLIEST, 0, 45, false, 0);
+    writeHistory();
+    assertThat(HistoryChecker.checkHistory(directory, new PrintStream(report, true, UTF_8)))
+        .containsOnlyKeys(Kind.INCOMPLETE);
+  }
+
+  @Test
+  void detectsTimeoutWithQuorum() throws IOException {
+    faults = "100 outage no-quorum\n200 healed\n";
+    sends.add(new Event.SenderStarted(false, false));
+    addSend(5, 210, 300, UNKNOWN, "TIMEOUT: test");
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void acceptsTimeoutWithoutQuorum() throws IOException {
+    faults = "100 outage no-quorum\n200 healed\n";
+    reads.add(new Event.CallFailed(300 * MILLIS, 90 * MILLIS, "TIMEOUT: test"));
+    assertViolations();
+  }
+
+  @Test
+  void detectsExpiredCursorWithoutQuorum() throws IOException {
+    faults = "100 outage no-quorum\n";
+    reads.add(new Event.CallFailed(300 * MILLIS, 150 * MILLIS, "CURSOR_EXPIRED: test"));
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void reportsLongestDelaysOfEachPhase() throws IOException {
+    faults = "25 kill\n";
+    addConsumer(EARLIEST, 0, 45, true, 0, 1, 2);
+    assertViolations();
+    assertThat(report.toString(UTF_8))
+        .contains("| start | yes | 2 | 0 | 10 | 80 |", "| kill | yes | 1 | 0 | 10 | 60 |");
+  }
+
+  private void addSend(int sequence, long start, long end, Event.Outcome outcome, String error) {
+    sends.add(new Event.SendInvoked(start * MILLIS, start * MILLIS, 0, sequence, 0, sequence));
+    sends.add(new Event.SendCompleted(end * MILLIS, start * MILLIS, 0, sequence, outcome, error));
+  }
+
+  private void addConsumer(
+      Event.Start start, long argument, long timeMillis, boolean stopAtEnd, int... sequences) {
+    long timeNanos = timeMillis * MILLIS;
+    reads.add(new Event.ConsumerOpened(timeNanos + 1, timeNanos, start, argument, stopAtEnd));
+    reads.addAll(createPolls(sequences));
+    if (stopAtEnd) {
+      reads.add(END);
+    }
+  }
+
+  /** Splits cursor 7 into 8 and 9. */
+  private void addSplit(char firstKeyMask) {
+    reads.add(new Event.CursorSplit(7, 8, 2, firstKeyMask + "1".repeat(Event.KEY_COUNT - 1)));
+  }
+
+  private void assertViolations(Kind... expected) throws IOException {
+    addConsumer(LATEST, 0, 1000, true);
+    writeHistory();
+    assertThat(
+            HistoryChecker.checkHistory(directory, new PrintStream(report, true, UTF_8)).keySet())
+        .containsExactlyInAnyOrder(expected);
+  }
+
+  private void writeHistory() throws IOException {
+    List<Event> readBack = new ArrayList<>(storedRecords);
+    readBack.addFirst(new Event.ConsumerOpened(1000 * MILLIS, 1000 * MILLIS, EARLIEST, 0, true));
+    readBack.add(END);
+    writeEvents(HistoryFile.READ_BACK, readBack);
+    writeEvents(HistoryFile.ADMIN, List.of(new Event.ClockSampled(0, 0)));
+    writeEvents(HistoryFile.TAIL_READER, reads);
+    writeEvents(HistoryFile.SENDER_PREFIX, sends);
+    Files.writeString(directory.resolve(HistoryFile.SENDER_PREFIX), "SendInvoked\t12", APPEND);
+    Files.writeString(directory.resolve("faults"), faults);
+  }
+
+  private void writeEvents(String name, List<Event> events) throws IOException {
+    try (HistoryFile file = new HistoryFile(directory.resolve(name))) {
+      events.forEach(file::append);
+    }
+  }
+
+  private static List<Event> createPolls(int... sequences) {
+    return new ArrayList<>(Arrays.stream(sequences).mapToObj(s -> createPoll(s, 100 + s)).toList());
+  }
+
+  private static Event createPoll(int sequence, long appendTimeNanos) {
+    return new Event.RecordPolled(90 * MILLIS, 0, sequence, 0, sequence, appendTimeNanos);
+  }
+}
