@@ -47,6 +47,11 @@ configuration there, adding before it removes, and announces the actual voters. 
 keeps its Raft log and its state machine, since one that forgot its log and was added again could
 elect a stale leader. The founders of a grown cluster therefore hold stale copies of all shards.
 
+Groups first had three members below nine brokers. On six broker processes, stopping the two
+followers of one split child then also took the quorum of that topic's shard. A producer whose
+cached route to the healthy sibling named a stopped broker could not refresh it, and timed out after
+60 s. Groups now have five members from five brokers on, unless one rack would hold three of them.
+
 ## Finding the coordinator
 
 The first idea was to send a report to any member of the shard, which would relay or buffer it. That

@@ -108,7 +108,7 @@ class RandomFaultTest {
     }
     cluster.waitUntilHealthy(15_000);
     cluster.runFor(5_000);
-    int memberCount = cluster.brokers.size() < 9 ? 3 : 5;
+    int memberCount = cluster.brokers.size() < 5 ? 3 : 5;
     cluster.waitForStatus(
         status ->
             status.getShardsList().stream()

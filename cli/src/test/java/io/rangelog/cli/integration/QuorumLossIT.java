@@ -49,6 +49,15 @@ class QuorumLossIT {
   @Test
   void splitChildWithoutQuorumIsDelayedWhileItsSiblingServes() throws Exception {
     CLUSTER.startCluster(directory, 6);
+    waitUntil(
+        "the shards have grown from the three founders to five members",
+        () ->
+            CLUSTER
+                .runCommand("cluster status --json")
+                .parseOutput()
+                .get("shards")
+                .valueStream()
+                .allMatch(shard -> shard.get("members").size() == 5));
     CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
     try (RangelogClient client = CLUSTER.connectClient();
         Consumer consumer = client.createConsumer("parcels", StartPosition.earliest())) {
@@ -72,6 +81,9 @@ class QuorumLossIT {
           || System.nanoTime() - startNanos < OUTAGE_DURATION.toNanos()) {
         delayedSends.add(sendRecord(producer, CHILD_KEY));
         sendAndReceive(producer, consumer, SIBLING_KEY);
+      }
+      try (RangelogClient newClient = CLUSTER.connectClient()) {
+        sendAndReceive(newClient.createProducer("parcels"), consumer, SIBLING_KEY);
       }
       assertThat(delayedSends).noneMatch(CompletableFuture::isDone);
       assertThat(receivedValues.get(CHILD_KEY)).isEqualTo(childValuesBeforeOutage);

@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.GroupPlacement;
 import io.rangelog.broker.cluster.proto.Registration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,11 +33,10 @@ public final class GroupPlanner {
   private GroupPlanner(ClusterState state, List<Integer> aliveIds, Set<Integer> failedIds) {
     this.aliveBrokerIds = aliveIds;
     this.failedBrokerIds = failedIds;
-    this.groupSize =
-        state.getBrokersCount() >= LARGE_CLUSTER_BROKER_COUNT ? LARGE_GROUP_SIZE : SMALL_GROUP_SIZE;
     for (Registration broker : state.getBrokersList()) {
       racks.put(broker.getEndpoint().getBrokerId(), broker.getEndpoint().getRack());
     }
+    this.groupSize = selectGroupSize(racks.values());
     for (GroupPlacement placement : state.getGroupsList()) {
       groups.add(new ArrayList<>(placement.getBrokerIdsList()));
       placement.getBrokerIdsList().forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
@@ -76,6 +76,23 @@ public final class GroupPlanner {
         .clearGroups()
         .addAllGroups(planGroups(unplaced, brokerIds, Set.of()))
         .build();
+  }
+
+  /**
+   * Five members outlast the two failures that stop one range, so that the topic's other ranges
+   * keep their metadata. A small cluster uses them only if no rack would hold their majority.
+   */
+  private static int selectGroupSize(Collection<String> brokerRacks) {
+    int memberCountWithoutRackMajority =
+        brokerRacks.stream()
+            .distinct()
+            .mapToInt(
+                rack -> Math.min(Collections.frequency(brokerRacks, rack), LARGE_GROUP_SIZE / 2))
+            .sum();
+    return brokerRacks.size() >= LARGE_CLUSTER_BROKER_COUNT
+            || memberCountWithoutRackMajority >= LARGE_GROUP_SIZE
+        ? LARGE_GROUP_SIZE
+        : SMALL_GROUP_SIZE;
   }
 
   private void fillGroup(List<Integer> members) {

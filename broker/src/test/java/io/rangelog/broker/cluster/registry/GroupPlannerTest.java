@@ -31,7 +31,20 @@ class GroupPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1,1", "2,2,2", "3,3,3", "8,3,3", "9,1,5", "9,3,5", "90,3,5", "1000,5,5"})
+  @CsvSource({
+    "1,1,1",
+    "2,2,2",
+    "3,3,3",
+    "4,3,3",
+    "5,3,5",
+    "6,3,5",
+    "8,2,3",
+    "8,3,5",
+    "9,1,5",
+    "9,3,5",
+    "90,3,5",
+    "1000,5,5"
+  })
   void spreadsMembersAndLeadersAndIsStable(int brokerCount, int rackCount, int groupSize) {
     ClusterState state = createState(brokerCount, rackCount);
     List<Integer> leaderIds = state.getGroupsList().stream().map(g -> g.getBrokerIds(0)).toList();
