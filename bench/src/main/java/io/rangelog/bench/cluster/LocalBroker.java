@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One broker process on this machine, across its restarts. Thread-safe. */
 public final class LocalBroker {
-  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(40);
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final int id;
@@ -89,7 +89,10 @@ public final class LocalBroker {
     Files.deleteIfExists(getPidFile());
   }
 
-  /** Sends SIGTERM, then SIGKILL after 30 s, and returns when the process has ended. */
+  /**
+   * Sends SIGTERM, which starts a drain, then SIGKILL after 40 s. Returns when the process has
+   * ended.
+   */
   public synchronized void stop() throws IOException, InterruptedException {
     Optional<ProcessHandle> process = findProcess();
     if (process.isPresent()) {

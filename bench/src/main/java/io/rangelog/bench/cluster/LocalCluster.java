@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,7 +16,7 @@ import java.util.concurrent.Future;
 
 /**
  * The brokers of one cluster directory. They run as detached processes on the current class path,
- * and outlive this JVM unless {@link #stopBrokers} or {@link #close} is called. Thread-safe.
+ * and outlive this JVM unless {@link #close} is called. Thread-safe.
  *
  * <pre>{@code
  * try (LocalCluster cluster = LocalCluster.open(directory, LocalClusterSettings.createDefault())) {
@@ -138,15 +137,26 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Stops all brokers gracefully, and keeps their data. */
-  public void stopBrokers() throws IOException {
-    applyToAllBrokers(LocalBroker::stop);
-  }
-
   /** Kills all brokers, paused ones included, and keeps their data. */
   @Override
   public void close() throws IOException {
-    applyToAllBrokers(LocalBroker::kill);
+    // Concurrently, so that every broker is killed even if one fails or on an interrupt.
+    List<Future<?>> results = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (LocalBroker broker : brokers) {
+        results.add(
+            executor.submit(
+                () -> {
+                  broker.kill();
+                  return broker;
+                }));
+      }
+    }
+    for (Future<?> result : results) {
+      if (result.state() == Future.State.FAILED) {
+        throw new IOException(result.exceptionNow().getMessage(), result.exceptionNow());
+      }
+    }
   }
 
   private void defineAndStartBrokers(int brokerCount, int firstStartedId) throws IOException {
@@ -193,34 +203,10 @@ public final class LocalCluster implements AutoCloseable {
     return brokerIds;
   }
 
-  /** Runs {@code action} concurrently, and on every broker even if one fails or on an interrupt. */
-  private void applyToAllBrokers(BrokerAction action) throws IOException {
-    List<Future<?>> results = new ArrayList<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (LocalBroker broker : brokers) {
-        Callable<LocalBroker> task =
-            () -> {
-              action.apply(broker);
-              return broker;
-            };
-        results.add(executor.submit(task));
-      }
-    }
-    for (Future<?> result : results) {
-      if (result.state() == Future.State.FAILED) {
-        throw new IOException(result.exceptionNow().getMessage(), result.exceptionNow());
-      }
-    }
-  }
-
   private static IOException createFailure(LocalBroker broker, String problem) throws IOException {
     return new IOException(
         String.format(
             "broker %d %s. The end of %s:%n%s",
             broker.getId(), problem, broker.getLogFile(), broker.readLogTail()));
-  }
-
-  private interface BrokerAction {
-    void apply(LocalBroker broker) throws IOException, InterruptedException;
   }
 }

@@ -53,7 +53,8 @@ public final class ClusterCommand {
               description = "Cluster directory.")
           Path directory)
       throws IOException {
-    LocalCluster.open(directory).stopBrokers();
+    // A drain would have no broker to move work to, and acknowledged records are durable.
+    LocalCluster.open(directory).close();
     streams.error().println("The cluster is stopped.");
   }
 

@@ -5,12 +5,16 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.cli.common.LoggingConfigurator;
+import io.rangelog.cli.common.SignalHook;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.netty.NettyRuntime;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +22,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "run", description = "Runs one broker in the foreground, and logs to stderr.")
 final class RunCommand implements Callable<Integer> {
   private static final int FATAL_ERROR_EXIT_CODE = 70;
+  private static final long DRAIN_TIMEOUT_SECONDS = 30;
 
   @Mixin final BrokerOptions options = new BrokerOptions();
 
@@ -32,16 +37,17 @@ final class RunCommand implements Callable<Integer> {
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess)) {
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
-      Broker.start(
-          config,
-          new BrokerRuntime(
-              runtime.createLoop("control"),
-              runtime.createLoop("data"),
-              IntStream.range(0, deliveryThreadCount)
-                  .mapToObj(index -> runtime.createLoop("delivery-" + index))
-                  .toList(),
-              runtime.getNetwork(),
-              disk));
+      Broker broker =
+          Broker.start(
+              config,
+              new BrokerRuntime(
+                  runtime.createLoop("control"),
+                  runtime.createLoop("data"),
+                  IntStream.range(0, deliveryThreadCount)
+                      .mapToObj(index -> runtime.createLoop("delivery-" + index))
+                      .toList(),
+                  runtime.getNetwork(),
+                  disk));
       LoggerFactory.getLogger(RunCommand.class)
           .info(
               "Broker {} in rack {} listens on {}, with PID {} and data directory {}",
@@ -50,10 +56,24 @@ final class RunCommand implements Callable<Integer> {
               config.cluster().listenAddress(),
               ProcessHandle.current().pid(),
               options.getDataDirectory());
-      // Everything acknowledged is durable, so a signal may end the process at any point.
-      new CountDownLatch(1).await();
+      try (SignalHook _ = new SignalHook(() -> drainBroker(broker))) {
+        new CountDownLatch(1).await();
+      }
     }
     return 0;
+  }
+
+  /** Only spares clients a failover: the process is safe to end at any point. */
+  private static void drainBroker(Broker broker) {
+    Logger logger = LoggerFactory.getLogger(RunCommand.class);
+    logger.info("Draining after a signal");
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    broker.drain(() -> drained.complete(true));
+    if (drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      logger.info("Stopping");
+    } else {
+      logger.warn("Stopping, although not drained after {} s", DRAIN_TIMEOUT_SECONDS);
+    }
   }
 
   /** Halts without shutdown hooks: after a violated invariant, no further code may act. */

@@ -1,6 +1,7 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;

@@ -1,8 +1,10 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.cli.records.RecordParser.InputRecord;
+import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
@@ -64,7 +66,11 @@ public final class ProduceCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--first-sequence must be at least 0, but is " + firstSequence);
     }
-    try (RangelogClient client = clientOptions.connectClient()) {
+    // A full send buffer would refuse the records of unavailable keys before their timeout, so
+    // ProduceProgress bounds the outstanding records instead.
+    ClientConfig config =
+        clientOptions.createConfigBuilder().setSendBufferBytes(Integer.MAX_VALUE).build();
+    try (RangelogClient client = RangelogClient.connect(config)) {
       RecordSender sender = createSender(client);
       ProduceProgress progress = new ProduceProgress(streams);
       try (SignalHook _ = new SignalHook(progress::finishAfterSignal)) {
@@ -105,7 +111,7 @@ public final class ProduceCommand implements Callable<Integer> {
       try {
         InputRecord record =
             RecordParser.parseLine(lines.getArray(), lines.getOffset(), lines.getLength());
-        progress.trackSend(lineNumber, sender.sendRecord(index, record));
+        progress.trackSend(lineNumber, lines.getLength(), sender.sendRecord(index, record));
       } catch (MalformedDataException e) {
         progress.recordFailure(lineNumber, "MALFORMED_INPUT", String.valueOf(e.getMessage()));
       } catch (IllegalArgumentException e) {

@@ -7,6 +7,7 @@ import io.rangelog.client.SendResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
@@ -14,8 +15,11 @@ import java.util.concurrent.locks.LockSupport;
 final class ProduceProgress {
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+  private static final int MAX_OUTSTANDING_BYTES = 32 << 20;
+  private static final int OVERHEAD_BYTES_PER_RECORD = 256;
 
   private final StandardStreams streams;
+  private final Semaphore freeBytes = new Semaphore(MAX_OUTSTANDING_BYTES);
   private final AtomicLong appendedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong failedCount = new AtomicLong();
@@ -35,10 +39,14 @@ final class ProduceProgress {
     return !stopped;
   }
 
-  void trackSend(long lineNumber, CompletableFuture<SendResult> send) {
+  /** Blocks while too many bytes are outstanding, which the send timeout bounds. */
+  void trackSend(long lineNumber, int lineBytes, CompletableFuture<SendResult> send) {
+    int sizeBytes = lineBytes + OVERHEAD_BYTES_PER_RECORD;
+    freeBytes.acquireUninterruptibly(sizeBytes);
     var _ =
         send.whenComplete(
             (result, failure) -> {
+              freeBytes.release(sizeBytes);
               if (failure == null) {
                 (result == SendResult.APPENDED ? appendedCount : duplicateCount).incrementAndGet();
               } else {

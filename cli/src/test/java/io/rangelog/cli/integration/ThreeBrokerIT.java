@@ -64,7 +64,7 @@ class ThreeBrokerIT {
   }
 
   @Test
-  void killingOrPausingALeaderOnlyDelaysClients() throws Exception {
+  void killingPausingOrStoppingALeaderOnlyDelaysClients() throws Exception {
     CLUSTER.runCommand("topic create failover --ranges 4");
     try (RangelogClient client = CLUSTER.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "failover")) {
@@ -82,6 +82,12 @@ class ThreeBrokerIT {
         pausedLeader.resume();
       }
       traffic.waitForProgress();
+
+      LocalBroker drainedLeader = findLeader("failover");
+      drainedLeader.stop();
+      assertThat(drainedLeader.readLogTail()).endsWith("Stopping");
+      traffic.waitForProgress();
+      CLUSTER.startMissingBrokers(3);
       int recordCount = traffic.stopAndVerify();
       assertExactRecords(
           CLUSTER.runCommand("consume failover --until-end").output(), 0, recordCount);

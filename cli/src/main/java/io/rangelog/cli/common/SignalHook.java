@@ -1,10 +1,10 @@
-package io.rangelog.cli.records;
+package io.rangelog.cli.common;
 
 /** Runs an action if SIGINT or SIGTERM ends the process while this object is open. */
-final class SignalHook implements AutoCloseable {
+public final class SignalHook implements AutoCloseable {
   private final Thread thread;
 
-  SignalHook(Runnable action) {
+  public SignalHook(Runnable action) {
     thread = new Thread(action, "signal-hook");
     Runtime.getRuntime().addShutdownHook(thread);
   }
