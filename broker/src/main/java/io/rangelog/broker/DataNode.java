@@ -6,6 +6,7 @@ import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.leader.FlushPacer;
 import io.rangelog.broker.leader.FollowerLinks;
 import io.rangelog.broker.leader.LeaderServices;
 import io.rangelog.broker.leader.LeaderTotals;
@@ -43,7 +44,12 @@ final class DataNode {
     replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender);
     leaderServices =
         new LeaderServices(
-            context, new FollowerLinks(context), producerStates, reportSender, totals);
+            context,
+            new FollowerLinks(context),
+            new FlushPacer(context.loop(), totals),
+            producerStates,
+            reportSender,
+            totals);
     produceService = new ProduceService(context, totals);
     loadSampler = new LoadSampler(context, totals, replicas, delivery);
   }

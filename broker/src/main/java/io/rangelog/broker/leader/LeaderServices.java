@@ -8,6 +8,7 @@ import io.rangelog.broker.producerstate.ProducerStates;
 public record LeaderServices(
     DataContext context,
     FollowerLinks links,
+    FlushPacer flushPacer,
     ProducerStates producerStates,
     ReportSender reportSender,
     LeaderTotals totals) {}

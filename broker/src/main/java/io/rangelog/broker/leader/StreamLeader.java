@@ -53,7 +53,6 @@ public final class StreamLeader implements ReplicaRole {
   private final BlockBuilder blockBuilder;
   private final Deque<UncommittedBlock> uncommittedBlocks = new ArrayDeque<>();
   private final List<ObjLongConsumer<IntervalSet>> barrierCallbacks = new ArrayList<>();
-  private final CoalescedTask flushTask;
   private final CoalescedTask reportTask;
   private final long[] durablePositions;
   private CommitActions nextBlockActions = new CommitActions();
@@ -64,6 +63,8 @@ public final class StreamLeader implements ReplicaRole {
   private long nanosSinceReport;
   private long lastLoadReportNanos;
   private boolean attached;
+  private boolean flushRequested;
+  private boolean commitUnsent;
   private boolean stalled;
   private boolean stopped;
 
@@ -74,7 +75,6 @@ public final class StreamLeader implements ReplicaRole {
     this.listener = listener;
     this.producerTable = replica.getProducerState().getTable();
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
-    this.flushTask = new CoalescedTask(context.loop(), this::flush);
     this.reportTask = new CoalescedTask(context.loop(), () -> sendReport(createStatus()));
     this.operations =
         new LeaderOperations(
@@ -148,7 +148,7 @@ public final class StreamLeader implements ReplicaRole {
     } else if (pendingSequences.add(record.producer, record.sequence)) {
       blockBuilder.addRecord(record.keyHash, record.array, record.offset, record.length);
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.APPENDED, record.serial);
-      flushTask.request();
+      requestFlush();
       if (isNextBlockFull()) {
         flushRecords();
       }
@@ -165,7 +165,7 @@ public final class StreamLeader implements ReplicaRole {
   /** Commits a barrier, then passes the intervals that were open at it, and its position. */
   public void appendBarrier(ObjLongConsumer<IntervalSet> onCommitted) {
     barrierCallbacks.add(onCommitted);
-    flushTask.request();
+    requestFlush();
   }
 
   @Override
@@ -178,6 +178,7 @@ public final class StreamLeader implements ReplicaRole {
     stopped = true;
     services.totals().leaderCount--;
     setStalled(true);
+    sendCommit();
     followers.forEach(FollowerProgress::detach);
     uncommittedBlocks.clear();
     listener.onIntervalsChanged(this);
@@ -258,7 +259,7 @@ public final class StreamLeader implements ReplicaRole {
       return;
     }
     replica.commit(position);
-    followers.forEach(FollowerProgress::sendCommit);
+    commitUnsent = true;
     nanosSinceCommit = 0;
     updateStalled();
     while (!uncommittedBlocks.isEmpty()
@@ -267,6 +268,10 @@ public final class StreamLeader implements ReplicaRole {
       addUncommittedBytes(-committed.block().getSizeBytes());
       pendingSequences.release(committed.summaries());
       committed.actions().run();
+    }
+    // While records keep arriving, the notice shares a socket write with the next block.
+    if (!flushRequested) {
+      sendCommit();
     }
   }
 
@@ -283,10 +288,26 @@ public final class StreamLeader implements ReplicaRole {
             >= context.config().maxBlockBytes();
   }
 
-  private void flush() {
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      services.flushPacer().requestFlush(this);
+    }
+  }
+
+  private void sendCommit() {
+    if (commitUnsent) {
+      commitUnsent = false;
+      followers.forEach(FollowerProgress::sendCommit);
+    }
+  }
+
+  void flush() {
+    flushRequested = false;
     if (stopped) {
       return;
     }
+    sendCommit();
     flushRecords();
     if (!barrierCallbacks.isEmpty()) {
       // An interval that ended before the barrier may have newer records on another stream.
