@@ -27,6 +27,14 @@ public interface Connection {
     send(type, payload.toByteArray());
   }
 
+  /**
+   * Sends a frame that other connections of the loop may send too, so that it is copied once for
+   * all of them. {@code payload} must never change afterwards.
+   */
+  default void sendShared(FrameType type, WireWriter payload) {
+    send(type, payload);
+  }
+
   /** Returns the bytes that were sent but that the operating system has not accepted yet. */
   long getQueuedBytes();
 

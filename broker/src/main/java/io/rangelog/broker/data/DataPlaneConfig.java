@@ -46,7 +46,7 @@ public record DataPlaneConfig(
         /* maxBlockBytes= */ 256 << 10,
         /* maxBufferedBytes= */ 48 << 20,
         /* maxReadBytes= */ 256 << 10,
-        /* maxFlushDelayNanos= */ 4_000_000,
+        /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
         /* maxProducerCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PRODUCER),
         /* maxResolvedSpanCount= */ 1024,

@@ -84,7 +84,7 @@ final class ConsumeConnection implements ConnectionHandler {
     creditBytes -= payload.getSize();
     lastFlushNumber = worker.countDelivery(payload.getSize(), lastFlushNumber);
     heartbeat.onFrameSent();
-    connection.send(FrameType.DELIVERY, payload);
+    connection.sendShared(FrameType.DELIVERY, payload);
   }
 
   void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {

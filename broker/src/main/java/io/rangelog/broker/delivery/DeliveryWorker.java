@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class DeliveryWorker {
   /** About three times the cost of one socket write, which caps their share of the loop. */
-  private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 20_000;
+  private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
 
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 

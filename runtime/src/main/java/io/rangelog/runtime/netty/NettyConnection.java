@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -28,6 +29,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final int MIN_BUFFER_BYTES = 1 << 10;
   private static final int MAX_SPARE_BUFFER_BYTES = 256 << 10;
+
+  /** Copying a smaller payload costs less than sharing it. */
+  private static final int MIN_SHARED_BYTES = 1 << 10;
 
   private final NettyLoop loop;
   private final String peerAddress;
@@ -108,6 +112,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     FrameDecoder.writeHeader(buffer, type, length).writeBytes(array, offset, length);
     unflushedBytes += frameBytes;
     queuedBytes += frameBytes;
+    requestFlush();
+  }
+
+  @Override
+  public void sendShared(FrameType type, WireWriter payload) {
+    if (closed
+        || payload.getSize() < MIN_SHARED_BYTES
+        || payload.getSize() > Limits.MAX_FRAME_BYTES) {
+      send(type, payload);
+      return;
+    }
+    // A slice has no writable bytes, so a later frame never goes into the shared buffer.
+    ByteBuf frame = loop.getSharedFrame(type, payload).retainedSlice();
+    unflushedBuffers.add(frame);
+    queuedBytes += frame.readableBytes();
     requestFlush();
   }
 

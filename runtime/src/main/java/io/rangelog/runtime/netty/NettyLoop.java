@@ -1,13 +1,18 @@
 package io.rangelog.runtime.netty;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -26,6 +31,7 @@ final class NettyLoop implements EventLoop {
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final IdentityHashMap<WireWriter, ByteBuf> sharedFrames = new IdentityHashMap<>();
   private volatile boolean stopping;
 
   NettyLoop(String threadName, Transport transport, Consumer<Throwable> fatalErrorHandler) {
@@ -97,6 +103,18 @@ final class NettyLoop implements EventLoop {
     unflushedConnections.add(connection);
   }
 
+  /** Returns the encoded frame, which the loop releases at the end of the current pass. */
+  ByteBuf getSharedFrame(FrameType type, WireWriter payload) {
+    ByteBuf frame = sharedFrames.get(payload);
+    if (frame == null) {
+      int length = payload.getSize();
+      frame = PooledByteBufAllocator.DEFAULT.directBuffer(FrameDecoder.HEADER_BYTES + length);
+      FrameDecoder.writeHeader(frame, type, length).writeBytes(payload.getArray(), 0, length);
+      sharedFrames.put(payload, frame);
+    }
+    return frame;
+  }
+
   IoEventLoop getExecutor() {
     return executor;
   }
@@ -142,6 +160,10 @@ final class NettyLoop implements EventLoop {
       NettyConnection connection;
       while ((connection = unflushedConnections.poll()) != null) {
         runGuarded(connection::flush);
+      }
+      if (!sharedFrames.isEmpty()) {
+        sharedFrames.values().forEach(ByteBuf::release);
+        sharedFrames.clear();
       }
       return true;
     }
