@@ -25,6 +25,10 @@
       <artifactId>rangelog-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-simulated-runtime</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

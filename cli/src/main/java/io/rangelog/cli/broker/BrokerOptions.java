@@ -74,10 +74,16 @@ final class BrokerOptions {
   @Option(
       names = "--delivery-threads",
       paramLabel = "N",
-      description = "Threads that serve consumers (default: half the cores, from 1 to 4).")
+      description = "Threads that serve consumers (default: one less than the cores, from 1 to 4).")
   private int deliveryThreadCount =
       Math.clamp(
-          Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_DELIVERY_THREAD_COUNT);
+          Runtime.getRuntime().availableProcessors() - 1, 1, MAX_DEFAULT_DELIVERY_THREAD_COUNT);
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      description = "How long to warm up the JVM before joining the cluster (default: 3s).")
+  private Duration warmUpDuration = Duration.ofSeconds(3);
 
   @Option(
       names = "--set",
@@ -145,6 +151,10 @@ final class BrokerOptions {
           "--data-dir, or data-dir in the --config file, is required");
     }
     return dataDirectory;
+  }
+
+  Duration getWarmUpDuration() {
+    return warmUpDuration;
   }
 
   Duration getFsyncDelay() {

@@ -30,12 +30,13 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     BrokerConfig config = options.createBrokerConfig();
     int deliveryThreadCount = options.getDeliveryThreadCount();
-    LoggingConfigurator.useServerLevel();
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     try (FileDisk disk =
             new FileDisk(
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess)) {
+      LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
+      LoggingConfigurator.useServerLevel();
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
       Broker broker =
           Broker.start(

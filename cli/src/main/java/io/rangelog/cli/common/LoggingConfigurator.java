@@ -47,6 +47,15 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     }
   }
 
+  /** Runs {@code action} with the project's loggers turned off. */
+  public static void runWithoutLogging(Runnable action) {
+    Logger logger = (Logger) LoggerFactory.getLogger(PROJECT_LOGGER_NAME);
+    Level level = logger.getLevel();
+    logger.setLevel(Level.OFF);
+    action.run();
+    logger.setLevel(level);
+  }
+
   private static boolean hasConfigurationFile() {
     return System.getProperty("logback.configurationFile") != null;
   }

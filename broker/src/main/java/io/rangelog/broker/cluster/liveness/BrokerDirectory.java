@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The liveness of each registered broker. Direct evidence overrides gossip. It is dropped once
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * an earlier incarnation and a quiet link need not stay open.
  */
 public final class BrokerDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerDirectory.class);
   private static final long REVIEW_INTERVAL_NANOS = 250_000_000;
 
   /** Spans several load reports, so that one slow fsync moves no leadership. */
@@ -266,6 +269,14 @@ public final class BrokerDirectory {
     long incarnation = presence.getServingIncarnation(entry.registration.getDiskId());
     boolean alive = incarnation != 0 && !links.isDown(getAddress(entry));
     if (alive != entry.alive || (alive && incarnation != entry.incarnation)) {
+      if (entry.alive && !alive) {
+        LOG.info(
+            "Broker {} is down: {}",
+            entry.registration.getEndpoint().getBrokerId(),
+            incarnation != 0
+                ? "its link is down"
+                : entry.direct != null ? "by direct evidence" : "by gossip");
+      }
       entry.alive = alive;
       entry.incarnation = alive ? incarnation : entry.incarnation;
       entry.changedNanos = local.getUptimeNanos();
