@@ -8,12 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes a broker's configuration file and builds its command line. */
@@ -54,7 +52,7 @@ public final class BrokerLauncher {
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     if (coreCount > 0) {
-      command.addAll(List.of("taskset", "-c", selectCores(brokerId, coreCount)));
+      command.addAll(List.of("taskset", "-c", CorePinning.reserveCores(brokerId, coreCount)));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarkerArgument(directory));
@@ -96,19 +94,5 @@ public final class BrokerLauncher {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
-  }
-
-  private static String selectCores(int brokerId, int coreCount) throws IOException {
-    String allowedList =
-        ProcessStatus.readField(ProcessHandle.current(), "Cpus_allowed_list")
-            .orElseThrow(() -> new IOException("pinning brokers to cores requires Linux"));
-    int[] allowedCores =
-        Stream.of(allowedList.split(",", -1))
-            .map(range -> Arrays.stream(range.split("-", -1)).mapToInt(Integer::parseInt).toArray())
-            .flatMapToInt(bounds -> IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]))
-            .toArray();
-    return IntStream.range(brokerId * coreCount, (brokerId + 1) * coreCount)
-        .mapToObj(index -> Integer.toString(allowedCores[index % allowedCores.length]))
-        .collect(Collectors.joining(","));
   }
 }
