@@ -15,6 +15,7 @@ public final class BrokerDirectory {
   private final EventLoop loop;
   private final Set<String> addresses;
   private final Map<String, Long> failureNanosByAddress = new LinkedHashMap<>();
+  private long suspicionCount;
 
   BrokerDirectory(EventLoop loop, List<String> bootstrapAddresses) {
     this.loop = loop;
@@ -30,7 +31,14 @@ public final class BrokerDirectory {
   public void markSuspected(String address) {
     long nowNanos = loop.getMonotonicNanos();
     failureNanosByAddress.values().removeIf(nanos -> nowNanos - nanos > SUSPICION_NANOS);
-    failureNanosByAddress.put(address, nowNanos);
+    if (failureNanosByAddress.put(address, nowNanos) == null) {
+      suspicionCount++;
+    }
+  }
+
+  /** Returns how often a broker that was not suspected has become so. */
+  public long getSuspicionCount() {
+    return suspicionCount;
   }
 
   public void markReachable(String address) {

@@ -33,9 +33,13 @@ public final class ControlClient {
   private static final long LOOKUP_ATTEMPT_TIMEOUT_NANOS = 500_000_000;
   private static final long ADMIN_ATTEMPT_TIMEOUT_NANOS = 2_000_000_000;
 
+  /** A broker that has not finished the handshake by then has probably failed silently. */
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 200_000_000;
+
   /** A replaced link stays open this long, so that a slow response still completes its call. */
   private static final long LINK_LINGER_NANOS = 5_000_000_000L;
 
+  private static final int MAX_SLOW_HANDSHAKE_COUNT = 32;
   private static final int UNAVAILABLE_RESPONSES_PER_LINK = 4;
   private static final Hello HELLO =
       Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
@@ -47,6 +51,7 @@ public final class ControlClient {
   private @Nullable Link currentLink;
   private String previousAddress = "";
   private long nextRequestId = 1;
+  private int slowHandshakeCount;
   private boolean closed;
 
   public ControlClient(LoopContext context) {
@@ -81,6 +86,13 @@ public final class ControlClient {
   }
 
   private Link getOrOpenLink() {
+    // The link's broker may be the one that failed, or in its rack. A new link's handshake shows
+    // that sooner than an attempt's timeout.
+    if (currentLink != null
+        && currentLink.open
+        && currentLink.suspicionCount != context.brokers().getSuspicionCount()) {
+      currentLink.retire();
+    }
     if (currentLink == null) {
       previousAddress = context.brokers().selectAddress(previousAddress);
       currentLink = new Link(previousAddress);
@@ -186,14 +198,23 @@ public final class ControlClient {
     private boolean retired;
     private int unavailableCount;
 
+    /** The directory's count when the broker last answered. */
+    private long suspicionCount;
+
     Link(String address) {
       this.address = address;
       this.connection = context.network().connect(loop, address, HELLO, this);
+      // The timeout grows, so that an overloaded cluster does not receive ever more connections.
+      loop.schedule(HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4), this::checkHandshake);
     }
 
     @Override
     public void onOpen() {
       open = true;
+      suspicionCount = context.brokers().getSuspicionCount();
+      if (!retired) {
+        slowHandshakeCount = 0;
+      }
       context.brokers().markReachable(address);
     }
 
@@ -240,6 +261,21 @@ public final class ControlClient {
       }
     }
 
+    private void checkHandshake() {
+      if (open || retired || closed) {
+        return;
+      }
+      slowHandshakeCount = Math.min(slowHandshakeCount + 1, MAX_SLOW_HANDSHAKE_COUNT);
+      retire();
+      for (Call call : List.copyOf(calls.values())) {
+        if (call.link == this) {
+          call.lastError = "no response from " + address;
+          call.attemptTimer.cancel();
+          call.startAttempt();
+        }
+      }
+    }
+
     private void stopNewAttempts() {
       retired = true;
       if (currentLink == this) {
@@ -248,6 +284,7 @@ public final class ControlClient {
     }
 
     private void handleResponse(ControlResponse response) {
+      suspicionCount = context.brokers().getSuspicionCount();
       Call call = calls.get(response.getRequestId());
       if (call == null) {
         return;
