@@ -70,7 +70,10 @@ final class FailureDetector {
     long nowNanos = services.getElapsedNanos();
     long lossNanos =
         quorumLossNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
-    if (nowNanos - lossNanos >= config.quorumTimeoutNanos()) {
+    // While one follower is dead, the other's suspicion and this report are all the evidence.
+    boolean isConfirmed =
+        stream.getBrokerIds().stream().anyMatch(id -> isSuspectingLeader(stream, id));
+    if (isConfirmed || nowNanos - lossNanos >= config.quorumTimeoutNanos()) {
       recoveries.startRecovery(stream, Cause.LEADER_ISOLATED);
     }
   }

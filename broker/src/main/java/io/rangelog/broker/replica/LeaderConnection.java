@@ -150,7 +150,8 @@ public final class LeaderConnection implements ConnectionHandler {
     if (silentNanos > ABANDON_TIMEOUT_NANOS) {
       connection.close();
       onClose(Failure.getDefaultInstance());
-    } else if (connection.getQueuedBytes() == 0) {
+    } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
+      // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.
       connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
     }
   }
