@@ -7,9 +7,15 @@ import io.rangelog.protocol.proto.BrokerEndpoint;
  *
  * @param incarnation of the latest known process, or 0 if none is known
  * @param alive whether it is believed to run, with a confirmed disk
+ * @param downNanos how long it has not been alive, or 0
  */
 public record BrokerInfo(
-    BrokerEndpoint endpoint, long diskId, long incarnation, boolean alive, BrokerLoad load) {
+    BrokerEndpoint endpoint,
+    long diskId,
+    long incarnation,
+    boolean alive,
+    long downNanos,
+    BrokerLoad load) {
   public int getBrokerId() {
     return endpoint.getBrokerId();
   }

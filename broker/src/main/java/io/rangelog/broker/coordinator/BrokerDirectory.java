@@ -65,7 +65,8 @@ final class BrokerDirectory {
         setIdentity(entry, broker.diskId(), broker.incarnation());
       }
       if (isNew || previous.alive() != broker.alive()) {
-        entry.deadSinceNanos = loop.getMonotonicNanos();
+        // Counting from the start of this term would let coordinator changes postpone repair.
+        entry.deadSinceNanos = loop.getMonotonicNanos() - broker.downNanos();
         entry.silent = false;
       }
       if (identityChanged || previous.alive() != broker.alive()) {

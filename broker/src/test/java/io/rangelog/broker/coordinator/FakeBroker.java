@@ -82,7 +82,7 @@ final class FakeBroker {
             .setRack("rack-" + brokerId % 3)
             .build();
     BrokerLoad load = new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining);
-    return new BrokerInfo(endpoint, diskId, incarnation, aliveInGossip, load);
+    return new BrokerInfo(endpoint, diskId, incarnation, aliveInGossip, /* downNanos= */ 0, load);
   }
 
   /** Sets whether the process runs, and tells the gossip. */

@@ -90,6 +90,7 @@ public final class BrokerDirectory {
                     entry.registration.getDiskId(),
                     entry.incarnation,
                     entry.alive,
+                    entry.alive ? 0 : local.getUptimeNanos() - entry.changedNanos,
                     entry.load))
         .toList();
   }
