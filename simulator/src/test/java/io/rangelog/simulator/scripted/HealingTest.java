@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -34,13 +36,12 @@ class HealingTest {
     run.waitUntil("the recovery", stream::isClosed);
     run.waitForRepair();
     run.pollUntil("the member's replacement", () -> !run.getShardMemberIds().contains(lostId));
-    assertThat(run.getShardMemberIds()).hasSize(3);
+    assertThat(run.getShardMemberIds()).hasSameSizeAs(oldMemberIds);
     assertThat(countRacks(run, stream.getMetadata().brokerIds())).isEqualTo(3);
 
-    // Only the new member and the new copy leave a quorum after a second permanent loss.
-    int secondLostId = replicaIds.get(1);
-    assertThat(oldMemberIds).contains(secondLostId);
-    run.getBroker(secondLostId).losePower();
+    // The new copy and the new member let the cluster survive the loss of another rack.
+    run.listRackMemberIds(replicaIds.get(1))
+        .forEach(brokerId -> run.getBroker(brokerId).losePower());
     run.forceOperation(ForceOperations.Kind.SPLIT);
     producer.stopTraffic();
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
@@ -48,14 +49,14 @@ class HealingTest {
 
   @SeededTest
   void rackSpreadReturnsWithTheRack(long seed) {
-    ScriptedRun run = new RunBuilder(seed).start();
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
     StreamModel oldStream = run.getOwner(Keys.UPPER);
     TestConsumer consumer = run.startConsumer(0);
     TestProducer producer = run.startProducer("producer");
     producer.sendBacklog(20);
     producer.startTraffic(Keys.ALL, Duration.ofMillis(200));
     int leaderId = oldStream.getInitialBrokerIds().getFirst();
-    List<Integer> rackIds = List.of(leaderId, (leaderId + 3) % 6);
+    List<Integer> rackIds = run.listRackMemberIds(leaderId);
 
     rackIds.forEach(brokerId -> run.getBroker(brokerId).losePower());
     run.waitUntil("the recovery", oldStream::isClosed);
@@ -80,6 +81,54 @@ class HealingTest {
     run.finish();
     assertThat(consumer.getMaxDelay(producer.getRecords()))
         .isLessThanOrEqualTo(Duration.ofMillis(1500));
+  }
+
+  @SeededTest
+  void coordinatorChangesDoNotPostponeRepair(long seed) {
+    Duration repairDelay = Duration.ofSeconds(10);
+    ScriptedRun run = new RunBuilder(seed).setRepairDelay(repairDelay).start();
+    List<Integer> memberIds = run.getShardMemberIds();
+    int lostId =
+        IntStream.range(0, 6).filter(id -> !memberIds.contains(id)).findFirst().orElseThrow();
+    StreamModel stream =
+        run.handOff(Keys.UPPER, List.of(lostId, (lostId + 1) % 6, (lostId + 2) % 6));
+    run.startProducer("producer").sendBacklog(5);
+    run.getBroker(lostId).losePower();
+
+    for (int round = 0; round < 4; round++) {
+      run.runFor(repairDelay.dividedBy(3));
+      SimulatedProcess coordinator = run.getProcess(run.getCoordinatorId());
+      int startCount = run.getStepCount(ProtocolStep.COORDINATOR_START);
+      coordinator.pause();
+      run.waitUntil(
+          "the next coordinator",
+          () -> run.getStepCount(ProtocolStep.COORDINATOR_START) > startCount);
+      coordinator.resume();
+    }
+
+    assertThat(stream.getMetadata().brokerIds()).doesNotContain(lostId);
+    run.finish();
+  }
+
+  @SeededTest
+  void silentRackLossDelaysEveryClientBriefly(long seed) {
+    ScriptedRun run = new RunBuilder(seed).start();
+    List<Integer> replicaIds = run.selectReplicas(1);
+    run.handOff(Keys.UPPER, replicaIds);
+    List<TestConsumer> consumers = run.startConsumers();
+    // Each client has a control connection to a random broker, so some have one into the rack.
+    List<TestProducer> producers =
+        IntStream.range(0, 60).mapToObj(index -> run.startProducer("producer" + index)).toList();
+    producers.forEach(producer -> producer.startTraffic(Keys.ALL, Duration.ofMillis(200)));
+
+    List<Integer> rackIds = run.listRackMemberIds(replicaIds.getFirst());
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).losePower());
+    run.runFor(Duration.ofSeconds(3));
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).start());
+
+    run.finish();
+    producers.forEach(
+        producer -> TestConsumer.assertMaxDelay(consumers, producer, Duration.ofMillis(1500)));
   }
 
   /** The simulated network has no bandwidth limit, so this checks the pace that protects it. */

@@ -108,6 +108,29 @@ class ReplicationFailureTest {
   }
 
   @SeededTest
+  void connectionThatStallsInOneDirectionIsReplaced(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    List<Integer> replicaIds = run.selectReplicas(0);
+    run.handOff(Keys.UPPER, replicaIds);
+    TestProducer producer = run.startProducer("producer");
+    run.getBroker(replicaIds.getLast()).crash();
+    run.runFor(Duration.ofMillis(100));
+    // The only running follower never learns of the next stream, so it cannot report its leader.
+    FrameRules.Rule start =
+        run.getFrameRules()
+            .holdFirst(Frames.hasType(FrameType.STREAM_START).and(Frames.isTo(replicaIds.get(1))));
+    long startNanos = run.getNowNanos();
+
+    run.await(run.startHandoff(Keys.UPPER, replicaIds));
+    producer.sendBacklog(1);
+
+    assertThat(Duration.ofNanos(run.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    start.release();
+    run.getBroker(replicaIds.getLast()).start();
+    run.finish();
+  }
+
+  @SeededTest
   void memberReplacementAmidPartitionsAndKillsLosesNothing(long seed) {
     ScriptedRun run = new RunBuilder(seed).setMemberReplacementDelay(Duration.ofSeconds(2)).start();
     run.startConsumers();

@@ -142,6 +142,14 @@ final class ScriptedRun {
         .toList();
   }
 
+  /** Returns the brokers in the rack of {@code brokerId}. */
+  List<Integer> listRackMemberIds(int brokerId) {
+    return IntStream.range(0, scenario.brokerCount())
+        .filter(id -> scenario.getRack(id).equals(scenario.getRack(brokerId)))
+        .boxed()
+        .toList();
+  }
+
   int getStepCount(ProtocolStep step) {
     return stepCounts.getOrDefault(step, 0);
   }

@@ -8,7 +8,9 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.TopicView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -95,8 +97,21 @@ enum Seal {
                 frame ->
                     Block.read(new WireReader(frame.payload())).getStreamId()
                         == stream.getStreamId());
+    List<FrameRules.Rule> holds = new ArrayList<>();
+    // The successor shares the connections, so the appends are held only until the closure.
+    run.getModel()
+        .addListener(
+            new ClusterListener() {
+              @Override
+              public void onStreamChange(StreamModel changed, TopicView.Stream previous) {
+                if (stream.isClosed()) {
+                  holds.forEach(FrameRules.Rule::release);
+                  holds.clear();
+                }
+              }
+            });
     for (int followerId : replicaIds.subList(1, 3)) {
-      run.getFrameRules().hold(isAppend.and(Frames.isTo(followerId)));
+      holds.add(run.getFrameRules().hold(isAppend.and(Frames.isTo(followerId))));
       SentRecord record = producer.send(Keys.UPPER);
       run.waitUntil("the leader's append", () -> !run.getModel().getOccurrences(record).isEmpty());
       run.runFor(Duration.ofMillis(5));

@@ -44,11 +44,11 @@ class SealStallTest {
     final List<TestConsumer> consumers;
     int faultyBrokerId;
 
-    Fixture(long seed, Role role) {
-      run = new RunBuilder(seed).start();
+    Fixture(long seed, Role role, int brokerCount) {
+      run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
       int sourceOffset = role == Role.LEADER_AND_COORDINATOR ? 0 : 1;
       sourceIds = run.selectReplicas(sourceOffset);
-      targetIds = run.selectReplicas(sourceOffset + 3);
+      targetIds = run.selectReplicas(sourceOffset + (brokerCount == 3 ? 1 : 3));
       run.handOff(Keys.UPPER, sourceIds);
       run.forceOperation(ForceOperations.Kind.SPLIT);
       consumers = run.startConsumers();
@@ -105,9 +105,8 @@ class SealStallTest {
       for (Seal seal : Seal.values()) {
         for (SealStep step : seal.getSteps()) {
           for (Role role : roles) {
-            if (seal == Seal.HANDOFF
-                || (role != Role.TARGET_LEADER && role != Role.TARGET_FOLLOWER)) {
-              cases.add(Arguments.of(seal, step, role, cases.size() + 1));
+            for (int brokerCount : listBrokerCounts(seal, step, role)) {
+              cases.add(Arguments.of(seal, step, role, brokerCount, cases.size() + 1));
             }
           }
         }
@@ -116,10 +115,21 @@ class SealStallTest {
     return cases;
   }
 
-  @ParameterizedTest(name = "{0} at {1}: {2}, seed {3}")
+  /** Among three brokers the coordinator is always a replica, and no producer state is copied. */
+  private static List<Integer> listBrokerCounts(Seal seal, SealStep step, Role role) {
+    return switch (role) {
+      case LEADER, FOLLOWER -> List.of(6);
+      case COORDINATOR, LEADER_AND_COORDINATOR ->
+          step == SealStep.PRODUCER_STATE_REQUESTED ? List.of(6) : List.of(3, 6);
+      case TARGET_LEADER, TARGET_FOLLOWER -> seal == Seal.HANDOFF ? List.of(6) : List.of();
+    };
+  }
+
+  @ParameterizedTest(name = "{0} at {1}: {2}, {3} brokers, seed {4}")
   @MethodSource("listStalls")
-  void stallAtEachStepDelaysRecordsBriefly(Seal seal, SealStep step, Role role, long seed) {
-    Fixture fixture = new Fixture(seed, role);
+  void stallAtEachStepDelaysRecordsBriefly(
+      Seal seal, SealStep step, Role role, int brokerCount, long seed) {
+    Fixture fixture = new Fixture(seed, role, brokerCount);
     ScriptedRun run = fixture.run;
     BooleanSupplier isSealed =
         fixture.injectFault(seal, step, role, brokerId -> run.getProcess(brokerId).pause());
@@ -141,10 +151,11 @@ class SealStallTest {
     }
   }
 
-  @ParameterizedTest(name = "{0} at {1}: {2}, seed {3}")
+  @ParameterizedTest(name = "{0} at {1}: {2}, {3} brokers, seed {4}")
   @MethodSource("listKills")
-  void nextCoordinatorFinishesEachSeal(Seal seal, SealStep step, Role role, long seed) {
-    Fixture fixture = new Fixture(seed, role);
+  void nextCoordinatorFinishesEachSeal(
+      Seal seal, SealStep step, Role role, int brokerCount, long seed) {
+    Fixture fixture = new Fixture(seed, role, brokerCount);
     ScriptedRun run = fixture.run;
     BooleanSupplier isSealed =
         fixture.injectFault(seal, step, role, brokerId -> run.getBroker(brokerId).crash());
