@@ -16,6 +16,11 @@
       <groupId>io.rangelog</groupId>
       <artifactId>rangelog-client</artifactId>
     </dependency>
+    <!-- Only for the messages between brokers, which the fault proxy parses. -->
+    <dependency>
+      <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-broker</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

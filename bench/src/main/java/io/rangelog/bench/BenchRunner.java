@@ -38,7 +38,7 @@ public final class BenchRunner {
         Scenario.parse(overrides.readScenario(scenarioFile), scenarioFile.toString());
     if (bootstrap != null && scenario.schedule().needsLocalCluster()) {
       throw new IllegalArgumentException(
-          scenarioFile + ": kill, restart, pause and join events cannot run with --bootstrap");
+          scenarioFile + ": events on brokers cannot run with --bootstrap");
     }
     if (reportFile != null) {
       // Fails before the run if the path is not writable, and leaves no earlier report behind.
@@ -61,7 +61,7 @@ public final class BenchRunner {
   static Report runOnLocalCluster(Scenario scenario, ProgressPrinter progress)
       throws IOException, InterruptedException {
     progress.printMessage("Starting " + scenario.cluster().brokerCount() + " brokers");
-    TemporaryCluster cluster = new TemporaryCluster(scenario.cluster());
+    TemporaryCluster cluster = new TemporaryCluster(scenario.cluster(), scenario.schedule());
     try (Cleanup _ = Cleanup.register(cluster::close);
         RangelogDriver driver = new RangelogDriver(cluster.startBrokers(), scenario, "")) {
       Report report = new ScenarioRun(scenario, driver, cluster, progress).run();

@@ -111,6 +111,9 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("protocol", "runtime", "consensus", "storage")
         .whereLayer("bench")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
+        .ignoreDependency(
+            resideInAPackage("io.rangelog.bench.proxy"),
+            resideInAPackage("io.rangelog.broker..proto"))
         .check(CLASSES);
   }
 

@@ -25,7 +25,8 @@ public final class Violations {
     SEND_FAILED,
     NOT_DRAINED,
     BROKER_EXITED,
-    OPERATION_FAILED
+    OPERATION_FAILED,
+    FAULT_NOT_INJECTED
   }
 
   private final Consumer<String> listener;

@@ -28,11 +28,12 @@ public final class BrokerLauncher {
     return "-Drangelog.broker.directory=" + directory;
   }
 
-  static ProcessBuilder prepareProcess(ClusterDefinition cluster, int brokerId, Path directory)
+  static ProcessBuilder prepareProcess(
+      ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path directory)
       throws IOException {
     LocalClusterSettings settings = cluster.settings();
     Path configFile = directory.resolve("broker.properties");
-    writeConfigFile(cluster, brokerId, configFile);
+    writeConfigFile(cluster, advertisedAddresses, brokerId, configFile);
 
     List<String> arguments = new ArrayList<>(readDefaultJvmOptions());
     if (cluster.addresses().size() > MAX_BROKERS_WITH_DEFAULT_HEAP) {
@@ -64,15 +65,17 @@ public final class BrokerLauncher {
     return builder;
   }
 
-  private static void writeConfigFile(ClusterDefinition cluster, int brokerId, Path file)
+  private static void writeConfigFile(
+      ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path file)
       throws IOException {
     Properties properties = new Properties();
     properties.putAll(cluster.settings().brokerProperties());
     properties.setProperty("id", Integer.toString(brokerId));
     properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());
     properties.setProperty("listen", cluster.addresses().get(brokerId));
+    properties.setProperty("advertise", advertisedAddresses.get(brokerId));
     properties.setProperty(
-        "seeds", String.join(",", cluster.addresses().subList(0, cluster.seedCount())));
+        "seeds", String.join(",", advertisedAddresses.subList(0, cluster.seedCount())));
     properties.setProperty("data-dir", file.resolveSibling("data").toString());
     properties.setProperty("fsync-delay", cluster.settings().fsyncDelay().toNanos() / 1000 + "us");
     try (Writer writer = Files.newBufferedWriter(file)) {

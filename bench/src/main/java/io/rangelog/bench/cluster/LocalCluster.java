@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
  * The brokers of one cluster directory. They run as detached processes on the current class path,
@@ -35,6 +36,12 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final List<LocalBroker> brokers = new CopyOnWriteArrayList<>();
   private volatile ClusterDefinition definition;
+  private volatile AddressTranslator translator = (_, listenAddress) -> listenAddress;
+
+  /** Selects the address that a broker advertises. */
+  public interface AddressTranslator {
+    String getAdvertisedAddress(int brokerId, String listenAddress);
+  }
 
   private LocalCluster(Path directory, ClusterDefinition definition) throws IOException {
     this.directory = directory.toRealPath();
@@ -70,9 +77,14 @@ public final class LocalCluster implements AutoCloseable {
     return definition.settings();
   }
 
+  /** Applies to the brokers that this object starts from now on. */
+  public void setAddressTranslator(AddressTranslator newTranslator) {
+    translator = newTranslator;
+  }
+
   /** Returns the comma-separated addresses of all brokers. */
   public String getBootstrap() {
-    return String.join(",", definition.addresses());
+    return String.join(",", listAdvertisedAddresses());
   }
 
   public List<LocalBroker> getBrokers() {
@@ -189,8 +201,17 @@ public final class LocalCluster implements AutoCloseable {
               id,
               brokerDirectory,
               definition.addresses().get(id),
-              () -> BrokerLauncher.prepareProcess(definition, brokerId, brokerDirectory)));
+              () ->
+                  BrokerLauncher.prepareProcess(
+                      definition, listAdvertisedAddresses(), brokerId, brokerDirectory)));
     }
+  }
+
+  private List<String> listAdvertisedAddresses() {
+    List<String> addresses = definition.addresses();
+    return IntStream.range(0, addresses.size())
+        .mapToObj(id -> translator.getAdvertisedAddress(id, addresses.get(id)))
+        .toList();
   }
 
   private List<Integer> listRunningBrokerIds() throws IOException {

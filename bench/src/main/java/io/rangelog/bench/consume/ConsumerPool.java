@@ -50,6 +50,7 @@ public final class ConsumerPool implements AutoCloseable {
   private final List<ConsumerThread> threads = new ArrayList<>();
   private final Queue<Worker> workers = new ConcurrentLinkedQueue<>();
   private final CountDownLatch clockStarted = new CountDownLatch(1);
+  private final CountDownLatch readBackStarted = new CountDownLatch(1);
 
   /** Creates the threads. {@code topics} and {@code ledgers} follow the scenario's order. */
   public ConsumerPool(
@@ -122,6 +123,11 @@ public final class ConsumerPool implements AutoCloseable {
     context.isDraining = true;
   }
 
+  /** Lets the read-back classes join. */
+  public void startReadBack() {
+    readBackStarted.countDown();
+  }
+
   /** Returns the count of workers that have not joined yet or are restarting. */
   public int getAbsentWorkerCount() {
     return context.absentWorkerCount.get();
@@ -168,7 +174,9 @@ public final class ConsumerPool implements AutoCloseable {
             topics
                 .get(plan.topicIndex())
                 .openConsumer(clientIndex, plan.slice(), start, spec.prefetchBytes());
-    if (!isInitial(plan)) {
+    if (spec.start() == ConsumerClass.Start.READ_BACK) {
+      readBackStarted.await();
+    } else if (!isInitial(plan)) {
       clockStarted.await();
       context.clock.sleepUntil(
           spec.start() == ConsumerClass.Start.TIME
@@ -179,7 +187,7 @@ public final class ConsumerPool implements AutoCloseable {
     record Opened(DriverConsumer consumer, StartBounds bounds) {}
     Opened opened =
         switch (spec.start()) {
-          case EARLIEST ->
+          case EARLIEST, READ_BACK ->
               new Opened(
                   opener.apply(new StartPoint.Earliest()), StartBounds.createEarliest(ledger));
           case LATEST -> {

@@ -8,6 +8,9 @@ public interface BrokerControl {
 
   void killBroker(int brokerIndex) throws IOException, InterruptedException;
 
+  /** Sends SIGTERM, and returns when the process has ended. */
+  void stopBroker(int brokerIndex) throws IOException, InterruptedException;
+
   void restartBroker(int brokerIndex) throws IOException, InterruptedException;
 
   void pauseBroker(int brokerIndex) throws IOException, InterruptedException;

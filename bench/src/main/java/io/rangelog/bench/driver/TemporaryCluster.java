@@ -5,20 +5,36 @@ import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.bench.cluster.LocalClusterSettings;
 import io.rangelog.bench.cluster.PageCache;
 import io.rangelog.bench.cluster.TemporaryDirectories;
+import io.rangelog.bench.proxy.FaultProxy;
 import io.rangelog.bench.scenario.ClusterSpec;
+import io.rangelog.bench.scenario.EventSchedule;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Local Rangelog brokers in a new directory under {@code TMPDIR}, which {@link #close} deletes. */
-public final class TemporaryCluster implements BrokerControl, AutoCloseable {
+public final class TemporaryCluster implements FaultControl, AutoCloseable {
+  /** Relative to a broker's working directory, which also holds its data directory. */
+  private static final String FSYNC_DELAY_FILE_NAME = "fsync-delay";
+
   private final ClusterSpec spec;
   private final Path directory;
   private final LocalCluster cluster;
+  private final FaultProxy proxy = new FaultProxy();
   private boolean isClosed;
 
-  public TemporaryCluster(ClusterSpec spec) throws IOException {
+  public TemporaryCluster(ClusterSpec spec, EventSchedule schedule) throws IOException {
     this.spec = spec;
+    Map<String, String> properties = new TreeMap<>(spec.brokerProperties());
+    if (schedule.changesFsyncDelay()) {
+      properties.put("fsync-delay-file", FSYNC_DELAY_FILE_NAME);
+    }
     directory = TemporaryDirectories.createDirectory("rangelog-bench-");
     cluster =
         LocalCluster.open(
@@ -28,7 +44,10 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
                 .withFsyncDelay(spec.fsyncDelay())
                 .withCoresPerBroker(spec.coresPerBroker())
                 .withJvmOptions(spec.jvmOptions())
-                .withBrokerProperties(spec.brokerProperties()));
+                .withBrokerProperties(properties));
+    if (schedule.needsProxy()) {
+      cluster.setAddressTranslator(proxy::getProxyAddress);
+    }
   }
 
   /** Starts the initial brokers, and returns their addresses when they serve. */
@@ -52,6 +71,44 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
   @Override
   public void killBroker(int brokerIndex) throws IOException, InterruptedException {
     cluster.getBroker(brokerIndex).kill();
+  }
+
+  @Override
+  public void stopBroker(int brokerIndex) throws IOException, InterruptedException {
+    cluster.getBroker(brokerIndex).stop();
+  }
+
+  @Override
+  public void wipeBroker(int brokerIndex) throws IOException {
+    TemporaryDirectories.deleteDirectory(cluster.getBroker(brokerIndex).getDataDirectory());
+  }
+
+  @Override
+  public void setFsyncDelay(int brokerIndex, Duration delay) throws IOException {
+    Path file =
+        cluster.getBroker(brokerIndex).getDataDirectory().resolveSibling(FSYNC_DELAY_FILE_NAME);
+    Files.writeString(file, delay.toNanos() / 1000 + "us\n");
+  }
+
+  @Override
+  public void waitUntilReady() throws IOException, InterruptedException {
+    cluster.waitUntilReady();
+  }
+
+  @Override
+  public Map<Integer, Integer> getCoordinatorsByShard() {
+    try (RangelogClient client = RangelogClient.connect(cluster.getBootstrap())) {
+      return client.getAdmin().getClusterStatus().getShardsList().stream()
+          .filter(ClusterStatus.Shard::hasCoordinatorBrokerId)
+          .collect(
+              Collectors.toMap(
+                  ClusterStatus.Shard::getShard, ClusterStatus.Shard::getCoordinatorBrokerId));
+    }
+  }
+
+  @Override
+  public FaultProxy getProxy() {
+    return proxy;
   }
 
   @Override
@@ -99,7 +156,7 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
   }
 
   @Override
-  public synchronized void requireNoUnexpectedExit() throws IOException {
+  public void requireNoUnexpectedExit() throws IOException {
     cluster.requireNoUnexpectedExit();
   }
 
@@ -120,6 +177,7 @@ public final class TemporaryCluster implements BrokerControl, AutoCloseable {
     }
     isClosed = true;
     cluster.close();
+    proxy.close();
     TemporaryDirectories.deleteDirectory(directory);
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latency of records scheduled within 0.5 s of a seal of their own range. A seal becomes known
@@ -39,11 +40,17 @@ public final class BoundaryLatency {
   private final Histogram histogram = LatencySummary.createHistogram();
   private long evaluatedUntilMicros = Long.MIN_VALUE;
   private long lateSealCount;
+  private @Nullable EventLatency eventLatency;
 
   public BoundaryLatency(int topicCount, long warmUpNanos, long maxLogBytes) {
     warmUpMicros = warmUpNanos / 1000;
     maxChunkCount = maxLogBytes / ((long) CHUNK_ENTRY_COUNT * Long.BYTES);
     sealsByTopic = Stream.generate(SealIndex::new).limit(topicCount).toList();
+  }
+
+  /** Passes each measured delivery on when it is evaluated. */
+  public synchronized void forwardDeliveries(EventLatency receiver) {
+    eventLatency = receiver;
   }
 
   /** Returns a log for one thread. */
@@ -101,8 +108,14 @@ public final class BoundaryLatency {
       }
       long latencyMicros = entry >>> 32;
       long scheduledMicros = batchMicros - latencyMicros;
-      if (scheduledMicros >= warmUpMicros && seals.isAtBoundary((int) entry, scheduledMicros)) {
+      if (scheduledMicros < warmUpMicros) {
+        continue;
+      }
+      if (seals.isAtBoundary((int) entry, scheduledMicros)) {
         histogram.recordValue(latencyMicros);
+      }
+      if (eventLatency != null) {
+        eventLatency.addDelivery(scheduledMicros, latencyMicros);
       }
     }
     evaluatedUntilMicros = Math.max(evaluatedUntilMicros, batchMicros);

@@ -32,7 +32,9 @@ public final class ReplayMeter {
   private long lastWindowEndNanos;
 
   ReplayMeter(ConsumerClass spec) {
-    joinNanos = spec.start() == ConsumerClass.Start.LATEST ? 0 : spec.joinTime().toNanos();
+    boolean isTimed =
+        spec.start() == ConsumerClass.Start.EARLIEST || spec.start() == ConsumerClass.Start.TIME;
+    joinNanos = isTimed ? spec.joinTime().toNanos() : 0;
   }
 
   public boolean isBacklog(long scheduledNanos) {

@@ -20,6 +20,7 @@ public record Report(
     @Nullable Double deliverP99Millis,
     @Nullable Double deliverMaxMillis,
     @Nullable Double boundaryP99Millis,
+    @Nullable Double faultP99Ratio,
     long splitCount,
     long mergeCount,
     long handoffCount,
@@ -53,6 +54,7 @@ public record Report(
   public record Latencies(
       LatencySummary deliver,
       LatencySummary boundary,
+      @Nullable LatencySummary undisturbed,
       long missedSealCount,
       LatencySummary acknowledge,
       LatencySummary schedulingDelay) {}
@@ -79,8 +81,13 @@ public record Report(
       @Nullable String fileSystem,
       Hardware hardware) {}
 
-  /** An event of the scenario, as it ran. */
-  public record EventResult(String description, double startSeconds, double endSeconds) {}
+  /** An event of the scenario, as it ran. Forced operations have no latencies of their own. */
+  public record EventResult(
+      String description,
+      double startSeconds,
+      double endSeconds,
+      @Nullable LatencySummary deliverDuring,
+      @Nullable LatencySummary deliverAfter) {}
 
   /** What completed between the previous window's end and {@code endSeconds}. */
   public record Window(

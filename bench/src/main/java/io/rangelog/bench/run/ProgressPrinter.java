@@ -49,6 +49,7 @@ public final class ProgressPrinter {
             report.finalRangeCount(),
             formatLatency(report.latency().deliver()),
             formatLatency(report.latency().boundary())));
+    printEventLatencies(report);
     stream.println(
         report.violationCount() == 0
             ? "PASSED:   no record was lost, duplicated, corrupted or out of key order"
@@ -87,6 +88,26 @@ public final class ProgressPrinter {
               case MEASURED -> "";
               case DRAIN -> "  (drain)";
             }));
+  }
+
+  private void printEventLatencies(Report report) {
+    if (report.latency().undisturbed() != null) {
+      stream.println("No fault: " + formatLatency(report.latency().undisturbed()));
+    }
+    for (Report.EventResult event : report.events()) {
+      if (event.deliverDuring() != null && event.deliverAfter() != null) {
+        stream.println(
+            String.format(
+                Locale.ROOT,
+                "%7.1fs  %s: p99 %.1f ms, maximum %.1f ms; afterwards %.1f ms, %.1f ms",
+                event.startSeconds(),
+                event.description(),
+                event.deliverDuring().p99Millis(),
+                event.deliverDuring().maxMillis(),
+                event.deliverAfter().p99Millis(),
+                event.deliverAfter().maxMillis()));
+      }
+    }
   }
 
   private static String formatLatency(LatencySummary latency) {

@@ -10,6 +10,7 @@ import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.driver.Driver.TopicCounts;
 import io.rangelog.bench.load.LoadGenerator;
 import io.rangelog.bench.measure.BoundaryLatency;
+import io.rangelog.bench.measure.EventLatency;
 import io.rangelog.bench.measure.Hardware;
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.RangeMonitor;
@@ -22,6 +23,7 @@ import io.rangelog.protocol.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ public final class ScenarioRun {
   private final Violations violations;
   private final Timeline timeline;
   private final BoundaryLatency boundaryLatency;
+  private final EventLatency eventLatency = new EventLatency();
   private final RangeMonitor ranges;
   private final List<WorkerPlan> plans;
   private final RunVerifier verifier;
@@ -75,6 +78,9 @@ public final class ScenarioRun {
     List<Driver.Topic> topics = scenario.topics().stream().map(driver::createTopic).toList();
     long logBytes = Math.min(MAX_BOUNDARY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 8);
     boundaryLatency = new BoundaryLatency(topics.size(), warmUpNanos, logBytes);
+    if (scenario.schedule().needsLocalCluster()) {
+      boundaryLatency.forwardDeliveries(eventLatency);
+    }
     ranges = new RangeMonitor(topics, clock, boundaryLatency);
     plans = WorkerPlan.planWorkers(scenario, topics, violations);
     List<TopicLedger> ledgers = createLedgers(scenario, plans);
@@ -83,7 +89,7 @@ public final class ScenarioRun {
     consumers =
         new ConsumerPool(
             scenario, topics, ledgers, verifier, clock, timeline, boundaryLatency, violations);
-    events = new EventRunner(scenario, topics, brokers, clock, violations, progress);
+    events = new EventRunner(scenario, topics, brokers, clock, eventLatency, violations, progress);
     rateSearch = scenario.p99Limit().isZero() ? null : new RateSearch(scenario.p99Limit());
     phase = warmUpNanos > 0 ? Phase.WARM_UP : Phase.MEASURED;
     windowEndNanos = scenario.window().toNanos();
@@ -133,11 +139,16 @@ public final class ScenarioRun {
     consumers.startDrain();
     long deadlineNanos = clock.getNanos() + scenario.drainTimeout().toNanos();
     boolean wasStopped = generator.getEndNanos() < scenario.duration().toNanos();
-    BooleanSupplier isQuiet =
+    BooleanSupplier isWritten =
         () ->
             generator.isFinished()
                 && verifier.getPendingSendCount() == 0
-                && (wasStopped || consumers.getAbsentWorkerCount() + events.getPendingCount() == 0);
+                && (wasStopped || events.getPendingCount() == 0);
+    if (waitUntil(isWritten, deadlineNanos) && !wasStopped) {
+      consumers.startReadBack();
+    }
+    BooleanSupplier isQuiet =
+        () -> isWritten.getAsBoolean() && (wasStopped || consumers.getAbsentWorkerCount() == 0);
     BooleanSupplier isDrained = () -> isQuiet.getAsBoolean() && verifier.isComplete();
     if (waitUntil(isDrained, deadlineNanos)) {
       long settledNanos = clock.getNanos() + SETTLE_NANOS;
@@ -236,6 +247,8 @@ public final class ScenarioRun {
   private Report buildReport(ResourceUsage usage) throws IOException {
     LatencySummary deliver = timeline.summarizeHeadline();
     LatencySummary boundary = boundaryLatency.finishEvaluation();
+    LatencySummary undisturbed = eventLatency.summarizeUndisturbed();
+    List<Report.EventResult> eventResults = events.getResults();
     LatencySummary acknowledge = timeline.getAcknowledgement().summarizeTotal();
     long endNanos = Math.max(generator.getEndNanos(), timeline.getLastCompletionNanos());
     long measuredNanos = Math.max(0, endNanos - scenario.warmUp().toNanos());
@@ -250,6 +263,7 @@ public final class ScenarioRun {
         deliver.count() == 0 ? null : deliver.p99Millis(),
         deliver.count() == 0 ? null : deliver.maxMillis(),
         boundary.count() == 0 ? null : boundary.p99Millis(),
+        computeFaultP99Ratio(eventResults, undisturbed),
         counts.splitCount(),
         counts.mergeCount(),
         counts.handoffCount(),
@@ -273,13 +287,25 @@ public final class ScenarioRun {
         new Report.Latencies(
             deliver,
             boundary,
+            undisturbed.count() == 0 ? null : undisturbed,
             ranges.getMissedSealCount() + boundaryLatency.getLateSealCount(),
             acknowledge,
             timeline.getSchedulingDelay().summarizeTotal()),
         classes,
         describeConditions(),
-        events.getResults(),
+        eventResults,
         timeline.getWindows());
+  }
+
+  private static @Nullable Double computeFaultP99Ratio(
+      List<Report.EventResult> eventResults, LatencySummary undisturbed) {
+    return eventResults.stream()
+        .map(Report.EventResult::deliverDuring)
+        .filter(during -> during != null && undisturbed.p99Millis() > 0)
+        .map(
+            during -> ResourceUsage.roundToHundredths(during.p99Millis() / undisturbed.p99Millis()))
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   private Report.Conditions describeConditions() throws IOException {

@@ -35,7 +35,9 @@ public record ConsumerClass(
   public enum Start {
     EARLIEST,
     LATEST,
-    TIME
+    TIME,
+    /** At the earliest record, once every send and event has completed. */
+    READ_BACK
   }
 
   static ConsumerClass parse(JsonFields fields, List<TopicSpec> topics, Duration runDuration) {
@@ -54,7 +56,8 @@ public record ConsumerClass(
             .boxed()
             .toList();
     Start start = fields.readEnum("start", Start.class, Start.EARLIEST);
-    Duration joinTime = fields.readDuration("joinAt", Duration.ZERO);
+    Duration joinTime =
+        start == Start.READ_BACK ? runDuration : fields.readDuration("joinAt", Duration.ZERO);
     fields.check(joinTime.compareTo(runDuration) <= 0, "joinAt", "must not be after duration");
     Duration startTime =
         start == Start.TIME ? fields.readDuration("startTime", null) : Duration.ZERO;

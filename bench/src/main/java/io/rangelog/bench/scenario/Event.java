@@ -1,8 +1,10 @@
 package io.rangelog.bench.scenario;
 
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Something that the run does to the cluster at a given time. */
+/** Something that the run does to the cluster, at or after a given time. */
 public sealed interface Event {
   Duration time();
 
@@ -13,20 +15,31 @@ public sealed interface Event {
     HANDOFF
   }
 
-  /** Forces {@code count} operations on a topic. */
-  record Force(Duration time, Operation operation, int topicIndex, int count) implements Event {}
+  /** Forces {@code count} operations on a topic, again after each {@code interval} above zero. */
+  record Force(Duration time, Operation operation, int topicIndex, int count, Duration interval)
+      implements Event {}
 
-  /** Sends SIGKILL to a broker. */
-  record Kill(Duration time, int brokerIndex) implements Event {}
+  /**
+   * Applies an effect to brokers.
+   *
+   * @param duration after which the effect is undone, or null if it stays
+   * @param trigger the protocol step to wait for, or null
+   * @param waitsUntilReady whether the earlier faults must have ended, and the cluster must serve
+   */
+  record Fault(
+      Duration time,
+      Effect effect,
+      Target target,
+      @Nullable Duration duration,
+      @Nullable Trigger trigger,
+      boolean waitsUntilReady)
+      implements Event {}
 
-  /** Starts a killed broker on its existing disk. */
-  record Restart(Duration time, int brokerIndex) implements Event {}
+  /** Makes a fault wait for {@code step}, while {@code forces} run in turn to cause it. */
+  record Trigger(SealStep step, Duration timeout, List<Force> forces) {}
 
-  /** Sends SIGSTOP to a broker. The file's {@code pause} is this and a later {@link Resume}. */
-  record Pause(Duration time, int brokerIndex) implements Event {}
-
-  /** Sends SIGCONT to a paused broker. */
-  record Resume(Duration time, int brokerIndex) implements Event {}
+  /** Starts killed brokers on their existing disks. */
+  record Restart(Duration time, Target.Brokers target) implements Event {}
 
   /** Removes the brokers' files from the page cache. */
   record EvictPageCache(Duration time) implements Event {}

@@ -5,65 +5,56 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * The events of a run in time order, each valid in the state that the earlier ones leave.
+ * The events of a run in time order.
  *
- * @param injectsQuorumLoss whether the faults can take a majority of some replica set down
+ * @param injectsQuorumLoss whether timed faults take a majority of some replica set down during the
+ *     load. A fault that waits for a step or for readiness never excuses a failed send.
  * @param maxBrokerCount the broker count after all joins
  */
 public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int maxBrokerCount) {
   private static final int REPLICA_COUNT = 3;
-
-  private enum Action {
-    SPLIT,
-    MERGE,
-    HANDOFF,
-    KILL,
-    RESTART,
-    PAUSE,
-    EVICT_PAGE_CACHE,
-    JOIN
-  }
-
-  private enum BrokerState {
-    RUNNING,
-    KILLED,
-    PAUSED
-  }
+  private static final Duration NEVER = Duration.ofNanos(Long.MAX_VALUE);
 
   static EventSchedule parse(
-      JsonFields fields, List<TopicSpec> topics, int brokerCount, Duration runDuration) {
+      JsonFields fields, List<TopicSpec> topics, ClusterSpec cluster, Duration runDuration) {
     List<Event> events =
         fields
-            .readObjects("events", List.of(), entry -> parseEntry(entry, topics, runDuration))
+            .readObjects(
+                "events", List.of(), new EventParser(topics, cluster, runDuration)::parseEvent)
             .stream()
-            .flatMap(List::stream)
             .sorted(Comparator.comparing(Event::time))
             .toList();
-    List<BrokerState> states =
-        new ArrayList<>(Collections.nCopies(brokerCount, BrokerState.RUNNING));
+    // Per broker, the time until which it is down.
+    List<Duration> downUntil =
+        new ArrayList<>(Collections.nCopies(cluster.brokerCount(), Duration.ZERO));
     boolean injectsQuorumLoss = false;
     for (Event event : events) {
-      boolean isValid =
-          switch (event) {
-            case Event.Force _, Event.EvictPageCache _ -> true;
-            case Event.Join join ->
-                states.addAll(Collections.nCopies(join.count(), BrokerState.RUNNING));
-            case Event.Kill kill ->
-                changeState(states, kill.brokerIndex(), BrokerState.RUNNING, BrokerState.KILLED);
-            case Event.Restart restart ->
-                changeState(states, restart.brokerIndex(), BrokerState.KILLED, BrokerState.RUNNING);
-            case Event.Pause pause ->
-                changeState(states, pause.brokerIndex(), BrokerState.RUNNING, BrokerState.PAUSED);
-            case Event.Resume resume ->
-                changeState(states, resume.brokerIndex(), BrokerState.PAUSED, BrokerState.RUNNING);
-          };
-      fields.check(isValid, "events", event + " is impossible while the brokers are " + states);
-      int downCount = states.size() - Collections.frequency(states, BrokerState.RUNNING);
-      injectsQuorumLoss |= downCount >= (brokerCount < REPLICA_COUNT ? 1 : 2);
+      switch (event) {
+        case Event.Join join -> downUntil.addAll(Collections.nCopies(join.count(), Duration.ZERO));
+        case Event.Restart restart -> {
+          requireBrokerState(fields, restart, restart.target(), downUntil, true);
+          restart.target().indexes().forEach(index -> downUntil.set(index, Duration.ZERO));
+        }
+        case Event.Fault fault when fault.target() instanceof Target.Brokers target -> {
+          requireBrokerState(fields, fault, target, downUntil, false);
+          if (fault.effect() instanceof Effect.Stop || fault.effect() instanceof Effect.Cut) {
+            Duration end = fault.duration() == null ? NEVER : fault.time().plus(fault.duration());
+            target.indexes().forEach(index -> downUntil.set(index, end));
+            injectsQuorumLoss |=
+                fault.trigger() == null
+                    && !fault.waitsUntilReady()
+                    && fault.time().compareTo(runDuration) < 0
+                    && lacksQuorum(cluster, downUntil, fault.time());
+          }
+        }
+        case Event.Fault _, Event.Force _, Event.EvictPageCache _ -> {}
+      }
     }
-    return new EventSchedule(events, injectsQuorumLoss, states.size());
+    return new EventSchedule(events, injectsQuorumLoss, downUntil.size());
   }
 
   /** Returns whether any event needs control of the broker processes. */
@@ -71,46 +62,44 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
     return events.stream().anyMatch(event -> !(event instanceof Event.Force));
   }
 
-  private static boolean changeState(
-      List<BrokerState> states, int brokerIndex, BrokerState expected, BrokerState next) {
-    if (brokerIndex >= states.size() || states.get(brokerIndex) != expected) {
-      return false;
+  /** Returns whether all connections must pass through the fault proxy. */
+  public boolean needsProxy() {
+    return hasFault(fault -> fault.trigger() != null || fault.effect() instanceof Effect.Network);
+  }
+
+  public boolean changesFsyncDelay() {
+    return hasFault(fault -> fault.effect() instanceof Effect.FsyncDelay);
+  }
+
+  private boolean hasFault(Predicate<Event.Fault> filter) {
+    return events.stream().anyMatch(event -> event instanceof Event.Fault f && filter.test(f));
+  }
+
+  private static void requireBrokerState(
+      JsonFields fields,
+      Event event,
+      Target.Brokers target,
+      List<Duration> downUntil,
+      boolean expectsKilled) {
+    for (int index : target.indexes()) {
+      String prefix =
+          "the event at " + Durations.formatDuration(event.time()) + " names broker " + index;
+      fields.check(index < downUntil.size(), "events", prefix + ", which does not exist");
+      fields.check(
+          downUntil.get(index).equals(NEVER) == expectsKilled,
+          "events",
+          prefix + (expectsKilled ? ", which is not killed" : ", which is killed"));
     }
-    states.set(brokerIndex, next);
-    return true;
   }
 
-  private static List<Event> parseEntry(
-      JsonFields fields, List<TopicSpec> topics, Duration runDuration) {
-    Duration time = fields.readDuration("at", null);
-    fields.check(time.compareTo(runDuration) <= 0, "at", "must not be after duration");
-    return switch (fields.readEnum("action", Action.class, null)) {
-      case SPLIT -> List.of(parseForce(fields, time, Event.Operation.SPLIT, topics));
-      case MERGE -> List.of(parseForce(fields, time, Event.Operation.MERGE, topics));
-      case HANDOFF -> List.of(parseForce(fields, time, Event.Operation.HANDOFF, topics));
-      case KILL -> List.of(new Event.Kill(time, readBrokerIndex(fields)));
-      case RESTART -> List.of(new Event.Restart(time, readBrokerIndex(fields)));
-      case PAUSE ->
-          List.of(
-              new Event.Pause(time, readBrokerIndex(fields)),
-              new Event.Resume(
-                  time.plus(fields.readPositiveDuration("duration", null)),
-                  readBrokerIndex(fields)));
-      case EVICT_PAGE_CACHE -> List.of(new Event.EvictPageCache(time));
-      case JOIN -> List.of(new Event.Join(time, fields.readInt("count", 1, 1, 1000)));
-    };
-  }
-
-  private static Event parseForce(
-      JsonFields fields, Duration time, Event.Operation operation, List<TopicSpec> topics) {
-    List<String> names = topics.stream().map(TopicSpec::name).toList();
-    String name = fields.readString("topic", names.size() == 1 ? names.getFirst() : null);
-    fields.check(names.contains(name), "topic", "no topic is named \"" + name + "\"");
-    return new Event.Force(
-        time, operation, names.indexOf(name), fields.readInt("count", 1, 1, 1_000_000));
-  }
-
-  private static int readBrokerIndex(JsonFields fields) {
-    return fields.readInt("broker", null, 0, 10_000);
+  /** With enough racks, no replica set has two members in one rack. */
+  private static boolean lacksQuorum(ClusterSpec cluster, List<Duration> downUntil, Duration time) {
+    long downDomainCount =
+        IntStream.range(0, downUntil.size())
+            .filter(index -> downUntil.get(index).compareTo(time) > 0)
+            .map(index -> cluster.rackCount() < REPLICA_COUNT ? index : index % cluster.rackCount())
+            .distinct()
+            .count();
+    return downDomainCount >= (cluster.brokerCount() < REPLICA_COUNT ? 1 : 2);
   }
 }

@@ -116,16 +116,27 @@ public final class JsonFields {
   /** Reads an enum constant that is written in lower case, with hyphens for underscores. */
   <E extends Enum<E>> E readEnum(String name, Class<E> type, @Nullable E defaultValue) {
     E[] constants = type.getEnumConstants();
-    List<String> names =
-        Arrays.stream(constants)
-            .map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-'))
-            .toList();
+    List<String> names = Arrays.stream(constants).map(JsonFields::formatEnum).toList();
     return readField(
         name,
         defaultValue,
         "one of " + names,
         node -> node.isString() && names.contains(node.stringValue()),
         node -> constants[names.indexOf(node.stringValue())]);
+  }
+
+  /** Reads an optional array of enum constants. */
+  <E extends Enum<E>> List<E> readEnums(String name, Class<E> type) {
+    E[] constants = type.getEnumConstants();
+    List<String> names = Arrays.stream(constants).map(JsonFields::formatEnum).toList();
+    List<String> values = readStrings(name, List.of());
+    check(names.containsAll(values), name, "expected elements of " + names + ", found " + values);
+    return values.stream().map(value -> constants[names.indexOf(value)]).toList();
+  }
+
+  /** Returns {@code constant} as a scenario file spells it. */
+  public static String formatEnum(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   public List<String> readStrings(String name, List<String> defaultValue) {

@@ -86,6 +86,6 @@ public record Scenario(
         fields.readObject("load", LoadSpec::parse),
         topics,
         fields.readObject("consumers", entry -> ConsumersSpec.parse(entry, topics, duration)),
-        EventSchedule.parse(fields, topics, cluster.brokerCount(), duration));
+        EventSchedule.parse(fields, topics, cluster, duration));
   }
 }

@@ -38,7 +38,8 @@ class ScenarioRunTest {
       {"name": "limited", "maxRecordsPerSecond": 500},
       {"name": "latest", "start": "latest", "joinAt": "300ms", "workers": 2},
       {"name": "time", "start": "time", "startTime": "400ms", "joinAt": "700ms"},
-      {"name": "replay", "joinAt": "600ms"}
+      {"name": "replay", "joinAt": "600ms"},
+      {"name": "read-back", "start": "read-back"}
       """;
 
   private final FakeBrokers brokers = new FakeBrokers();
@@ -53,6 +54,7 @@ class ScenarioRunTest {
     Map<String, Report.ClassResult> classes = report.consumerClasses();
     assertThat(classes.get("live").deliver().count()).isEqualTo(10_000);
     assertThat(classes.get("lagging").deliver().count()).isEqualTo(10_000);
+    assertThat(classes.get("read-back").deliver().count()).isEqualTo(10_000);
     assertThat(classes.get("restarting").midBatchRestartCount()).isPositive();
     assertThat(classes.get("live").replay()).isNull();
     // Uniform arrivals put 6,000 records before joinAt.
@@ -85,7 +87,9 @@ class ScenarioRunTest {
     assertThat(report.verification().violations()).isEmpty();
     assertThat(report.verification().failedSendCount()).isEqualTo(2000);
     assertThat(brokers.calls)
-        .containsExactly("kill 0", "pause 1", "resume 1", "restart 0", "add 2");
+        .hasSize(5)
+        .containsSubsequence("kill 0", "pause 1", "restart 0", "add 2")
+        .containsSubsequence("pause 1", "resume 1");
   }
 
   @Test
@@ -212,6 +216,11 @@ class ScenarioRunTest {
     @Override
     public void killBroker(int brokerIndex) {
       calls.add("kill " + brokerIndex);
+    }
+
+    @Override
+    public void stopBroker(int brokerIndex) {
+      calls.add("stop " + brokerIndex);
     }
 
     @Override

@@ -58,6 +58,20 @@ class ScenarioTest {
     assertThat(Scenario.parse(overlapping, "test.json").schedule().injectsQuorumLoss()).isTrue();
   }
 
+  @Test
+  void treatsLossOfOneRackAsNoQuorumLoss() {
+    String json =
+        VALID
+            .replace("\"broker\": 2", "\"rack\": 2")
+            .replace("\"name\": \"test\"", "\"name\": \"test\", \"cluster\": {\"brokers\": 6}");
+    EventSchedule schedule = Scenario.parse(json, "test.json").schedule();
+
+    assertThat(((Event.Fault) schedule.events().getLast()).target())
+        .isEqualTo(new Target.Brokers(List.of(2, 5)));
+    assertThat(schedule.injectsQuorumLoss()).isFalse();
+    assertThat(schedule.needsProxy()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -76,8 +90,12 @@ class ScenarioTest {
           ["quiet"] | ["loud"] | $.consumers.classes[0].topics: no topic is named "loud"
           "name": "live" | "name": "live", "start": "time" | $.consumers.classes[0].startTime: missing
           "action": "kill" | "action": "stop" | $.events[0].action: expected one of [split,
-          "action": "restart" | "action": "kill" | $.events: Kill[time=PT4S, brokerIndex=0] is impossible
-          "broker": 2 | "broker": 3 | $.events: Pause[time=PT5S, brokerIndex=3] is impossible
+          "action": "restart" | "action": "kill" | $.events: the event at 4s names broker 0, which is killed
+          "broker": 2 | "broker": 3 | $.events: the event at 5s names broker 3, which does not exist
+          "broker": 2 | "rack": 3 | $.events[2].rack: expected an integer from 0 to 2
+          "broker": 2 | "role": "leader", "on": "seal" | $.events[2].on: expected one of [record-block,
+          "broker": 2 | "role": "leader", "force": ["kill"] | $.events[2].force: expected elements of
+          "broker": 2 | "role": "leader", "broker": 2 | $.events[2].broker: unknown field
           """)
   void refusesInvalidScenarioWithItsPath(String original, String replacement, String message) {
     assertThatIllegalArgumentException()

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -64,6 +65,12 @@ final class BrokerOptions {
       paramLabel = "DURATION",
       description = "Added to every fsync, to simulate a slower disk (default: 0).")
   private Duration fsyncDelay = Duration.ZERO;
+
+  @Option(
+      names = "--fsync-delay-file",
+      paramLabel = "FILE",
+      description = "For fault tests: a file that is polled for a duration to replace the delay.")
+  private @Nullable Path fsyncDelayFile;
 
   @Option(
       names = "--write-delay-per-mib",
@@ -159,6 +166,10 @@ final class BrokerOptions {
 
   Duration getFsyncDelay() {
     return fsyncDelay;
+  }
+
+  Optional<Path> getFsyncDelayFile() {
+    return Optional.ofNullable(fsyncDelayFile);
   }
 
   Duration getWriteDelayPerMebibyte() {

@@ -38,6 +38,9 @@ final class RunCommand implements Callable<Integer> {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
+      options
+          .getFsyncDelayFile()
+          .ifPresent(file -> DurationFile.startPolling(file, disk::setFsyncDelay));
       Broker broker =
           Broker.start(
               config,

@@ -90,6 +90,11 @@ public final class KafkaCluster implements BrokerControl, Closeable {
   }
 
   @Override
+  public void stopBroker(int brokerIndex) throws IOException, InterruptedException {
+    brokers.get(brokerIndex).stop();
+  }
+
+  @Override
   public synchronized void restartBroker(int brokerIndex) throws IOException {
     // A broker started after a shutdown hook's close would outlive the JVM.
     if (isClosed) {

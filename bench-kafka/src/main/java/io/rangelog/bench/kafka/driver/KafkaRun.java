@@ -6,6 +6,7 @@ import io.rangelog.bench.Cleanup;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.run.ProgressPrinter;
 import io.rangelog.bench.run.ScenarioRun;
+import io.rangelog.bench.scenario.Effect;
 import io.rangelog.bench.scenario.Event;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.ScenarioOverrides;
@@ -58,14 +59,13 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
 
   private static boolean isSupported(Event event) {
     return switch (event) {
-      case Event.Force _,
-          Event.Kill _,
-          Event.Restart _,
-          Event.Pause _,
-          Event.Resume _,
-          Event.EvictPageCache _ ->
-          true;
-      default -> false;
+      case Event.Force _, Event.Restart _, Event.EvictPageCache _ -> true;
+      case Event.Fault fault ->
+          fault.effect() instanceof Effect.Stop stop
+              && stop != Effect.Stop.WIPE
+              && fault.trigger() == null
+              && !fault.waitsUntilReady();
+      case Event.Join _ -> false;
     };
   }
 }

@@ -1,0 +1,22 @@
+package io.rangelog.bench.proxy;
+
+import io.rangelog.protocol.FrameType;
+
+/** One frame of the wire protocol. */
+final class Frame {
+  private final FrameType type;
+  private final byte[] payload;
+
+  Frame(FrameType type, byte[] payload) {
+    this.type = type;
+    this.payload = payload;
+  }
+
+  FrameType getType() {
+    return type;
+  }
+
+  byte[] getPayload() {
+    return payload;
+  }
+}

@@ -1,0 +1,46 @@
+package io.rangelog.cli.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.cli.CommandResult;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the short scenario files on broker processes. */
+class ScenarioIT {
+  /** Without the optimizing compiler, several JVMs start quickly on a machine with two cores. */
+  private static final String FAST_START = "--set=cluster.jvmOptions=[\"-XX:TieredStopAtLevel=1\"]";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"smoke", "faults-short"})
+  void scenarioHasNoViolation(String name) {
+    JsonNode report =
+        CommandResult.runCommand("bench", "run", "../scenarios/" + name + ".json", FAST_START)
+            .requireSuccess()
+            .parseOutput();
+
+    assertThat(report.at("/verification/failedSendCount").asLong()).isZero();
+    assertThat(report.path("recoveryCount").asLong()).isPositive();
+  }
+
+  @Test
+  void triggerThatNeverFiresFailsRun() {
+    CommandResult result =
+        CommandResult.runCommand(
+            "bench",
+            "run",
+            "../scenarios/faults-short.json",
+            FAST_START,
+            "--time-scale=0.02",
+            "--set=cluster.brokers=1",
+            """
+            --set=events=[{"at": "0s", "action": "kill", "role": "leader", "on": "split-marker",
+              "timeout": "100ms"}]""");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.parseOutput().at("/verification/violationCounts").propertyNames())
+        .containsExactly("FAULT_NOT_INJECTED");
+  }
+}
