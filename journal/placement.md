@@ -64,4 +64,4 @@ in 20 s and 1,126 in 30 s. No recovery occurred, and every record was verified.
 ## Not done
 
 Delivered bytes only rank the candidates for a new leadership, with guessed weights. They never cause
-a move. Closed streams that were repaired onto two racks are not spread again when the third returns.
+a move.
