@@ -54,6 +54,7 @@ public final class GroupPlanner {
     GroupPlanner planner = new GroupPlanner(state, aliveBrokerIds, failedBrokerIds);
     planner.groups.forEach(planner::fillGroup);
     planner.balanceMembers();
+    planner.groups.forEach(planner::shrinkGroup);
     planner.balanceLeaders();
     return planner.groups.stream()
         .map(members -> GroupPlacement.newBuilder().addAllBrokerIds(members).build())
@@ -103,6 +104,17 @@ public final class GroupPlanner {
       }
       members.add(candidate.get());
       membershipCounts.merge(candidate.get(), 1, Integer::sum);
+    }
+  }
+
+  /**
+   * Three live members of four or five tolerate no further fault, but three of three tolerate one.
+   */
+  private void shrinkGroup(List<Integer> members) {
+    List<Integer> failedIds = members.stream().filter(failedBrokerIds::contains).toList();
+    int remainingCount = members.size() - failedIds.size();
+    if (remainingCount >= SMALL_GROUP_SIZE && remainingCount / 2 < members.size() / 2) {
+      members.removeAll(failedIds);
     }
   }
 

@@ -78,4 +78,21 @@ class GroupPlannerTest {
     assertThat(GroupPlanner.planGroups(createState(9, 3), listIds(8), Set.of(8)))
         .allMatch(group -> group.getBrokerIdsCount() == 5 && !group.getBrokerIdsList().contains(8));
   }
+
+  @Test
+  void dropsFailedMembersWithoutReplacementOnlyIfTheMajorityShrinks() {
+    ClusterState state = createState(5, 3);
+    assertThat(GroupPlanner.planGroups(state, listIds(4), Set.of(4)))
+        .allMatch(group -> group.getBrokerIdsCount() == 5);
+
+    List<GroupPlacement> groups = GroupPlanner.planGroups(state, listIds(3), Set.of(3, 4));
+    assertThat(groups)
+        .allSatisfy(
+            group -> assertThat(group.getBrokerIdsList()).containsExactlyInAnyOrder(0, 1, 2));
+
+    ClusterState shrunk = state.toBuilder().clearGroups().addAllGroups(groups).build();
+    assertThat(GroupPlanner.planGroups(shrunk, listIds(3), Set.of(3, 4))).isEqualTo(groups);
+    assertThat(GroupPlanner.planGroups(shrunk, listIds(5), Set.of()))
+        .allMatch(group -> group.getBrokerIdsCount() == 5);
+  }
 }
