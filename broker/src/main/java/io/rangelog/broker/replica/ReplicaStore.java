@@ -6,6 +6,7 @@ import io.rangelog.broker.data.ReportSender;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
@@ -13,6 +14,7 @@ import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ public final class ReplicaStore {
   private final Map<Long, StreamReplica> replicasByStreamId = new HashMap<>();
 
   /** Damaged streams whose metadata was lost. The next command about one supplies it again. */
-  private final Map<Long, RecoveredStream> unidentifiedStreamsById = new HashMap<>();
+  private final Map<Long, RecoveredStream> unidentifiedStreamsById = new LinkedHashMap<>();
 
   private final Map<Long, Integer> streamCountsByTopicId = new HashMap<>();
   private final Set<StreamReplica> incompleteReplicas = new LinkedHashSet<>();
@@ -223,6 +225,16 @@ public final class ReplicaStore {
   }
 
   private void reportInventory() {
+    // No command would follow if the stream was deleted, or moved away, while this broker was down.
+    unidentifiedStreamsById.keySet().stream()
+        .limit(INVENTORY_BATCH_SIZE)
+        .forEach(
+            streamId ->
+                reportSender.send(
+                    ReplicaStatus.newBuilder()
+                        .setStreamId(streamId)
+                        .setState(ReplicaStatus.State.UNKNOWN)
+                        .build()));
     completeReplicas.removeIf(StreamReplica::isDeleted);
     for (int i = Math.min(INVENTORY_BATCH_SIZE, completeReplicas.size()); i > 0; i--) {
       StreamReplica replica = completeReplicas.remove();
