@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DataPlane;
+import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
@@ -83,6 +84,11 @@ public final class Broker {
             runtime.dataLoop().execute(() -> node.waitUntilDrained(onDrained));
           }
         });
+  }
+
+  /** Returns null until the disk is confirmed. Only the control loop's thread may call this. */
+  public @Nullable MemberStatus getMemberStatus() {
+    return clusterNode.getMemberStatus();
   }
 
   private Network.Admission admit(Hello hello) {

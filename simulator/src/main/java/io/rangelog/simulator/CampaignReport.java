@@ -52,5 +52,13 @@ final class CampaignReport {
         simulatedHours,
         failedSeeds.size(),
         failedSeeds);
+    // Every value of this line can be added to that of another campaign.
+    output.printf(
+        "TOTAL seeds=%d failures=%d simulated_seconds=%d",
+        seedCount, failedSeeds.size(), Math.round(simulatedHours * TimeUnit.HOURS.toSeconds(1)));
+    totals.forEach(
+        (name, total) ->
+            output.printf(" %s=%d", name.toLowerCase(Locale.ROOT).replace(' ', '_'), total));
+    output.println();
   }
 }

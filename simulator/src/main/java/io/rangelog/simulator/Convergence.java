@@ -2,6 +2,8 @@ package io.rangelog.simulator;
 
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulator.cluster.Redundancy;
+import io.rangelog.simulator.fault.LossBudget;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
@@ -18,13 +20,22 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What must happen, in order, once the faults have stopped. */
-record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, Scenario scenario) {
+record Convergence(
+    Scheduler scheduler,
+    Workload workload,
+    ClusterModel model,
+    Redundancy redundancy,
+    LossBudget lossBudget,
+    Scenario scenario) {
   /** Bounds each stage. It exceeds the longest send timeout and the longest consumer lag. */
   private static final long STAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long REPAIR_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(330);
 
   /** Exceeds the future start time of any read plus the clock skew, so final records follow it. */
   private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -50,11 +61,20 @@ record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, S
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);
     scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
     waitUntilEmpty("final reads", workload::findUnfinishedReaders);
-    List<StreamModel> closedStreams =
-        model.getStreams().stream().filter(StreamModel::isClosed).toList();
+    waitWhileShrinking("repair of lost data", lossBudget::findUnrepairedLosses);
+    List<StreamModel> endedStreams =
+        model.getStreams().stream()
+            .filter(stream -> stream.isClosed() || stream.isRemoved())
+            .toList();
     waitUntilEmpty(
         "repair and deletion",
-        () -> closedStreams.stream().filter(stream -> !isSettled(stream)).toList());
+        () -> endedStreams.stream().filter(stream -> !isSettled(stream)).toList());
+    waitWhileShrinking(
+        "replication and rack spread",
+        () ->
+            Stream.concat(
+                    redundancy.findMissingCopies().stream(), redundancy.findRackDeficits().stream())
+                .toList());
   }
 
   /** Describes, for each running read, the first acknowledged record that it lacks. */
@@ -110,6 +130,21 @@ record Convergence(Scheduler scheduler, Workload workload, ClusterModel model, S
         throw new Violation(Property.CONVERGENCE, "%s did not finish: %s", stage, remainder.get());
       }
       scheduler.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /** Repair is paced, so its timeout restarts whenever less remains than ever before. */
+  private void waitWhileShrinking(String stage, Supplier<List<?>> remainder) {
+    long deadlineNanos = 0;
+    int minCount = Integer.MAX_VALUE;
+    for (List<?> items = remainder.get(); !items.isEmpty(); items = remainder.get()) {
+      if (items.size() < minCount) {
+        minCount = items.size();
+        deadlineNanos = scheduler.getNowNanos() + STAGE_TIMEOUT_NANOS;
+      } else if (scheduler.getNowNanos() >= deadlineNanos) {
+        throw new Violation(Property.CONVERGENCE, "%s made no progress: %s", stage, items);
+      }
+      scheduler.runFor(REPAIR_POLL_INTERVAL_NANOS);
     }
   }
 }

@@ -4,9 +4,11 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.AvailabilityChecker;
 import io.rangelog.simulator.checker.Checkers;
+import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.FaultSchedule;
 import io.rangelog.simulator.fault.Faults;
+import io.rangelog.simulator.fault.LossBudget;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Read;
@@ -39,6 +41,8 @@ public final class Simulation {
   private final ClusterModel model;
   private final Checkers checkers;
   private final SimulatedCluster cluster;
+  private final Redundancy redundancy;
+  private final LossBudget lossBudget;
   private final Workload workload;
   private final FaultSchedule faultSchedule;
   private final TraceHash traceHash;
@@ -67,7 +71,12 @@ public final class Simulation {
     network.addObserver(stepDetector);
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
     workload = new Workload(scheduler, network, history, scenario);
-    Faults faults = new Faults(scheduler, network, cluster, workload.getClientHosts(), history);
+    redundancy = new Redundancy(cluster, model, scenario.shardCount());
+    lossBudget =
+        new LossBudget(
+            scheduler, cluster, model, redundancy, scenario.timeouts().witnessTimeoutNanos());
+    Faults faults =
+        new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);
     faultSchedule = new FaultSchedule(scheduler, faults, cluster, scenario, this::handleFault);
   }
 
@@ -91,7 +100,8 @@ public final class Simulation {
 
   private void runPhases() {
     printTrace(scenario.toString());
-    Convergence convergence = new Convergence(scheduler, workload, model, scenario);
+    Convergence convergence =
+        new Convergence(scheduler, workload, model, redundancy, lossBudget, scenario);
     RandomGenerator random = scheduler.splitRandom();
     for (int index = 0; index < scenario.founderCount(); index++) {
       cluster.addBroker();
@@ -134,6 +144,7 @@ public final class Simulation {
 
   private void countEvents() {
     addCount("scheduler events", scheduler.getEventCount());
+    addCount("losses repaired", lossBudget.getRepairCount());
     for (ProtocolStep step : ProtocolStep.values()) {
       addCount("step " + step, stepCounts.getOrDefault(step, 0L));
     }

@@ -80,6 +80,11 @@ public final class ClusterNode {
     loop.execute(() -> getState().transferLeaderships(onDone));
   }
 
+  /** Returns null until the disk is confirmed. Only the control loop's thread may call this. */
+  public @Nullable MemberStatus getMemberStatus() {
+    return state == null ? null : state.getMemberStatus();
+  }
+
   /** Creates the state on first use, since a connection may arrive before {@link #start}. */
   private ControlLoopState getState() {
     if (state == null) {

@@ -101,6 +101,11 @@ final class ConfirmedMember implements ControlPlane {
     counters.observe(peer.getDiskId(), syncCounter);
   }
 
+  MemberStatus getStatus() {
+    return new MemberStatus(
+        local.getDiskId(), local.getSender().getServing(), groups.getStatuses());
+  }
+
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     requests.routeRequest(request, responder);
   }

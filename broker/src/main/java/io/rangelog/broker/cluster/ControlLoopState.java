@@ -78,6 +78,10 @@ final class ControlLoopState implements PeerLinks.Listener {
     return new ClientSession(connection, this::routeRequest);
   }
 
+  @Nullable MemberStatus getMemberStatus() {
+    return member == null ? null : member.getStatus();
+  }
+
   void transferLeaderships(Runnable onDone) {
     if (member == null) {
       onDone.run();

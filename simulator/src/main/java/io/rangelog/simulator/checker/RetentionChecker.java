@@ -46,6 +46,13 @@ final class RetentionChecker implements ClusterListener {
   }
 
   @Override
+  public void onTopicDeletion(TopicView topic) {
+    if (!model.getHistory().hasDeletionRequest(topic.name())) {
+      throw new Violation(Property.I2, "%s was deleted without a request", topic.name());
+    }
+  }
+
+  @Override
   public void onControlResponse(ControlRequest request, ControlResponse response) {
     if (!response.hasLocations()) {
       return;
@@ -72,6 +79,10 @@ final class RetentionChecker implements ClusterListener {
   }
 
   private long findTopicId(ControlRequest request) {
+    // The name may have passed to a new topic since the coordinator's last applied command.
+    if (request.getTopicId() != 0) {
+      return request.getTopicId();
+    }
     return model.getTopics().stream()
         .filter(topic -> topic.name().equals(request.getTopicName()))
         .mapToLong(TopicView::topicId)

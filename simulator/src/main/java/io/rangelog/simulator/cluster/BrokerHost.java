@@ -1,10 +1,12 @@
 package io.rangelog.simulator.cluster;
 
-import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.observation.Hosts;
+import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with one disk and one clock, which runs one broker process at a time. */
@@ -14,7 +16,9 @@ public final class BrokerHost {
   private final SimulatedDisk disk;
   private final long clockSkewNanos;
   private @Nullable SimulatedProcess process;
-  private @Nullable Broker broker;
+  private @Nullable RunningBroker running;
+  private Runnable diskFailureListener = () -> {};
+  private boolean destroyed;
   private long clockStepNanos;
 
   BrokerHost(
@@ -46,16 +50,46 @@ public final class BrokerHost {
     return process;
   }
 
-  /** Starts a process, which recovers the disk. The broker must be down. */
+  /** Returns the parts of the current process, or null if the broker is down. */
+  public @Nullable RunningBroker getRunningBroker() {
+    return process == null ? null : running;
+  }
+
+  /** Returns null if the broker is down, or has not confirmed its disk. */
+  public @Nullable MemberStatus getMemberStatus() {
+    RunningBroker current = getRunningBroker();
+    return current == null ? null : current.broker().getMemberStatus();
+  }
+
+  /** Sets what runs after an injected write or fsync failure has ended a process. */
+  public void setDiskFailureListener(Runnable listener) {
+    diskFailureListener = listener;
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  /**
+   * Starts a process, which recovers the disk. The broker must be down, and stays down if an
+   * injected disk fault fails the recovery.
+   */
   public void start() {
     process = cluster.createProcess(getBrokerId(), clockSkewNanos + clockStepNanos);
-    broker = cluster.startBroker(config, process, disk, this::crash);
+    try {
+      running = cluster.startBroker(config, process, disk, this::handleDiskFailure);
+    } catch (UncheckedIOException e) {
+      if (!SimulatedCluster.isInjected(Objects.requireNonNull(e.getCause()))) {
+        throw e;
+      }
+      crash();
+    }
   }
 
   /** Drains the broker and then ends its process, as SIGTERM does. */
   public void stopGracefully() {
-    if (process != null && broker != null) {
-      broker.drain(this::crash);
+    if (process != null && running != null) {
+      running.broker().drain(this::crash);
     }
   }
 
@@ -64,6 +98,13 @@ public final class BrokerHost {
     crash();
     disk.wipe();
     cluster.recordDiskLoss(getBrokerId());
+  }
+
+  /** Takes the machine and its disk away for good. */
+  public void destroy() {
+    losePower();
+    wipeDisk();
+    destroyed = true;
   }
 
   /** Kills the process and returns the disk to an earlier state. */
@@ -96,5 +137,10 @@ public final class BrokerHost {
     if (process != null) {
       process.setWallClockOffsetNanos(clockSkewNanos + clockStepNanos);
     }
+  }
+
+  private void handleDiskFailure() {
+    crash();
+    diskFailureListener.run();
   }
 }

@@ -5,6 +5,7 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
@@ -16,6 +17,7 @@ import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -75,14 +77,14 @@ public final class SimulatedCluster {
   }
 
   /** {@code onDiskFailure} ends the process after an injected write or fsync failure. */
-  Broker startBroker(
+  RunningBroker startBroker(
       BrokerConfig config, SimulatedProcess process, SimulatedDisk device, Runnable onDiskFailure) {
     int brokerId = config.cluster().brokerId();
     Disk disk =
         device.mount(
             process.createLoop("disk"),
             failure -> {
-              if (!String.valueOf(failure.getMessage()).startsWith("injected")) {
+              if (!isInjected(failure)) {
                 throw new IllegalStateException(
                     "the disk of broker " + brokerId + " failed", failure);
               }
@@ -97,13 +99,20 @@ public final class SimulatedCluster {
                 .toList(),
             network.attach(process),
             disk);
-    return Broker.start(
-        config,
-        runtime,
-        new ObservedStorage(
-            LogStorage.open(config.storage(), disk, runtime.dataLoop()), brokerId, model),
-        shard ->
-            shardObserver.observeShard(
-                brokerId, shard, new TopicShard(shard, config.coordinator())));
+    Storage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
+    Broker broker =
+        Broker.start(
+            config,
+            runtime,
+            new ObservedStorage(storage, brokerId, model),
+            shard ->
+                shardObserver.observeShard(
+                    brokerId, shard, new TopicShard(shard, config.coordinator())));
+    return new RunningBroker(broker, storage, runtime.dataLoop());
+  }
+
+  static boolean isInjected(Throwable failure) {
+    return failure instanceof DiskFullException
+        || String.valueOf(failure.getMessage()).startsWith("injected");
   }
 }

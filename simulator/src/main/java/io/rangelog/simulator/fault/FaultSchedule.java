@@ -63,6 +63,9 @@ public final class FaultSchedule {
   /** Injects faults from now on, all of which end within {@code durationNanos}. */
   public void start(long durationNanos) {
     endNanos = scheduler.getNowNanos() + durationNanos;
+    if (plan.kinds().contains(FaultKind.OLD_DISK)) {
+      faults.takeBackups(endNanos);
+    }
     if (!plan.kinds().isEmpty()) {
       scheduleFault(0);
     }
@@ -114,15 +117,21 @@ public final class FaultSchedule {
     }
     FaultKind kind = Draws.drawElement(random, plan.kinds());
     long durationNanos = Math.min(remainingNanos, drawDurationNanos(kind));
-    listener.onFault(faults.injectFault(kind, target, durationNanos), trigger);
+    Impairment impairment = faults.injectFault(kind, target, durationNanos);
+    if (impairment != null) {
+      listener.onFault(impairment, trigger);
+    }
     if (plan.serial()) {
-      scheduleFault(durationNanos + SERIAL_GAP_NANOS);
+      scheduleFault(impairment == null ? 0 : durationNanos + SERIAL_GAP_NANOS);
     }
   }
 
   private long drawDurationNanos(FaultKind kind) {
     if (kind == FaultKind.CONNECTION_RESET) {
       return 0;
+    }
+    if (kind == FaultKind.ROLLING_RESTART) {
+      return cluster.getBrokers().size() * Draws.drawNanos(random, 500, 6_000);
     }
     if (kind == FaultKind.LONG_OUTAGE) {
       return scenario.timeouts().memberReplacementNanos() + Draws.drawNanos(random, 500, 20_000);

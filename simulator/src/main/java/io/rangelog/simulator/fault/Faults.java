@@ -3,22 +3,20 @@ package io.rangelog.simulator.fault;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.Scheduler;
-import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.Workload;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -36,7 +34,9 @@ public final class Faults {
   private final List<ClientHost> clients;
   private final History history;
   private final RandomGenerator random;
-  private final Map<Object, Integer> holdCounts = new HashMap<>();
+  private final Holds holds;
+  private final LossBudget budget;
+  private final DiskFaults diskFaults;
   private final Set<Long> stalledConnectionIds = new HashSet<>();
 
   public Faults(
@@ -44,12 +44,16 @@ public final class Faults {
       SimulatedNetwork network,
       SimulatedCluster cluster,
       List<ClientHost> clients,
-      History history) {
+      History history,
+      LossBudget budget) {
     this.scheduler = scheduler;
     this.network = network;
     this.cluster = cluster;
     this.clients = clients;
     this.history = history;
+    this.budget = budget;
+    this.holds = new Holds(scheduler);
+    this.diskFaults = new DiskFaults(scheduler, cluster, holds, budget);
     this.random = scheduler.splitRandom();
     network.setInterceptor(
         frame ->
@@ -59,9 +63,34 @@ public final class Faults {
                 : FrameInterceptor.Action.DELIVER);
   }
 
-  /** Applies a fault to {@code target}, or to hosts around it, and returns its log entry. */
-  public Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
-    Scope scope = applyFault(kind, target, durationNanos);
+  /** Takes the backups that {@link FaultKind#OLD_DISK} restores, until {@code endNanos}. */
+  void takeBackups(long endNanos) {
+    diskFaults.takeBackups(endNanos);
+  }
+
+  /**
+   * Applies a fault to {@code target}, or to hosts around it, and returns its log entry. The {@link
+   * LossBudget} may move or shorten the fault, or refuse it, in which case the result is null.
+   */
+  @Nullable Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
+    if (!kind.destroysData()) {
+      long admittedNanos = budget.admitFault(kind, durationNanos);
+      return admittedNanos < 0
+          ? null
+          : logFault(kind, applyFault(kind, target, admittedNanos), admittedNanos);
+    }
+    BrokerHost broker = budget.selectTarget(kind, target);
+    if (broker == null) {
+      return null;
+    }
+    boolean mayRollBack = budget.admitsRollback();
+    Impairment impairment = logFault(kind, new Scope(broker.getHost()), durationNanos);
+    budget.addLoss(broker, impairment);
+    diskFaults.destroyData(kind, broker, mayRollBack, durationNanos);
+    return impairment;
+  }
+
+  private Impairment logFault(FaultKind kind, Scope scope, long durationNanos) {
     long nowNanos = scheduler.getNowNanos();
     Impairment impairment =
         new Impairment(
@@ -91,6 +120,11 @@ public final class Faults {
         partitionHosts(List.of(host), otherHosts, durationNanos);
         yield new Scope(host);
       }
+      case PEER_ISOLATION -> {
+        partitionHosts(
+            List.of(host), otherHosts.stream().filter(Hosts::isBrokerHost).toList(), durationNanos);
+        yield new Scope(host);
+      }
       case PARTITION -> {
         List<String> side = Draws.drawSubset(random, otherHosts);
         List<String> rest = listHosts().stream().filter(other -> !side.contains(other)).toList();
@@ -111,7 +145,21 @@ public final class Faults {
         yield new Scope(host);
       }
       case CONNECTION_STALL -> stallConnection(host, durationNanos);
-      case SLOW_DISK, HUNG_DISK -> impairDisk(target, kind == FaultKind.HUNG_DISK, durationNanos);
+      case GRACEFUL_STOP -> impairHost(host, () -> stopGracefully(target, durationNanos));
+      case ROLLING_RESTART -> restartInTurn(durationNanos);
+      case SLOW_DISK, HUNG_DISK ->
+          impairHost(
+              host,
+              () -> diskFaults.delayWrites(target, kind == FaultKind.HUNG_DISK, durationNanos));
+      case FULL_DISK -> impairHost(host, () -> diskFaults.fillDisk(target, durationNanos));
+      case TORN_TAIL -> impairHost(host, () -> diskFaults.tearTail(target, durationNanos));
+      case FAILED_WRITE, FAILED_FSYNC ->
+          impairHost(
+              host,
+              () ->
+                  diskFaults.failOperation(target, kind == FaultKind.FAILED_FSYNC, durationNanos));
+      case EMPTY_DISK, OLD_DISK, BIT_FLIP, TRUNCATED_FILE, BROKER_LOSS ->
+          throw new IllegalArgumentException(kind + " destroys data");
       case CLOCK_STEP -> stepClock(target, durationNanos);
       case CLIENT_CRASH -> stopClient(Draws.drawElement(random, clients), durationNanos);
       case CLIENT_PAUSE -> {
@@ -134,18 +182,6 @@ public final class Faults {
         .toList();
   }
 
-  /** Runs {@code release} when this and all overlapping faults on {@code resource} have ended. */
-  private void holdResource(Object resource, long durationNanos, Runnable release) {
-    holdCounts.merge(resource, 1, Integer::sum);
-    scheduler.schedule(
-        durationNanos,
-        () -> {
-          if (holdCounts.merge(resource, -1, Integer::sum) == 0) {
-            release.run();
-          }
-        });
-  }
-
   private Scope stopBrokers(List<BrokerHost> brokers, boolean powerLost, long durationNanos) {
     for (BrokerHost broker : brokers) {
       if (powerLost) {
@@ -155,7 +191,7 @@ public final class Faults {
       }
       // Brokers that lost power together return one by one.
       long downNanos = brokers.size() == 1 ? durationNanos : random.nextLong(durationNanos + 1);
-      holdResource(broker, downNanos, broker::start);
+      holds.holdBroker(broker, downNanos);
     }
     return new Scope(brokers.stream().map(BrokerHost::getHost).toList(), List.of());
   }
@@ -166,14 +202,14 @@ public final class Faults {
     } else {
       client.getProcess().losePower();
     }
-    holdResource(client, durationNanos, client::restart);
+    holds.holdResource(client, durationNanos, client::restart);
     return new Scope(client.getHost());
   }
 
   private Scope pauseProcess(String host, @Nullable SimulatedProcess process, long durationNanos) {
     if (process != null) {
       process.pause();
-      holdResource(process, durationNanos, process::resume);
+      holds.holdResource(process, durationNanos, process::resume);
     }
     return new Scope(host);
   }
@@ -189,7 +225,7 @@ public final class Faults {
     for (String source : sources) {
       for (String destination : destinations) {
         network.blockLink(source, destination);
-        holdResource(
+        holds.holdResource(
             new Link(source, destination),
             durationNanos,
             () -> {
@@ -213,7 +249,7 @@ public final class Faults {
     }
     ConnectionInfo connection = Draws.drawElement(random, connections);
     stalledConnectionIds.add(connection.id());
-    holdResource(
+    holds.holdResource(
         connection,
         durationNanos,
         () -> {
@@ -223,21 +259,27 @@ public final class Faults {
     return new Scope(List.of(connection.clientHost()), List.of(connection.serverHost()));
   }
 
-  private Scope impairDisk(BrokerHost target, boolean hung, long durationNanos) {
-    SimulatedDisk disk = target.getDisk();
-    if (hung) {
-      disk.setHung(true);
-    } else {
-      disk.setSyncDelayNanos(Draws.drawNanos(random, 10, 1_500));
+  /** Sends SIGTERM, and SIGKILL if the process still runs when the broker is due to restart. */
+  private void stopGracefully(BrokerHost broker, long durationNanos) {
+    broker.stopGracefully();
+    scheduler.schedule(durationNanos, broker::crash);
+    holds.holdBroker(broker, durationNanos);
+  }
+
+  private Scope restartInTurn(long durationNanos) {
+    List<BrokerHost> brokers = List.copyOf(cluster.getBrokers());
+    long turnNanos = durationNanos / brokers.size();
+    for (int index = 0; index < brokers.size(); index++) {
+      BrokerHost broker = brokers.get(index);
+      long downNanos = (long) (turnNanos * random.nextDouble(0.3, 1));
+      scheduler.schedule(index * turnNanos, () -> stopGracefully(broker, downNanos));
     }
-    holdResource(
-        disk,
-        durationNanos,
-        () -> {
-          disk.setHung(false);
-          disk.setSyncDelayNanos(cluster.getSyncDelayNanos());
-        });
-    return new Scope(target.getHost());
+    return new Scope(brokers.stream().map(BrokerHost::getHost).toList(), List.of());
+  }
+
+  private static Scope impairHost(String host, Runnable fault) {
+    fault.run();
+    return new Scope(host);
   }
 
   private Scope stepClock(BrokerHost target, long durationNanos) {

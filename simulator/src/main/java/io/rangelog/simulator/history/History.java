@@ -1,7 +1,9 @@
 package io.rangelog.simulator.history;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The complete client-side history of one run. Times are virtual nanoseconds. */
 public final class History {
@@ -11,6 +13,8 @@ public final class History {
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
+
+  private final Set<String> deletedTopicNames = new HashSet<>();
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
   public SentRecord createRecord(Topic topic, String producerName, String key, int valueBytes) {
@@ -27,6 +31,27 @@ public final class History {
 
   public void addImpairment(Impairment impairment) {
     impairments.add(impairment);
+  }
+
+  /** Moves the end of a logged fault to {@code endNanos}, and returns the new log entry. */
+  public Impairment extendImpairment(Impairment impairment, long endNanos) {
+    Impairment extended =
+        new Impairment(
+            impairment.description(),
+            impairment.hosts(),
+            impairment.peerHosts(),
+            impairment.startNanos(),
+            Math.max(endNanos, impairment.endNanos()));
+    impairments.set(impairments.indexOf(impairment), extended);
+    return extended;
+  }
+
+  public void addDeletionRequest(String topicName) {
+    deletedTopicNames.add(topicName);
+  }
+
+  public boolean hasDeletionRequest(String topicName) {
+    return deletedTopicNames.contains(topicName);
   }
 
   /** Returns the record whose value starts at {@code offset}. */

@@ -30,7 +30,16 @@ public interface ClusterListener {
   /** A restarted broker found less of a stream than it had been told was durable. */
   default void onDurableSuffixLost(int brokerId, StreamModel stream, long recoveredPosition) {}
 
+  /** A restarted broker found a stream that may lack blocks. */
+  default void onDamagedRecovery(int brokerId) {}
+
+  /** A broker is about to overwrite damaged blocks. */
+  default void onBlockRepair(int brokerId) {}
+
   default void onTopicChange(TopicView topic) {}
+
+  /** Metadata no longer lists the topic. Its streams are removed without further events. */
+  default void onTopicDeletion(TopicView topic) {}
 
   /** Metadata changed the tiles or the end of a stream, which had {@code previous} before. */
   default void onStreamChange(StreamModel stream, TopicView.Stream previous) {}

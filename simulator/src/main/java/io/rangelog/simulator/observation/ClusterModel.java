@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Property;
@@ -13,6 +14,7 @@ import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,9 @@ public final class ClusterModel {
   private final Map<Long, TopicView> topics = new LinkedHashMap<>();
   private final Map<Long, StreamModel> streams = new LinkedHashMap<>();
   private final Map<SentRecord, List<Occurrence>> occurrences = new HashMap<>();
+
+  private final Map<Long, TopicView> deletedTopics = new HashMap<>();
+  private final Set<Integer> damagedBrokerIds = new HashSet<>();
 
   public ClusterModel(History history, LongSupplier clock) {
     this.history = history;
@@ -62,7 +67,9 @@ public final class ClusterModel {
   }
 
   public TopicView getTopic(long topicId) {
-    return Objects.requireNonNull(topics.get(topicId), "topic is not in committed metadata");
+    return Objects.requireNonNull(
+        topics.getOrDefault(topicId, deletedTopics.get(topicId)),
+        "topic is not in committed metadata");
   }
 
   public Collection<StreamModel> getStreams() {
@@ -123,6 +130,20 @@ public final class ClusterModel {
     publish(listener -> listener.onTopicChange(topic));
   }
 
+  /** Takes all topics of {@code shard} after its newest committed command. */
+  public void updateShard(int shard, List<TopicView> shardTopics) {
+    for (TopicView topic : List.copyOf(topics.values())) {
+      if (ShardIds.getShard(topic.streams().getFirst().streamId()) == shard
+          && shardTopics.stream().noneMatch(other -> other.topicId() == topic.topicId())) {
+        topics.remove(topic.topicId());
+        deletedTopics.put(topic.topicId(), topic);
+        findStreams(topic.topicId()).forEach(StreamModel::markRemoved);
+        publish(listener -> listener.onTopicDeletion(topic));
+      }
+    }
+    shardTopics.forEach(this::updateTopic);
+  }
+
   public void recordCommand(int coordinatorId, int targetBrokerId, StreamCommand command) {
     if (command.hasFence()) {
       getStream(command.getStream().getStreamId()).markFenced(getNowNanos());
@@ -161,10 +182,16 @@ public final class ClusterModel {
   }
 
   public void recordDelete(int brokerId, long streamId) {
+    // One command can create a stream and delete its topic. No broker has a block of that stream.
+    if (!streams.containsKey(streamId) && !deletedTopics.isEmpty()) {
+      return;
+    }
     StreamModel stream = getStream(streamId);
     publish(listener -> listener.onDelete(brokerId, stream));
-    stream.getCopy(brokerId).appendedPosition = 0;
-    stream.getCopy(brokerId).durablePosition = 0;
+    StreamModel.Copy copy = stream.getCopy(brokerId);
+    copy.deletedPosition = Math.max(copy.deletedPosition, copy.appendedPosition);
+    copy.appendedPosition = 0;
+    copy.durablePosition = 0;
   }
 
   /** An injected fault may have destroyed any of the broker's copies. The broker is down. */
@@ -177,8 +204,23 @@ public final class ClusterModel {
     }
   }
 
+  /** Sets whether injected damage may make a restart of the broker find less than it synced. */
+  public void setDiskDamaged(int brokerId, boolean damaged) {
+    if (damaged) {
+      damagedBrokerIds.add(brokerId);
+    } else {
+      damagedBrokerIds.remove(brokerId);
+    }
+  }
+
   /** Takes what a restarted broker found on its disk. */
   public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
+    if (damagedBrokerIds.contains(brokerId)) {
+      recordDiskLoss(brokerId);
+    }
+    if (recoveredStreams.stream().anyMatch(RecoveredStream::damaged)) {
+      publish(listener -> listener.onDamagedRecovery(brokerId));
+    }
     Map<Long, Long> positions =
         recoveredStreams.stream()
             .collect(Collectors.toMap(RecoveredStream::streamId, RecoveredStream::lastPosition));

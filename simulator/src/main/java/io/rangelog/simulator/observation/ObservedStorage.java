@@ -129,6 +129,7 @@ public final class ObservedStorage implements Storage {
   @Override
   public void overwriteBlocks(
       long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+    model.publish(listener -> listener.onBlockRepair(brokerId));
     delegate.overwriteBlocks(streamId, start, blocks, onDurable);
   }
 

@@ -26,7 +26,16 @@ public enum ProtocolStep {
   LEADER_SUSPECTED_REPORT(false),
   UNKNOWN_REPORT(false),
   INCOMPLETE_REPORT(false),
-  REPLICAS_REPAIRED(false),
+  REPLICAS_REPAIRED(true),
+  /** A closed stream lists the same brokers as before, one of them with a new disk ID. */
+  REPLICA_DISK_REPLACED(false),
+  /** A broker started with another disk ID than its previous process had. */
+  NEW_DISK_ID(false),
+  /** A running broker changed its disk ID, because its disk was rolled back or retired (I8). */
+  OLD_DISK_DETECTED(false),
+  DAMAGED_STREAM_RECOVERED(false),
+  BLOCK_REPAIR(false),
+  TOPIC_DELETED(false),
   /** A closed stream has a block above its end, which therefore does not count. */
   BLOCK_ABOVE_CLOSED_END(false),
   /** Recovery sealed a segment at its start, above the stream's recovered end. */

@@ -55,7 +55,7 @@ public final class ShardObserver {
       R result = delegate.apply(command);
       if (appliedCount == committedCommands.size()) {
         committedCommands.add(command.clone());
-        topics.get().forEach(model::updateTopic);
+        model.updateShard(shard, topics.get());
       } else if (!Arrays.equals(committedCommands.get(appliedCount), command)) {
         throw new Violation(
             Property.REPLICA_AGREEMENT,

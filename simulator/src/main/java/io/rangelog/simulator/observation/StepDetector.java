@@ -11,6 +11,7 @@ import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Locations;
@@ -35,6 +36,8 @@ public final class StepDetector implements ClusterListener, FrameObserver {
   private final ClusterModel model;
   private final Listener listener;
   private final Map<Integer, Integer> coordinatorIdsByShard = new HashMap<>();
+
+  private final Map<Integer, BrokerIdentity> identitiesByBrokerId = new HashMap<>();
 
   public StepDetector(ClusterModel model, Listener listener) {
     this.model = model;
@@ -61,6 +64,8 @@ public final class StepDetector implements ClusterListener, FrameObserver {
     TopicView.Stream current = stream.getMetadata();
     if (!current.brokerIds().equals(previous.brokerIds())) {
       reportStep(ProtocolStep.REPLICAS_REPAIRED, stream);
+    } else if (!current.replicas().equals(previous.replicas())) {
+      reportStep(ProtocolStep.REPLICA_DISK_REPLACED, stream);
     } else if (current.endPosition() == previous.endPosition()) {
       reportStep(ProtocolStep.SEAL_APPLIED, stream);
     }
@@ -79,6 +84,21 @@ public final class StepDetector implements ClusterListener, FrameObserver {
   @Override
   public void onStreamRemoval(StreamModel stream) {
     reportStep(ProtocolStep.STREAM_REMOVED, stream);
+  }
+
+  @Override
+  public void onTopicDeletion(TopicView topic) {
+    listener.onStep(ProtocolStep.TOPIC_DELETED, topic.streams().getLast().brokerIds());
+  }
+
+  @Override
+  public void onDamagedRecovery(int brokerId) {
+    listener.onStep(ProtocolStep.DAMAGED_STREAM_RECOVERED, List.of(brokerId));
+  }
+
+  @Override
+  public void onBlockRepair(int brokerId) {
+    listener.onStep(ProtocolStep.BLOCK_REPAIR, List.of(brokerId));
   }
 
   @Override
@@ -148,13 +168,16 @@ public final class StepDetector implements ClusterListener, FrameObserver {
                   ? ProtocolStep.OWNERSHIP_REDIRECT
                   : ProtocolStep.REPLICA_REDIRECT,
               frame);
-      case PEER_CONTROL -> detectRaftSteps(frame);
+      case PEER_CONTROL -> detectControlSteps(frame);
       default -> {}
     }
   }
 
-  private void detectRaftSteps(Frame frame) {
+  private void detectControlSteps(Frame frame) {
     PeerFrame peerFrame = Messages.parse(PeerFrame.parser(), frame.payload());
+    if (peerFrame.hasSender()) {
+      detectDiskChange(peerFrame.getSender().getIdentity());
+    }
     if (!peerFrame.hasRaft()) {
       return;
     }
@@ -167,6 +190,17 @@ public final class StepDetector implements ClusterListener, FrameObserver {
     } else if (message.getAppendRequest().getEntriesList().stream()
         .anyMatch(LogEntry::hasMembership)) {
       reportStep(ProtocolStep.RAFT_MEMBERSHIP_CHANGE, frame);
+    }
+  }
+
+  private void detectDiskChange(BrokerIdentity identity) {
+    BrokerIdentity previous = identitiesByBrokerId.put(identity.getBrokerId(), identity);
+    if (previous != null && previous.getDiskId() != identity.getDiskId()) {
+      listener.onStep(
+          previous.getIncarnation() == identity.getIncarnation()
+              ? ProtocolStep.OLD_DISK_DETECTED
+              : ProtocolStep.NEW_DISK_ID,
+          List.of(identity.getBrokerId()));
     }
   }
 

@@ -20,6 +20,9 @@ public final class StreamModel {
     long durablePosition;
     long maxDurablePosition;
 
+    /** The appended position when the broker deleted the copy. */
+    long deletedPosition;
+
     /** The durable position at the time of an injected disk loss. */
     long lostPosition;
   }
@@ -95,7 +98,7 @@ public final class StreamModel {
   /** Returns the highest position that the broker holds, or held before it deleted its copy. */
   public long getMaxAppendedPosition(int brokerId) {
     Copy copy = getCopy(brokerId);
-    return Math.max(copy.appendedPosition, copy.maxDurablePosition);
+    return Math.max(copy.appendedPosition, Math.max(copy.deletedPosition, copy.maxDurablePosition));
   }
 
   public long getDurablePosition(int brokerId) {

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.protocol.HashInterval;
 import java.util.List;
 
@@ -22,5 +23,9 @@ public record TopicView(
    * @param endPosition {@link Tile#OPEN_END} until the stream is closed
    */
   public record Stream(
-      long streamId, List<Integer> brokerIds, long endPosition, List<Tile> tiles) {}
+      long streamId, List<ReplicaId> replicas, long endPosition, List<Tile> tiles) {
+    public List<Integer> brokerIds() {
+      return ReplicaId.getBrokerIds(replicas);
+    }
+  }
 }

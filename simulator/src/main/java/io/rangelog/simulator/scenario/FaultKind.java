@@ -11,6 +11,8 @@ public enum FaultKind {
   PAUSE,
   /** Cuts one broker off from all hosts. */
   ISOLATION,
+  /** Cuts one broker off from the other brokers, while clients still reach it. */
+  PEER_ISOLATION,
   /** Cuts a group of hosts off from the rest. */
   PARTITION,
   /** Blocks the links of one broker to some hosts, in one direction. */
@@ -22,7 +24,34 @@ public enum FaultKind {
   CONNECTION_STALL,
   SLOW_DISK,
   HUNG_DISK,
+  FULL_DISK,
+  /** A power loss during a slow fsync. */
+  TORN_TAIL,
+  FAILED_WRITE,
+  FAILED_FSYNC,
+  EMPTY_DISK,
+  /** Returns a disk to a backup that is between a millisecond and the whole run old. */
+  OLD_DISK,
+  BIT_FLIP,
+  /** Cuts off synced bytes of one file. */
+  TRUNCATED_FILE,
+  /** A broker that never returns. */
+  BROKER_LOSS,
+  GRACEFUL_STOP,
+  ROLLING_RESTART,
   CLOCK_STEP,
   CLIENT_CRASH,
-  CLIENT_PAUSE
+  CLIENT_PAUSE;
+
+  /** Returns whether the fault can take synced data away from a broker. */
+  public boolean destroysData() {
+    return switch (this) {
+      case EMPTY_DISK, OLD_DISK, BIT_FLIP, TRUNCATED_FILE, BROKER_LOSS -> true;
+      default -> false;
+    };
+  }
+
+  public boolean impairsBrokers() {
+    return this != CLOCK_STEP && this != CLIENT_CRASH && this != CLIENT_PAUSE;
+  }
 }

@@ -4,6 +4,7 @@ import io.rangelog.simulator.history.History;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Which faults a run injects, and how densely. Each run enables only some kinds, because one kind
@@ -34,12 +35,25 @@ public record FaultPlan(
       return NONE;
     }
     return new FaultPlan(
-        Draws.drawSubset(random, List.of(FaultKind.values())),
+        drawKinds(random),
         Draws.drawNanos(random, 500, 15_000),
         Draws.drawElement(random, List.of(1L, 5L, 20L, 60L)) * TimeUnit.SECONDS.toNanos(1),
         Draws.drawChance(random, 0.15),
         Draws.drawElement(random, List.of(0.0, 0.5, 0.9)),
         Draws.drawChance(random, 0.1),
         Draws.drawChance(random, 0.2) ? Draws.drawNanos(random, 10_000, 60_000) : History.NEVER);
+  }
+
+  /** Data loss needs quiet periods, which a subset of all kinds rarely leaves. */
+  private static List<FaultKind> drawKinds(RandomGenerator random) {
+    List<FaultKind> kinds = List.of(FaultKind.values());
+    if (Draws.drawChance(random, 0.7)) {
+      return Draws.drawSubset(random, kinds);
+    }
+    return Stream.concat(
+            Draws.drawSubset(random, kinds.stream().filter(FaultKind::destroysData).toList())
+                .stream(),
+            Stream.generate(() -> Draws.drawElement(random, kinds)).limit(random.nextInt(4)))
+        .toList();
   }
 }

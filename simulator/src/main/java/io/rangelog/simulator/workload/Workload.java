@@ -37,6 +37,7 @@ public final class Workload {
   private final ClientHost probeHost;
   private final List<ClientHost> clientHosts = new ArrayList<>();
   private final List<Operator> operators = new ArrayList<>();
+  private final List<TopicRecreator> recreators = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
   private final Map<ProbeWriter, Reader> probes = new LinkedHashMap<>();
@@ -56,6 +57,10 @@ public final class Workload {
     for (TopicPlan plan : scenario.topics()) {
       operators.add(new Operator(random, plan, () -> startApplications(plan)));
       probeHost.addApplication(operators.getLast());
+    }
+    if (Draws.drawChance(random, 0.2)) {
+      recreators.add(new TopicRecreator(random, history));
+      probeHost.addApplication(recreators.getLast());
     }
   }
 
@@ -85,6 +90,7 @@ public final class Workload {
   /** Starts no more sends, forced operations, restarts or lag. */
   public void stop() {
     operators.forEach(Operator::stop);
+    recreators.forEach(TopicRecreator::stop);
     stopWriters();
     readers.forEach(Reader::beginDraining);
   }
@@ -92,6 +98,9 @@ public final class Workload {
   public List<String> findPendingCalls() {
     List<String> callers = new ArrayList<>();
     operators.stream().filter(Operator::isCalling).forEach(each -> callers.add(each.toString()));
+    recreators.stream()
+        .filter(TopicRecreator::isBusy)
+        .forEach(each -> callers.add(each.toString()));
     writers.stream().filter(Writer::hasPendingSends).forEach(_ -> callers.add("writer"));
     readers.stream()
         .filter(each -> !each.isStarted())

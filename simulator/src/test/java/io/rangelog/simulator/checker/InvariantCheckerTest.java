@@ -2,6 +2,7 @@ package io.rangelog.simulator.checker;
 
 import static io.rangelog.simulator.checker.Violations.assertViolation;
 
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.HashInterval;
@@ -48,7 +49,10 @@ class InvariantCheckerTest {
 
   private static TopicView.Stream createStream(long id, long start, long end, long closedEnd) {
     return new TopicView.Stream(
-        id, BROKER_IDS, closedEnd, List.of(new Tile(id, HashInterval.ALL, start, end)));
+        id,
+        BROKER_IDS.stream().map(brokerId -> new ReplicaId(brokerId, 1)).toList(),
+        closedEnd,
+        List.of(new Tile(id, HashInterval.ALL, start, end)));
   }
 
   private void commitStreams(TopicView.Stream... streams) {

@@ -12,11 +12,13 @@ import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.storage.Storage;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
@@ -120,6 +122,12 @@ public final class RaftGroups {
 
   public void onBrokersChanged() {
     groups.values().forEach(RaftGroup::onBrokersChanged);
+  }
+
+  public SortedMap<Integer, RaftStatus> getStatuses() {
+    SortedMap<Integer, RaftStatus> statuses = new TreeMap<>();
+    groups.forEach((group, member) -> statuses.put(group, member.getNode().getStatus()));
+    return statuses;
   }
 
   public void reconcile() {

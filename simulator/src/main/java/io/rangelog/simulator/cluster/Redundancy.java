@@ -1,0 +1,126 @@
+package io.rangelog.simulator.cluster;
+
+import io.rangelog.broker.cluster.MemberStatus;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.StreamModel;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compares the copies of streams and Raft logs with what a cluster without faults must have. */
+public final class Redundancy {
+  private static final int REPLICATION_FACTOR = 3;
+
+  private final SimulatedCluster cluster;
+  private final ClusterModel model;
+  private final int shardCount;
+
+  public Redundancy(SimulatedCluster cluster, ClusterModel model, int shardCount) {
+    this.cluster = cluster;
+    this.model = model;
+    this.shardCount = shardCount;
+  }
+
+  /** Describes each broker that does not serve, and each stream or group that lacks a copy. */
+  public List<String> findMissingCopies() {
+    List<String> deficits = new ArrayList<>();
+    Map<ReplicaId, MemberStatus> members = findServingMembers(deficits);
+    int expectedCount = Math.min(REPLICATION_FACTOR, cluster.getBrokers().size());
+    for (int group = ClusterView.ROOT_GROUP; group < shardCount; group++) {
+      List<ReplicaId> voters = findVoters(members, group);
+      long servingCount = voters.stream().filter(members::containsKey).count();
+      // A group of five keeps one lost voter that nobody can replace: four tolerate no more faults.
+      boolean isIrreplaceable = servingCount == members.size() && servingCount > expectedCount;
+      if (servingCount < expectedCount || (servingCount < voters.size() && !isIrreplaceable)) {
+        deficits.add("group " + group + " has the settled voters " + voters);
+      }
+    }
+    for (StreamModel stream : listRetainedStreams()) {
+      List<ReplicaId> replicas = stream.getMetadata().replicas();
+      if (replicas.size() != expectedCount
+          || !members.keySet().containsAll(replicas)
+          || (stream.isClosed() && stream.countCompleteReplicas() < expectedCount)) {
+        deficits.add(stream + (stream.isClosed() ? " (closed)" : " (open)") + " lacks a copy");
+      }
+    }
+    return deficits;
+  }
+
+  /** Describes each stream or group with two copies in one rack while another rack has none. */
+  public List<String> findRackDeficits() {
+    List<String> deficits = new ArrayList<>();
+    Map<ReplicaId, MemberStatus> members = findServingMembers(deficits);
+    long rackCount = countRacks(members.keySet());
+    for (int group = ClusterView.ROOT_GROUP; group < shardCount; group++) {
+      List<ReplicaId> voters = findVoters(members, group);
+      if (countRacks(voters.stream().filter(members::containsKey).toList())
+          < Math.min(voters.size(), rackCount)) {
+        deficits.add("group " + group + " on " + voters + " leaves a rack unused");
+      }
+    }
+    for (StreamModel stream : listRetainedStreams()) {
+      if (countRacks(stream.getMetadata().replicas()) < Math.min(REPLICATION_FACTOR, rackCount)) {
+        deficits.add(
+            stream + (stream.isClosed() ? " (closed)" : " (open)") + " leaves a rack unused");
+      }
+    }
+    return deficits;
+  }
+
+  /** Returns the streams that metadata lists on the broker. */
+  public List<StreamModel> findStreams(int brokerId) {
+    return listRetainedStreams().stream()
+        .filter(stream -> stream.getMetadata().brokerIds().contains(brokerId))
+        .toList();
+  }
+
+  private List<StreamModel> listRetainedStreams() {
+    return model.getStreams().stream().filter(stream -> !stream.isRemoved()).toList();
+  }
+
+  private Map<ReplicaId, MemberStatus> findServingMembers(List<String> deficits) {
+    Map<ReplicaId, MemberStatus> members = new LinkedHashMap<>();
+    for (BrokerHost broker : cluster.getBrokers()) {
+      MemberStatus status = broker.getMemberStatus();
+      if (status != null && status.serving()) {
+        members.put(new ReplicaId(broker.getBrokerId(), status.diskId()), status);
+      } else if (!broker.isDestroyed()) {
+        deficits.add("broker " + broker.getBrokerId() + " does not serve");
+      }
+    }
+    return members;
+  }
+
+  /** Returns the voters in the group's highest term, or none during an election or a change. */
+  private static List<ReplicaId> findVoters(Map<ReplicaId, MemberStatus> members, int group) {
+    RaftStatus newest = null;
+    for (Map.Entry<ReplicaId, MemberStatus> member : members.entrySet()) {
+      RaftStatus status = member.getValue().raftStatusesByGroup().get(group);
+      if (status != null
+          && new MemberId(member.getKey().brokerId(), member.getKey().diskId())
+              .equals(status.leader())
+          && (newest == null || status.term() > newest.term())) {
+        newest = status;
+      }
+    }
+    if (newest == null || newest.changeInProgress()) {
+      return List.of();
+    }
+    return newest.membership().voters().stream()
+        .map(voter -> new ReplicaId(voter.brokerId(), voter.diskId()))
+        .toList();
+  }
+
+  private long countRacks(Collection<ReplicaId> replicas) {
+    return replicas.stream()
+        .map(replica -> cluster.getBroker(replica.brokerId()).getRack())
+        .distinct()
+        .count();
+  }
+}

@@ -1,0 +1,8 @@
+package io.rangelog.simulator.cluster;
+
+import io.rangelog.broker.Broker;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.Storage;
+
+/** The parts of one broker process that the simulator inspects. */
+public record RunningBroker(Broker broker, Storage storage, EventLoop dataLoop) {}

@@ -1,0 +1,56 @@
+package io.rangelog.simulator.fault;
+
+import io.rangelog.simulator.cluster.RunningBroker;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.Verification;
+import java.util.List;
+
+/** Reads every block that metadata lists on one broker process, to see whether damage remains. */
+final class CopyAudit {
+  private final int brokerId;
+  private final RunningBroker broker;
+  private int remainingStreamCount;
+  private boolean damageFound;
+
+  CopyAudit(int brokerId, RunningBroker broker, List<StreamModel> streams) {
+    this.brokerId = brokerId;
+    this.broker = broker;
+    this.remainingStreamCount = streams.size();
+    broker
+        .dataLoop()
+        .execute(() -> streams.forEach(stream -> verifyStream(stream, BlockBoundary.START)));
+  }
+
+  boolean isRunningOn(RunningBroker current) {
+    return broker.equals(current) && remainingStreamCount > 0;
+  }
+
+  boolean isClean() {
+    return remainingStreamCount == 0 && !damageFound;
+  }
+
+  private void verifyStream(StreamModel stream, BlockBoundary start) {
+    if (stream.getDurablePosition(brokerId) == 0) {
+      remainingStreamCount--;
+      return;
+    }
+    broker
+        .storage()
+        .verify(
+            stream.getStreamId(),
+            start,
+            result -> {
+              // Blocks above a closed end are never read, and never repaired.
+              if (result.next() == Verification.Next.NOTHING
+                  || result.end().position() >= stream.getEndPosition()) {
+                remainingStreamCount--;
+              } else if (result.next() == Verification.Next.DAMAGED_BLOCK) {
+                damageFound = true;
+                remainingStreamCount--;
+              } else {
+                verifyStream(stream, result.end());
+              }
+            });
+  }
+}
