@@ -46,6 +46,7 @@ final class RecoveryDriver {
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
     long sentNanos;
     long copyPosition;
+    boolean leadershipConfirmed;
     boolean proposed;
 
     Recovery(OpenStream stream, long startNanos) {
@@ -84,7 +85,9 @@ final class RecoveryDriver {
     }
     Recovery recovery = new Recovery(stream, services.getElapsedNanos());
     recoveries.put(stream.getStreamId(), recovery);
-    sendCommands(recovery);
+    // A coordinator that is cut off sees every leader as dead. Its fences would stop healthy
+    // streams that it cannot close.
+    services.proposer().confirmLeadership(() -> onLeadershipConfirmed(recovery));
     pollTimer.ensureScheduled();
     // Their ranges are healthy, and must not wait for a recovery that may lack a majority.
     for (PendingOperation operation : stream.getOperations()) {
@@ -115,6 +118,13 @@ final class RecoveryDriver {
 
   void onStreamEnded(long streamId) {
     recoveries.remove(streamId);
+  }
+
+  private void onLeadershipConfirmed(Recovery recovery) {
+    recovery.leadershipConfirmed = true;
+    if (isRecovering(recovery.stream) && !recovery.proposed) {
+      sendCommands(recovery);
+    }
   }
 
   private void advance(Recovery recovery) {
@@ -208,6 +218,9 @@ final class RecoveryDriver {
   }
 
   private void sendCommands(Recovery recovery) {
+    if (!recovery.leadershipConfirmed) {
+      return;
+    }
     recovery.sentNanos = services.getElapsedNanos();
     for (int brokerId : recovery.stream.getBrokerIds()) {
       Reply reply = recovery.repliesByBrokerId.get(brokerId);

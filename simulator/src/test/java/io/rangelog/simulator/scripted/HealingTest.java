@@ -48,6 +48,25 @@ class HealingTest {
   }
 
   @SeededTest
+  void coordinatorThatReceivesNothingFencesNoStream(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(6).start();
+    int coordinatorId = run.getCoordinatorId();
+    StreamModel stream = run.handOff(Keys.UPPER, run.selectReplicas(1));
+    TestProducer producer = run.startProducer("producer");
+    producer.startTraffic(Keys.ALL, Duration.ofMillis(200));
+
+    FrameRules.Rule cut = run.getFrameRules().hold(Frames.isTo(coordinatorId));
+    run.runFor(Duration.ofSeconds(3));
+    cut.release();
+    run.runFor(Duration.ofSeconds(1));
+
+    assertThat(run.getCoordinatorId()).isNotEqualTo(coordinatorId);
+    assertThat(stream.isClosed()).isFalse();
+    producer.stopTraffic();
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @SeededTest
   void rackSpreadReturnsWithTheRack(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
     StreamModel oldStream = run.getOwner(Keys.UPPER);
