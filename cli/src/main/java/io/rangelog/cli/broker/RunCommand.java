@@ -60,7 +60,7 @@ final class RunCommand implements Callable<Integer> {
               config.cluster().listenAddress(),
               ProcessHandle.current().pid(),
               options.getDataDirectory());
-      try (SignalHook _ = new SignalHook(() -> drainBroker(broker))) {
+      try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime))) {
         new CountDownLatch(1).await();
       }
     }
@@ -68,7 +68,7 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /** Only spares clients a failover: the process is safe to end at any point. */
-  private static void drainBroker(Broker broker) {
+  private static void drainBroker(Broker broker, NettyRuntime runtime) {
     Logger logger = LoggerFactory.getLogger(RunCommand.class);
     logger.info("Draining after a signal");
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -78,6 +78,9 @@ final class RunCommand implements Callable<Integer> {
     } else {
       logger.warn("Stopping, although not drained after {} s", DRAIN_TIMEOUT_SECONDS);
     }
+    // An exiting JVM runs no Java code, but waits up to 300 ms for threads in native calls before
+    // its sockets close. Subscribers would wait that long before moving to another replica.
+    runtime.close();
   }
 
   /** Halts without shutdown hooks: after a violated invariant, no further code may act. */
