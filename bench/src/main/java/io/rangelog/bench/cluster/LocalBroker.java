@@ -29,6 +29,9 @@ public final class LocalBroker {
   private Duration endedProcessesCpuTime = Duration.ZERO;
   private long peakResidentBytes;
 
+  /** Lets {@link #hasExitedUnexpectedly} answer while {@link #stop} holds the lock. */
+  private volatile boolean isStopping;
+
   /** Prepares each start of a broker, with {@link BrokerLauncher#prepareJvm}. */
   public interface ProcessFactory {
     ProcessBuilder prepareProcess() throws IOException;
@@ -99,9 +102,14 @@ public final class LocalBroker {
       recordFinalUsage(process.get());
       // A paused process would not handle SIGTERM.
       resume();
-      process.get().destroy();
-      if (!waitUntilExited(process.get())) {
-        killProcess(process.get());
+      isStopping = true;
+      try {
+        process.get().destroy();
+        if (!waitUntilExited(process.get())) {
+          killProcess(process.get());
+        }
+      } finally {
+        isStopping = false;
       }
     }
     Files.deleteIfExists(getPidFile());
@@ -140,8 +148,13 @@ public final class LocalBroker {
   }
 
   /** Returns true if the process ended other than through {@link #kill} or {@link #stop}. */
-  public synchronized boolean hasExitedUnexpectedly() throws IOException {
-    return Files.exists(getPidFile()) && !isRunning();
+  public boolean hasExitedUnexpectedly() throws IOException {
+    if (isStopping) {
+      return false;
+    }
+    synchronized (this) {
+      return Files.exists(getPidFile()) && !isRunning();
+    }
   }
 
   private Path getPidFile() {
