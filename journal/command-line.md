@@ -1,6 +1,6 @@
 # The command line
 
-All times are from a 32-core AMD EPYC machine that other builds kept at a load average of 18 to 52.
+All times are from a 32-core AMD EPYC machine that other builds kept at a load average of 18 to 63.
 
 ## Sequences of input lines
 
@@ -32,7 +32,8 @@ cost is that a long outage of one range slows the lines of the other ranges too.
 
 A profile had shown the pool and the check at about 10% of the samples, but the CPU time did not
 fall, so the change was dropped. The runs were not alternated. The reading thread had 57% of the
-samples and the client's I/O thread 43%.
+samples and the client's I/O thread 43%. The same `produce` code later took 6.0, 6.3 and 6.5 s, after
+changes elsewhere that included ZGC and a warm-up on the brokers; the cause was not isolated.
 
 ## Start-up time
 
