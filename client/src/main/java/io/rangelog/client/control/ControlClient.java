@@ -148,6 +148,7 @@ public final class ControlClient {
               () -> {
                 silentAttemptCount++;
                 lastError = "no response from " + attemptLink.address;
+                context.brokers().markSuspected(attemptLink.address);
                 attemptLink.retire();
                 startAttempt();
               });
