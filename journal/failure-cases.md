@@ -27,12 +27,14 @@ No script found a lost, repeated or reordered record. All faults concern healing
 | A slow disk without streams would look healthy (found by reading) | The write delay sampled only waiting writes, and an idle broker writes once a second | It also counts the duration of the latest commit | Stays slow while idle |
 | With one slow disk, p99 was over 1.5 x normal in 29 of 30 seeds, up to 2.5 x | Commits wait for both other disks, and replacement waited the 5 s meant for a dead broker | A slow member is replaced at the second evaluation | 1 of 90 seeds over (1.8 x); none in the next two runs of 90 |
 | Repair had not begun 90 s after a rack loss, in 3 of 90 seeds | Each coordinator counted the 60 s from its own start, and member replacement changes the coordinator at 60 s | It takes the broker's own count of the downtime | 60 s |
-| 1.8 s after a silent rack loss, in 4 of 90 seeds | The client sent its lookup to the broker that it had just found silent, then to another dead one, for 500 ms each | A new suspicion replaces the control link, and a handshake gets 200 ms | 1.53 s, once in 90 |
+| 1.8 s after a silent rack loss, in 4 of 90 seeds | The client sent its lookup to the broker that it had just found silent, then to another dead one, for 500 ms each | A new suspicion replaces the control link, and a handshake gets 200 ms | 1.33 s |
 | 1.9 to 2.0 s when one follower was dead and the other could not hear the leader | Recovery needed two suspicions, or 1 s of stall and 900 ms more | One suspicion and the leader's report of no quorum suffice | 0.96 s |
 | An open marker waited 30 s when the only live follower's connection stalled one way | The follower kept sending heartbeats, and did not know the stream, so neither end suspected the other | A follower that hears nothing sends none, so the leader redials | Under 5 s |
 
 The client's first fix replaced the link only if its own broker was suspected. With nine brokers,
-3 of 90 seeds still took up to 1.7 s, because the link led to another broker of the lost rack.
+3 of 90 seeds still took up to 1.7 s, because the link led to another broker of the lost rack. Then one
+seed took 1.53 s, because a broker that had left a request unanswered could be picked again. It is
+now suspected too.
 
 ## Still open
 
