@@ -105,7 +105,10 @@ public final class HistoryChecker {
       return;
     }
     record.refusedCount += outcome == Outcome.NOT_STORED ? 1 : 0;
-    if (!sender.shortTimeout() || !event.error().startsWith("TIMEOUT")) {
+    if (event.error().startsWith("STALE_SEQUENCE")) {
+      timeline.addError(event.invokedNanos(), event.timeNanos(), event.error());
+      violations.add(Kind.STALE_SEQUENCE, record, event);
+    } else if (!sender.shortTimeout() || !event.error().startsWith("TIMEOUT")) {
       checkError(event.invokedNanos(), event.timeNanos(), event.error(), record);
     }
   }

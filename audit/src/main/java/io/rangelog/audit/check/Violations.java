@@ -24,6 +24,7 @@ public final class Violations {
     WRONG_SLICE,
     END_TOO_EARLY,
     END_TOO_LATE,
+    STALE_SEQUENCE,
     UNEXPECTED_ERROR,
     INCOMPLETE
   }

@@ -101,6 +101,12 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRepeatRefusedAsStale() throws IOException {
+    addSend(2, 70, 80, UNKNOWN, "STALE_SEQUENCE: test");
+    assertViolations(Kind.STALE_SEQUENCE);
+  }
+
+  @Test
   void detectsStoredRecordThatWasRefused() throws IOException {
     storedRecords = createPolls(0, 1, 2, 4);
     assertViolations(Kind.STORED_AFTER_REFUSAL);
