@@ -106,7 +106,7 @@ final class DataNode {
   void onCommand(StreamCommand command) {
     StreamDescriptor stream = command.getStream();
     if (command.hasDelete()) {
-      replicas.delete(stream.getStreamId());
+      replicas.delete(stream.getStreamId(), command.getDelete());
       return;
     }
     StreamReplica replica =

@@ -203,6 +203,21 @@ abstract class DataPlaneFixture {
       }
     }
 
+    void closeEmpty(TestDataNode node, long replicaListVersion) {
+      node.sendCommand(
+          StreamCommand.newBuilder()
+              .setStream(descriptor.toBuilder().setReplicaListVersion(replicaListVersion))
+              .setClose(
+                  StreamCommand.Close.newBuilder().setClosure(StreamClosure.getDefaultInstance())));
+    }
+
+    void deleteRedundantCopy(TestDataNode node, long replicaListVersion) {
+      node.sendCommand(
+          createCommand()
+              .setDelete(
+                  StreamCommand.Delete.newBuilder().setReplicaListVersion(replicaListVersion)));
+    }
+
     void delete(TestDataNode node) {
       node.sendCommand(createCommand().setDelete(StreamCommand.Delete.getDefaultInstance()));
     }

@@ -196,6 +196,26 @@ class ReplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void copyThatIsListedAgainIgnoresAnEarlierDelete() {
+    TestStream closed = new TestStream(d, e, f);
+    closed.closeEmpty(e, 3);
+    closed.closeEmpty(e, 1);
+    closed.deleteRedundantCopy(e, 2);
+    assertThat(isReportedAfterRestart(closed, e)).isTrue();
+
+    closed.deleteRedundantCopy(e, 4);
+    assertThat(isReportedAfterRestart(closed, e)).isFalse();
+  }
+
+  private boolean isReportedAfterRestart(TestStream closed, TestDataNode node) {
+    runForMillis(50);
+    node.restart();
+    node.replicaStatuses.clear();
+    runForMillis(1000);
+    return !closed.getStatuses(node, State.COMPLETE).isEmpty();
+  }
+
+  @Test
   void followerIgnoresSilenceCausedByItsOwnPause() {
     b.process.pause();
     runForMillis(900);

@@ -79,9 +79,13 @@ final class ClosureDriver {
     }
   }
 
-  void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus.State state) {
-    boolean isComplete = state == ReplicaStatus.State.COMPLETE;
-    if (!isComplete && state != ReplicaStatus.State.INCOMPLETE) {
+  void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
+    boolean isComplete = status.getState() == ReplicaStatus.State.COMPLETE;
+    // Until a copy knows that it is listed, a Delete from the time when it was not can remove it.
+    boolean isDeletable =
+        status.getReplicaListVersion() < stream.replicaListVersion()
+            && getIncompleteReplicas(stream).contains(sender);
+    if (isComplete ? isDeletable : status.getState() != ReplicaStatus.State.INCOMPLETE) {
       services.sender().sendClose(sender.brokerId(), stream);
     } else if (stream.replicas().contains(sender)) {
       if (isComplete) {
@@ -97,7 +101,7 @@ final class ClosureDriver {
       }
     } else if (isRedundant(stream.streamId(), sender.brokerId())) {
       // A deposed coordinator may not know that the broker has become a replica.
-      services.proposer().confirmLeadership(() -> deleteIfRedundant(stream, sender.brokerId()));
+      services.proposer().confirmLeadership(() -> deleteIfRedundant(stream.streamId(), sender));
     }
   }
 
@@ -161,9 +165,12 @@ final class ClosureDriver {
     repeats.forEach(deletions::addFirst);
   }
 
-  private void deleteIfRedundant(ClosedStream stream, int brokerId) {
-    if (isRedundant(stream.streamId(), brokerId)) {
-      services.sender().sendDelete(brokerId, stream.streamId());
+  private void deleteIfRedundant(long streamId, ReplicaId replica) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    if (stream != null && isRedundant(streamId, replica.brokerId())) {
+      // A mark from an earlier listing must not count for the next one.
+      uncommittedMarks.remove(new Copy(streamId, replica));
+      services.sender().sendRedundantCopyDelete(replica.brokerId(), stream);
     }
   }
 

@@ -80,17 +80,30 @@ final class CommandSender {
     send(
         brokerId,
         createDescriptor(stream.streamId(), stream.topicId())
-            .setLeaderIncarnation(stream.leaderIncarnation()),
+            .setLeaderIncarnation(stream.leaderIncarnation())
+            .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
         StreamCommand.newBuilder().setClose(StreamCommand.Close.newBuilder().setClosure(closure)));
   }
 
   void sendDelete(int brokerId, long streamId) {
+    sendDelete(brokerId, streamId, StreamCommand.Delete.newBuilder());
+  }
+
+  /** Deletes the copy of a broker that {@code stream} does not list. */
+  void sendRedundantCopyDelete(int brokerId, ClosedStream stream) {
+    sendDelete(
+        brokerId,
+        stream.streamId(),
+        StreamCommand.Delete.newBuilder().setReplicaListVersion(stream.replicaListVersion()));
+  }
+
+  private void sendDelete(int brokerId, long streamId, StreamCommand.Delete.Builder delete) {
     send(
         brokerId,
         StreamDescriptor.newBuilder().setStreamId(streamId),
         List.of(),
-        StreamCommand.newBuilder().setDelete(StreamCommand.Delete.getDefaultInstance()));
+        StreamCommand.newBuilder().setDelete(delete));
   }
 
   private void send(int brokerId, OpenStream stream, StreamCommand.Builder command) {

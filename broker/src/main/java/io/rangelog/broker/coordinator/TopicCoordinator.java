@@ -114,7 +114,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onLeaderStatus(BrokerIdentity sender, LeaderStatus status) {
     OpenStream stream = metadata.findOpenStream(status.getStreamId());
     if (stream == null) {
-      onEndedStreamReport(sender, status.getStreamId(), ReplicaStatus.State.STATE_UNSPECIFIED);
+      onEndedStreamReport(sender, status.getStreamId(), ReplicaStatus.getDefaultInstance());
     } else if (sender.getBrokerId() == stream.getLeaderId()
         && sender.getIncarnation() == stream.getLeaderIncarnation()) {
       assignments.onLeaderStatus(stream, status);
@@ -126,18 +126,17 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
     OpenStream stream = metadata.findOpenStream(status.getStreamId());
     if (stream == null) {
-      onEndedStreamReport(sender, status.getStreamId(), status.getState());
+      onEndedStreamReport(sender, status.getStreamId(), status);
     } else {
       detector.onReplicaStatus(stream, sender, status);
     }
   }
 
   /** A stream that is neither closed nor deleted was created by a later coordinator. */
-  private void onEndedStreamReport(
-      BrokerIdentity sender, long streamId, ReplicaStatus.State state) {
+  private void onEndedStreamReport(BrokerIdentity sender, long streamId, ReplicaStatus status) {
     ClosedStream stream = metadata.findClosedStream(streamId);
     if (stream != null) {
-      closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), state);
+      closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);
     }

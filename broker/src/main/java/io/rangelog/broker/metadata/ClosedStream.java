@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param completeReplicas the replicas that reported holding every block. They are replicated so
  *     that a new coordinator need not contact the whole history.
+ * @param replicaListVersion counts the changes of {@code replicas}
  */
 public record ClosedStream(
     long streamId,
     long topicId,
     List<ReplicaId> replicas,
     List<ReplicaId> completeReplicas,
+    long replicaListVersion,
     long leaderIncarnation,
     long endPosition,
     List<Run> runs,
@@ -31,6 +33,7 @@ public record ClosedStream(
         complete.containsAll(newReplicas)
             ? newReplicas
             : newReplicas.stream().filter(complete::contains).toList(),
+        newReplicas.equals(replicas) ? replicaListVersion : replicaListVersion + 1,
         leaderIncarnation,
         endPosition,
         runs,

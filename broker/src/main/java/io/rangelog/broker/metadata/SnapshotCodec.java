@@ -79,6 +79,7 @@ public final class SnapshotCodec {
               .addAllCompleteBrokerIds(ReplicaId.getBrokerIds(stream.completeReplicas()))
               .setEndPosition(stream.endPosition())
               .addAllRuns(encodeRuns(stream.runs()))
+              .setReplicaListVersion(stream.replicaListVersion())
               .setCloseElapsedNanos(stream.closeElapsedNanos())
               .setCloseWallClockNanos(stream.closeWallClockNanos()));
     }
@@ -144,6 +145,7 @@ public final class SnapshotCodec {
             replicas.stream()
                 .filter(replica -> encoded.getCompleteBrokerIdsList().contains(replica.brokerId()))
                 .toList(),
+            encoded.getReplicaListVersion(),
             encoded.getMembers().getLeaderIncarnation(),
             encoded.getEndPosition(),
             decodeRuns(encoded.getStreamId(), encoded.getRunsList()),

@@ -114,6 +114,7 @@ final class StreamEditor {
             topic.getTopicId(),
             stream.getReplicas(),
             List.of(),
+            /* replicaListVersion= */ 0,
             stream.getLeaderIncarnation(),
             endPosition,
             List.copyOf(stream.sealedRuns),

@@ -7,6 +7,7 @@ import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.producerstate.ProducerStates;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
@@ -115,7 +116,17 @@ public final class ReplicaStore {
     return replica;
   }
 
-  public void delete(long streamId) {
+  /** Deletes a copy, unless its broker has been listed again since {@code command} was sent. */
+  public void delete(long streamId, StreamCommand.Delete command) {
+    StreamReplica existing = find(streamId);
+    if (existing == null
+        || !command.hasReplicaListVersion()
+        || existing.getDescriptor().getReplicaListVersion() <= command.getReplicaListVersion()) {
+      delete(streamId);
+    }
+  }
+
+  private void delete(long streamId) {
     deletionFloors.raiseFloor(streamId);
     StreamReplica replica = replicasByStreamId.remove(streamId);
     if (replica == null) {

@@ -206,7 +206,9 @@ public final class StreamReplica {
       throw new IllegalStateException("closure of stream %016x changed".formatted(streamId));
     }
     stopRole();
-    if (!wasClosed || !descriptor.equals(getDescriptor())) {
+    boolean isOutdated =
+        descriptor.getReplicaListVersion() < getDescriptor().getReplicaListVersion();
+    if (!wasClosed || (!isOutdated && !descriptor.equals(getDescriptor()))) {
       storeMetadata(metadata.toBuilder().setStream(descriptor).setClosure(closure).build());
     }
     if (!wasClosed) {
@@ -309,6 +311,7 @@ public final class StreamReplica {
     return ReplicaStatus.newBuilder()
         .setStreamId(streamId)
         .setTopicId(getTopicId())
+        .setReplicaListVersion(getDescriptor().getReplicaListVersion())
         .setState(state);
   }
 

@@ -313,7 +313,10 @@ final class FakeBroker {
   }
 
   private static ReplicaStatus.Builder createStatus(Copy copy, ReplicaStatus.State state) {
-    return ReplicaStatus.newBuilder().setStreamId(copy.descriptor.getStreamId()).setState(state);
+    return ReplicaStatus.newBuilder()
+        .setStreamId(copy.descriptor.getStreamId())
+        .setReplicaListVersion(copy.descriptor.getReplicaListVersion())
+        .setState(state);
   }
 
   private StreamReports.Builder createReports() {

@@ -107,6 +107,20 @@ class HistoryTest {
   }
 
   @Test
+  void reportFromBeforeAListingMarksNothingComplete() {
+    OpenStream stream = createClosedStream();
+    cluster.dropsCommand = (brokerId, command) -> command.hasClose();
+    cluster.getReplica(stream, 1).setAlive(false);
+    cluster.waitUntil(() -> getClosed(stream).replicas().size() == 4, 70);
+    ReplicaId added = getClosed(stream).replicas().getLast();
+
+    cluster.brokers.get(added.brokerId()).sendStatus(createCompleteStatus(stream.getStreamId()));
+    cluster.runForSeconds(3);
+
+    assertThat(getClosed(stream).completeReplicas()).doesNotContain(added);
+  }
+
+  @Test
   void deposedCoordinatorDeletesNoUnlistedCopy() {
     OpenStream stream = createClosedStream();
     FakeBroker unlisted = cluster.brokers.get((stream.getLeaderId() + 3) % 6);

@@ -35,9 +35,20 @@ final class DiskChecker implements ClusterListener {
   public void onDelete(int brokerId, StreamModel stream) {
     if (!stream.isRemoved()
         && stream.getMetadata().brokerIds().contains(brokerId)
-        && stream.getDurablePosition(brokerId) > 0) {
+        && stream.getDurablePosition(brokerId) > 0
+        && !isUncountedSurplus(brokerId, stream)) {
       throw new Violation(Property.P1, "broker %d deleted its listed copy of %s", brokerId, stream);
     }
+  }
+
+  /** A Delete may be in flight when a broker is listed again. Nothing may rely on its copy yet. */
+  private static boolean isUncountedSurplus(int brokerId, StreamModel stream) {
+    return stream.wasUnlisted(brokerId)
+        && !stream.getMetadata().completeBrokerIds().contains(brokerId)
+        && stream.getMetadata().brokerIds().stream()
+                .filter(other -> other != brokerId && stream.isCompleteOrLost(other))
+                .count()
+            >= stream.getMajoritySize();
   }
 
   void checkReplicas() {
@@ -47,6 +58,12 @@ final class DiskChecker implements ClusterListener {
   private static void checkClosedStream(StreamModel stream) {
     if (!stream.isClosed() || stream.isRemoved()) {
       return;
+    }
+    for (int brokerId : stream.getMetadata().completeBrokerIds()) {
+      if (!stream.isCompleteOrLost(brokerId)) {
+        throw new Violation(
+            Property.P1, "broker %d is marked complete, but lacks the end of %s", brokerId, stream);
+      }
     }
     long holderCount = stream.countCompleteOrLostReplicas();
     if (holderCount < stream.getMajoritySize()) {

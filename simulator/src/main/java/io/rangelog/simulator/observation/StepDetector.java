@@ -66,7 +66,7 @@ public final class StepDetector implements ClusterListener, FrameObserver {
       reportStep(ProtocolStep.REPLICAS_REPAIRED, stream);
     } else if (!current.replicas().equals(previous.replicas())) {
       reportStep(ProtocolStep.REPLICA_DISK_REPLACED, stream);
-    } else if (current.endPosition() == previous.endPosition()) {
+    } else if (!stream.isClosed()) {
       reportStep(ProtocolStep.SEAL_APPLIED, stream);
     }
     if (current.endPosition() != previous.endPosition()) {

@@ -7,9 +7,11 @@ import io.rangelog.simulator.history.History;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** All that is known about one stream. It keeps its blocks and tiles after metadata removes it. */
@@ -31,6 +33,7 @@ public final class StreamModel {
   private final List<Integer> initialBrokerIds;
   private final NavigableMap<Long, BlockModel> blocksByLastPosition = new TreeMap<>();
   private final Map<Integer, Copy> copies = new TreeMap<>();
+  private final Set<Integer> unlistedBrokerIds = new HashSet<>();
   private TopicView.Stream metadata;
   private long firstFenceNanos = History.NEVER;
   private boolean removed;
@@ -59,7 +62,21 @@ public final class StreamModel {
   }
 
   void setMetadata(TopicView.Stream metadata) {
+    this.metadata.brokerIds().stream()
+        .filter(brokerId -> !metadata.brokerIds().contains(brokerId))
+        .forEach(unlistedBrokerIds::add);
     this.metadata = metadata;
+  }
+
+  /** Returns whether repair has ever removed the broker from the replica list. */
+  public boolean wasUnlisted(int brokerId) {
+    return unlistedBrokerIds.contains(brokerId);
+  }
+
+  /** Returns whether the broker holds the closed end durably, or lost it only with a disk. */
+  public boolean isCompleteOrLost(int brokerId) {
+    Copy copy = getCopy(brokerId);
+    return Math.max(copy.durablePosition, copy.lostPosition) >= getEndPosition();
   }
 
   public long getEndPosition() {
@@ -114,10 +131,7 @@ public final class StreamModel {
 
   /** Like {@link #countCompleteReplicas}, and counts those that lost the end only with a disk. */
   public long countCompleteOrLostReplicas() {
-    return metadata.brokerIds().stream()
-        .map(this::getCopy)
-        .filter(copy -> Math.max(copy.durablePosition, copy.lostPosition) >= getEndPosition())
-        .count();
+    return metadata.brokerIds().stream().filter(this::isCompleteOrLost).count();
   }
 
   public int getMajoritySize() {

@@ -20,10 +20,15 @@ public record TopicView(
   /**
    * A stream that metadata still lists.
    *
+   * @param completeBrokerIds the replicas that metadata counts on to hold the end
    * @param endPosition {@link Tile#OPEN_END} until the stream is closed
    */
   public record Stream(
-      long streamId, List<ReplicaId> replicas, long endPosition, List<Tile> tiles) {
+      long streamId,
+      List<ReplicaId> replicas,
+      List<Integer> completeBrokerIds,
+      long endPosition,
+      List<Tile> tiles) {
     public List<Integer> brokerIds() {
       return ReplicaId.getBrokerIds(replicas);
     }

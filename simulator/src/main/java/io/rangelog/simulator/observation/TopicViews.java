@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.IntervalMap;
@@ -23,7 +24,11 @@ final class TopicViews {
     for (ClosedStream stream : topic.getClosedStreams()) {
       streams.add(
           new TopicView.Stream(
-              stream.streamId(), stream.replicas(), stream.endPosition(), copyRuns(stream.runs())));
+              stream.streamId(),
+              stream.replicas(),
+              ReplicaId.getBrokerIds(stream.completeReplicas()),
+              stream.endPosition(),
+              copyRuns(stream.runs())));
     }
     for (OpenStream stream : topic.getOpenStreams()) {
       List<Tile> tiles = copyRuns(stream.getSealedRuns());
@@ -31,7 +36,8 @@ final class TopicViews {
         tiles.add(new Tile(stream.getStreamId(), start.interval(), start.value(), Tile.OPEN_END));
       }
       streams.add(
-          new TopicView.Stream(stream.getStreamId(), stream.getReplicas(), Tile.OPEN_END, tiles));
+          new TopicView.Stream(
+              stream.getStreamId(), stream.getReplicas(), List.of(), Tile.OPEN_END, tiles));
     }
     return new TopicView(
         topic.getTopicId(),

@@ -51,6 +51,7 @@ class InvariantCheckerTest {
     return new TopicView.Stream(
         id,
         BROKER_IDS.stream().map(brokerId -> new ReplicaId(brokerId, 1)).toList(),
+        List.of(),
         closedEnd,
         List.of(new Tile(id, HashInterval.ALL, start, end)));
   }
@@ -295,6 +296,20 @@ class InvariantCheckerTest {
   void detectsTheDeletionOfAListedCopy() {
     storeRecord(sendRecord(), 1, 10, 2);
     assertViolation(Property.P1, () -> model.recordDelete(0, 1));
+  }
+
+  @Test
+  void detectsACompletionMarkOfAReplicaThatLacksTheEnd() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    TopicView.Stream closed = createStream(1, 0, 10, 10);
+    TopicView.Stream marked =
+        new TopicView.Stream(1, closed.replicas(), BROKER_IDS, 10, closed.tiles());
+    assertViolation(Property.P1, () -> commitStreams(marked, createStream(2, 10, OPEN, OPEN)));
+  }
+
+  @Test
+  void detectsAnUnrequestedTopicDeletion() {
+    assertViolation(Property.I2, () -> model.updateShard(0, List.of()));
   }
 
   @Test
