@@ -52,18 +52,7 @@ final class RepairDriver {
   }
 
   void onInterval() {
-    BrokerDirectory brokers = services.brokers();
-    ClusterView cluster = brokers.getView();
-    List<BrokerCondition> conditions =
-        cluster.getBrokerIds().stream()
-            .map(
-                id ->
-                    new BrokerCondition(
-                        brokers.getReplicaId(id),
-                        cluster.isAlive(id),
-                        cluster.isUsable(id),
-                        brokers.isLost(id)))
-            .toList();
+    List<BrokerCondition> conditions = getConditions();
     if (!conditions.equals(scannedConditions)) {
       scannedConditions = conditions;
       candidates.clear();
@@ -82,6 +71,20 @@ final class RepairDriver {
     startRepairs();
   }
 
+  private List<BrokerCondition> getConditions() {
+    BrokerDirectory brokers = services.brokers();
+    ClusterView cluster = brokers.getView();
+    return cluster.getBrokerIds().stream()
+        .map(
+            id ->
+                new BrokerCondition(
+                    brokers.getReplicaId(id),
+                    cluster.isAlive(id),
+                    cluster.isUsable(id),
+                    brokers.isLost(id)))
+        .toList();
+  }
+
   private void addIfDegraded(ClosedStream stream) {
     boolean isDegraded =
         stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
@@ -96,6 +99,11 @@ final class RepairDriver {
   }
 
   private void startRepairs() {
+    // A candidate may be dropped for a condition that is over by the next scan, which must then
+    // run.
+    if (!candidates.isEmpty() && !getConditions().equals(scannedConditions)) {
+      scannedConditions = List.of();
+    }
     while (startNanosByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
       ClosedStream stream = services.metadata().findClosedStream(candidates.removeFirst().streamId);
       if (stream == null) {

@@ -36,7 +36,7 @@ import java.util.random.RandomGenerator;
 /** A real topic shard in virtual time. Raft, gossip and the brokers' data planes are fakes. */
 final class FakeCluster {
   static final String TOPIC_NAME = "parcels";
-  private static final long LATENCY_NANOS = MILLISECONDS.toNanos(1);
+  static final long LATENCY_NANOS = MILLISECONDS.toNanos(1);
 
   record SentCommand(int brokerId, StreamCommand command) {}
 

@@ -121,6 +121,32 @@ class HistoryTest {
   }
 
   @Test
+  void repairResumesAfterAnOutageBetweenTwoScans() {
+    cluster.createTopic(1);
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 100));
+    cluster.runForSeconds(3);
+    FakeBroker wiped = cluster.getReplica(cluster.getStream(), 1);
+    ReplicaId lost = new ReplicaId(wiped.brokerId, wiped.diskId);
+    wiped.restartWithEmptyDisk();
+    ReplicaId replacement = new ReplicaId(wiped.brokerId, wiped.diskId);
+    cluster.waitUntil(
+        () ->
+            cluster.getTopic().getClosedStreams().stream()
+                .anyMatch(stream -> stream.completeReplicas().contains(replacement)),
+        5);
+
+    // The broker is down just after the next scan, when the marks of that interval free the slots.
+    cluster.scheduler.runFor(TimeUnit.SECONDS.toNanos(1) - FakeCluster.LATENCY_NANOS / 2);
+    wiped.setAlive(false);
+    cluster.runForSeconds(0.1);
+    wiped.setAlive(true);
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getTopic().getClosedStreams())
+        .noneMatch(stream -> stream.replicas().contains(lost));
+  }
+
+  @Test
   void deposedCoordinatorDeletesNoUnlistedCopy() {
     OpenStream stream = createClosedStream();
     FakeBroker unlisted = cluster.brokers.get((stream.getLeaderId() + 3) % 6);
