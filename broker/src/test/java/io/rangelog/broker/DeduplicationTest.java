@@ -163,6 +163,34 @@ class DeduplicationTest extends DataPlaneFixture {
     assertThat(producer.sendAndWait(LOWER_KEY, 0)).isEqualTo(TOO_MANY_PRODUCERS);
   }
 
+  @Test
+  void establishedProducersAreAdmittedUpToTwiceTheLimit() {
+    producer.acknowledgedSequences.add(0);
+    for (int i = 0; i < 2 * createConfig().maxProducerCount(); i++) {
+      producer.producerName = "producer-" + i;
+      assertThat(producer.sendAndWait(LOWER_KEY, 1)).isEqualTo(APPENDED);
+    }
+
+    producer.producerName = "one-too-many";
+    assertThat(producer.sendAndWait(LOWER_KEY, 1)).isEqualTo(TOO_MANY_PRODUCERS);
+  }
+
+  @Test
+  void reportWithoutRecordsReachesFollowersBeforeTheyDropSpans() {
+    for (long sequence = 0; sequence < 20; sequence += 2) {
+      producer.sendAndWait(LOWER_KEY, sequence);
+    }
+    producer.acknowledgedSequences.add(0, 19);
+    producer.sendReport();
+
+    // The next process with this producer ID knows nothing about the earlier sequences.
+    producer.acknowledgedSequences.clear();
+    producer.lowestUnresolvedSequence = 20;
+    producer.sendAndWait(LOWER_KEY, 20);
+
+    assertThat(failOverToFollower().sendAndWait(LOWER_KEY, 0)).isEqualTo(DUPLICATE);
+  }
+
   /** Stores sequence 0, then lets only c receive sequence 1. Returns the end without it. */
   private long loseRecordAboveSealedEnd() {
     producer.sendAndWait(LOWER_KEY, 0);

@@ -103,6 +103,17 @@ final class TestClient implements ConnectionHandler {
     return nextSerial++;
   }
 
+  /** Sends the acknowledged sequences in a section without records. */
+  void sendReport() {
+    WireWriter request = new WireWriter();
+    ProduceRequest.writeHeader(request, DataPlaneFixture.TOPIC_ID, attempt);
+    ProduceRequest.writeSection(
+        request,
+        new ProducerSummary(ProducerId.fromName(producerName), 0, acknowledgedSequences),
+        0);
+    connection.send(FrameType.PRODUCE, request);
+  }
+
   ProduceOutcome sendAndWait(String key, long sequence) {
     return waitForOutcome(send(key, sequence));
   }

@@ -14,6 +14,8 @@ public enum ErrorCode {
   STALE_SEQUENCE,
   /** The producer ID is new, and the broker holds its limit of IDs. */
   TOO_MANY_PRODUCERS,
+  /** A record's producer wrote header bytes that this client cannot decode. */
+  MALFORMED_HEADERS,
   TOPIC_NOT_FOUND,
   TOPIC_ALREADY_EXISTS,
   /** The key or the whole record exceeds its size limit. */

@@ -13,6 +13,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulated.Frame;
 import java.nio.ByteBuffer;
@@ -313,5 +316,21 @@ class ConsumerTest {
   private static void assertPollFailure(Consumer consumer, ErrorCode code) {
     assertThat(catchThrowableOfType(RangelogException.class, consumer::pollNow).getCode())
         .isEqualTo(code);
+  }
+
+  @Test
+  void malformedHeadersThrowAClientException() {
+    ClientSimulation cluster = new ClientSimulation();
+    WireWriter writer = new WireWriter();
+    RecordView.write(writer, new byte[1], new byte[1], new byte[] {1, 100});
+    cluster.topic.appendRecord(new ProducerId(0, 0), 0, writer.toByteArray());
+    Consumer consumer = cluster.createConsumer(StartPosition.earliest());
+    cluster.runForMillis(100);
+
+    ConsumerRecord record = consumer.pollNow().iterator().next();
+
+    assertThatThrownBy(record::getHeaders)
+        .isInstanceOf(RangelogException.class)
+        .hasMessageStartingWith("MALFORMED_HEADERS");
   }
 }

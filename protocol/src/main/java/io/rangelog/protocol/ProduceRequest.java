@@ -3,7 +3,8 @@ package io.rangelog.protocol;
 /**
  * The PRODUCE payload: topic ID, attempt number, then sections. A section is a {@link
  * ProducerSummary}, a record count, and that many pairs of sequence and encoded record. A producer
- * may have several sections.
+ * may have several sections. A section without records only reports acknowledged spans, and is not
+ * answered.
  *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
@@ -64,6 +65,11 @@ public final class ProduceRequest {
     ProducerSummary summary = ProducerSummary.read(reader);
     remainingInSection = reader.readCount();
     return summary;
+  }
+
+  /** Returns whether the current section has a record that was not read yet. */
+  public boolean hasNextRecord() {
+    return remainingInSection > 0;
   }
 
   /** Advances to the section's next record, or returns false at the section's end. */

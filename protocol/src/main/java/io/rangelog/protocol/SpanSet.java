@@ -11,6 +11,9 @@ public final class SpanSet {
   public static final long MAX_VALUE = Long.MAX_VALUE - 1;
   private static final long[] NO_BOUNDS = {};
 
+  /** Up to this many spans are inserted one by one, although each may move all later spans. */
+  private static final int MAX_INSERTED_SPAN_COUNT = 16;
+
   // Span i is bounds[2i] through bounds[2i + 1]. Spans are sorted and never adjacent.
   private long[] bounds = NO_BOUNDS;
   private int spanCount;
@@ -97,8 +100,11 @@ public final class SpanSet {
     return true;
   }
 
-  /** Adds all of {@code other} and returns whether the set changed. */
+  /** Adds all of {@code other} in linear time, and returns whether the set changed. */
   public boolean addAll(SpanSet other) {
+    if (other.spanCount > MAX_INSERTED_SPAN_COUNT) {
+      return mergeSpans(other);
+    }
     boolean changed = false;
     for (int i = 0; i < other.spanCount; i++) {
       changed |= add(other.getFirst(i), other.getLast(i));
@@ -158,6 +164,27 @@ public final class SpanSet {
       text.append(i == 0 ? "" : ", ").append(getFirst(i)).append("..").append(getLast(i));
     }
     return text.append(']').toString();
+  }
+
+  /** Detaches the spans that {@code other} can affect, and appends both lists in sorted order. */
+  private boolean mergeSpans(SpanSet other) {
+    int otherCount = other.spanCount;
+    int fromIndex = findSpan(other.getFirst(0) - 1);
+    long[] detached = Arrays.copyOfRange(bounds, 2 * fromIndex, 2 * spanCount);
+    spanCount = fromIndex;
+    int offset = 0;
+    int otherIndex = 0;
+    while (offset < detached.length || otherIndex < otherCount) {
+      if (otherIndex == otherCount
+          || (offset < detached.length && detached[offset] < other.getFirst(otherIndex))) {
+        add(detached[offset], detached[offset + 1]);
+        offset += 2;
+      } else {
+        add(other.getFirst(otherIndex), other.getLast(otherIndex));
+        otherIndex++;
+      }
+    }
+    return !Arrays.equals(bounds, 2 * fromIndex, 2 * spanCount, detached, 0, detached.length);
   }
 
   private void moveSpans(int fromIndex, int toIndex) {

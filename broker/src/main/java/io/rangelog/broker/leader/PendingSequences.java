@@ -65,13 +65,7 @@ final class PendingSequences {
     if (producer.contains(sequence)) {
       return false;
     }
-    SpanSet sequences = producer.nextBlockSequences;
-    if (sequences == null) {
-      sequences = new SpanSet();
-      producer.nextBlockSequences = sequences;
-      producer.lowestUnresolvedSequence = Long.MAX_VALUE;
-      nextBlockProducers.add(producer);
-    }
+    SpanSet sequences = getNextBlockSequences(producer);
     if (isNewSection) {
       // Followers see only blocks, and need both facts to keep their tables small.
       if (section != mergedSection) {
@@ -90,6 +84,13 @@ final class PendingSequences {
     return true;
   }
 
+  /** Adds the acknowledged spans of a section without records to the next block. */
+  void addReport(ProducerSummary report) {
+    Producer producer = producers.computeIfAbsent(report.producerId(), Producer::new);
+    getNextBlockSequences(producer).addAll(report.sequences());
+    nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
+  }
+
   /** Returns an upper bound of what the sections add to the next block. */
   int getNextBlockSummaryBytes() {
     return nextBlockSummaryBytes;
@@ -100,8 +101,12 @@ final class PendingSequences {
     List<ProducerSummary> summaries = new ArrayList<>(nextBlockProducers.size());
     for (Producer producer : nextBlockProducers) {
       SpanSet sequences = Objects.requireNonNull(producer.nextBlockSequences);
-      summaries.add(
-          new ProducerSummary(producer.producerId, producer.lowestUnresolvedSequence, sequences));
+      // A report alone says nothing about unresolved sequences, so it must not raise the floor.
+      long lowestUnresolvedSequence =
+          producer.lowestUnresolvedSequence == Long.MAX_VALUE
+              ? 0
+              : producer.lowestUnresolvedSequence;
+      summaries.add(new ProducerSummary(producer.producerId, lowestUnresolvedSequence, sequences));
       producer.uncommittedSequences.add(sequences);
       producer.nextBlockSequences = null;
     }
@@ -120,5 +125,16 @@ final class PendingSequences {
         producers.remove(producer.producerId);
       }
     }
+  }
+
+  private SpanSet getNextBlockSequences(Producer producer) {
+    SpanSet sequences = producer.nextBlockSequences;
+    if (sequences == null) {
+      sequences = new SpanSet();
+      producer.nextBlockSequences = sequences;
+      producer.lowestUnresolvedSequence = Long.MAX_VALUE;
+      nextBlockProducers.add(producer);
+    }
+    return sequences;
   }
 }

@@ -3,6 +3,7 @@ package io.rangelog.broker.leader;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerTable;
+import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.StreamCommand;
@@ -133,16 +134,30 @@ public final class StreamLeader implements ReplicaRole {
     replica.fence();
   }
 
+  /**
+   * Adds the spans of a section without records to the next record block. That is early enough,
+   * because only a block can make a replica drop spans.
+   */
+  public void addReport(ProducerSummary report) {
+    if (producerTable.isSparse(report.producerId())
+        && pendingSequences.getNextBlockSummaryBytes() < context.config().maxBlockBytes() / 2) {
+      pendingSequences.addReport(report);
+    }
+  }
+
   /** Appends a record of an open interval unless it is a duplicate, and answers {@code sender}. */
   public void appendRecord(RecordSender sender, IncomingRecord record) {
     ProducerId producerId = record.producer.producerId();
-    ProducerTable.Entry known = producerTable.get(producerId);
-    if (known != null && known.isStored(record.sequence)) {
+    SequenceStatus status = producerTable.getStatus(producerId, record.sequence);
+    if (status == SequenceStatus.STORED) {
       sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
-    } else if (known != null && known.isStale(record.sequence)) {
+    } else if (status == SequenceStatus.STALE) {
       sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
-    } else if (known == null
-        && !services.producerStates().hasRoomForProducer()
+    } else if (status == SequenceStatus.UNKNOWN_PRODUCER
+        && !services
+            .producerStates()
+            .getBudget()
+            .canAdmitProducer(!record.producer.sequences().isEmpty())
         && !pendingSequences.containsProducer(producerId)) {
       sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
     } else if (pendingSequences.add(record.producer, record.sequence)) {

@@ -10,6 +10,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
@@ -129,7 +130,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     long topicId = request.getTopicId();
     TopicRouter router = service.findRouter(topicId);
     while (request.hasNextSection()) {
-      IncomingRecord record = new IncomingRecord(request.readSection(), payload);
+      ProducerSummary summary = request.readSection();
+      if (!request.hasNextRecord() && router != null) {
+        router.addReport(summary);
+      }
+      IncomingRecord record = new IncomingRecord(summary, payload);
       while (request.readRecord()) {
         record.set(nextSerial++, request.getSequence(), request.getRecord());
         if (isRejected(topicId, record.getKeyHash())) {

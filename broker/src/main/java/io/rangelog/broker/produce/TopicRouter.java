@@ -8,6 +8,7 @@ import io.rangelog.broker.leader.StreamLeader;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -49,6 +50,10 @@ final class TopicRouter implements LeaderListener {
 
   void routeRecord(ProduceConnection connection, IncomingRecord record) {
     routeRecord(connection, record, tickedNanos);
+  }
+
+  void addReport(ProducerSummary report) {
+    leaders.forEach(leader -> leader.addReport(report));
   }
 
   void appendBarriers(ObjLongConsumer<IntervalSet> onCommitted) {

@@ -15,17 +15,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Obtains the durable producer state that a Prepare or Open of one topic needs. All requests share
  * one incremental pull per source, so a thousand handoffs between two brokers copy a table once.
  */
 public final class CoverageFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(CoverageFetcher.class);
   private static final long MIN_RETRY_DELAY_NANOS = 25_000_000;
   private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
 
   private final DataContext context;
   private final TransferClient transferClient;
+  private final ProducerBudget budget;
   private final long topicId;
   private final ProducerState state;
   private final ProducerStateWriter writer;
@@ -33,12 +37,18 @@ public final class CoverageFetcher {
   private final List<Request> requests = new ArrayList<>();
   private final CoalescedTask checkTask;
 
-  CoverageFetcher(DataContext context, TransferClient transferClient, long topicId, StateLog log) {
+  CoverageFetcher(
+      DataContext context,
+      TransferClient transferClient,
+      ProducerBudget budget,
+      long topicId,
+      StateLog log) {
+    this.budget = budget;
     this.context = context;
     this.transferClient = transferClient;
     this.topicId = topicId;
     this.checkTask = new CoalescedTask(context.loop(), this::completeRequests);
-    this.state = new ProducerState(context.config(), context.loop(), checkTask::request);
+    this.state = new ProducerState(context.config(), budget, context.loop(), checkTask::request);
     this.writer = new ProducerStateWriter(state, log, context.loop());
   }
 
@@ -157,6 +167,7 @@ public final class CoverageFetcher {
     private long importedVersion;
     private long partialPageCount;
     private long copyCount;
+    private boolean refusalLogged;
     private boolean pulling;
     // The response in flight may predate what the latest request needs.
     private boolean pullAgain;
@@ -168,6 +179,17 @@ public final class CoverageFetcher {
     void pull() {
       pullAgain = pulling;
       if (pulling) {
+        return;
+      }
+      if (!budget.canImportProducers()) {
+        // The interval stays closed here, which is safer than exhausting the heap.
+        if (!refusalLogged) {
+          refusalLogged = true;
+          LOG.error(
+              "Not importing producer state of topic {} from {}: the producer tables are full; raise -Xmx",
+              topicId,
+              address);
+        }
         return;
       }
       pulling = true;

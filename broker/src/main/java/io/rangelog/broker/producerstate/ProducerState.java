@@ -25,11 +25,12 @@ public final class ProducerState {
   private final Runnable onCoverageAdded;
   private long retentionMillis;
 
-  ProducerState(DataPlaneConfig config, EventLoop loop, Runnable onCoverageAdded) {
+  ProducerState(
+      DataPlaneConfig config, ProducerBudget budget, EventLoop loop, Runnable onCoverageAdded) {
     this.loop = loop;
     this.pageBytes = config.producerPageBytes();
     this.tableId = loop.getRandom().nextLong();
-    this.table = new ProducerTable(config.maxResolvedSpanCount());
+    this.table = new ProducerTable(budget, tableId);
     this.onCoverageAdded = onCoverageAdded;
   }
 

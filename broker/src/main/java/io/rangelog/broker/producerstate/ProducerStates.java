@@ -18,18 +18,20 @@ public final class ProducerStates {
   private final DataContext context;
   private final TransferClient transferClient;
   private final Map<Long, CoverageFetcher> fetchersByTopicId = new LinkedHashMap<>();
+  private final ProducerBudget budget;
   private long nanosSinceCheckpoint;
-  private long producerCount;
 
   public ProducerStates(DataContext context, TransferClient transferClient) {
     this.context = context;
     this.transferClient = transferClient;
+    this.budget = new ProducerBudget(context.config());
   }
 
   /** Returns the topic's fetcher, after loading or creating its state if needed. */
   public CoverageFetcher openTopic(long topicId) {
     return fetchersByTopicId.computeIfAbsent(
-        topicId, _ -> new CoverageFetcher(context, transferClient, topicId, openLog(topicId)));
+        topicId,
+        _ -> new CoverageFetcher(context, transferClient, budget, topicId, openLog(topicId)));
   }
 
   public @Nullable ProducerState findState(long topicId) {
@@ -41,6 +43,7 @@ public final class ProducerStates {
     CoverageFetcher fetcher = fetchersByTopicId.remove(topicId);
     if (fetcher != null) {
       fetcher.getWriter().delete();
+      fetcher.getState().getTable().releaseBudget();
     }
   }
 
@@ -56,9 +59,8 @@ public final class ProducerStates {
     }
   }
 
-  /** Returns whether the tables, as of the last tick, have room for another producer ID. */
-  public boolean hasRoomForProducer() {
-    return producerCount < context.config().maxProducerCount();
+  public ProducerBudget getBudget() {
+    return budget;
   }
 
   public void onTick() {
@@ -67,13 +69,11 @@ public final class ProducerStates {
     if (checkpointDue) {
       nanosSinceCheckpoint = 0;
     }
-    producerCount = 0;
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {
+      fetcher.getState().removeIdleProducers();
       if (checkpointDue) {
-        fetcher.getState().removeIdleProducers();
         fetcher.getWriter().checkpoint();
       }
-      producerCount += fetcher.getState().getTable().getProducerCount();
     }
   }
 

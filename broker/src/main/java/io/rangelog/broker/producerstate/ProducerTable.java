@@ -1,96 +1,79 @@
 package io.rangelog.broker.producerstate;
 
+import static io.rangelog.broker.producerstate.ProducerRows.LinkColumn.NEXT_CHANGED;
+import static io.rangelog.broker.producerstate.ProducerRows.LinkColumn.PREVIOUS_CHANGED;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.FIRST_SEQUENCE;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_SEQUENCE;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.VERSION;
+import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
+
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The exact set of stored sequences of each producer of one topic. Each change takes the next
- * version, and entries are linked in version order, so exporting the changes since a version costs
- * only those changes.
+ * version, and rows are linked in version order, so exporting the changes since a version costs
+ * only those changes. A set of one span is held in its row, any other in a {@link SparseSequences}.
  */
 public final class ProducerTable {
-  /** Bounds one producer's memory even if it never resolves its oldest sequence. */
-  private static final int MAX_SPAN_COUNT = 1 << 18;
-
   private static final int MAX_PAGE_END_COUNT = 16;
 
-  private final int maxResolvedSpanCount;
-  private final Map<ProducerId, Entry> entries = new HashMap<>();
-  // The last entry of recent pages by version, from which the next page continues without a search.
-  private final SequencedMap<Long, Entry> pageEnds = new LinkedHashMap<>();
-  // The list is circular: the sentinel's next entry is the one that changed longest ago.
-  private final Entry sentinel = new Entry(new ProducerId(0, 0));
+  /** Bounds the duration of one call of {@link #removeIdleProducers}. */
+  private static final int MAX_REMOVAL_COUNT = 4096;
+
+  /** What the table knows about one sequence of one producer. */
+  public enum SequenceStatus {
+    STORED,
+    NOT_STORED,
+    /** The table may have dropped the fact that the sequence is stored. */
+    STALE,
+    UNKNOWN_PRODUCER
+  }
+
+  private final ProducerBudget budget;
+  // The change list is circular: the row after NO_ROW is the one that changed longest ago.
+  private final ProducerRows rows;
+  // The last row of recent pages by version, from which the next page continues without a search.
+  private final SequencedMap<Long, Integer> pageEnds = new LinkedHashMap<>();
+  // Holds the span of a row during one operation. Its floor is always 0.
+  private SparseSequences scratchSequences = new SparseSequences();
+  private long sparseProducerCount;
+  private long sparseSpanCount;
   private long version;
 
-  ProducerTable(int maxResolvedSpanCount) {
-    this.maxResolvedSpanCount = maxResolvedSpanCount;
+  ProducerTable(ProducerBudget budget, long hashSeed) {
+    this.budget = budget;
+    this.rows = new ProducerRows(hashSeed);
   }
 
-  /** What is known about one producer. */
-  public static final class Entry {
-    private final ProducerId producerId;
-    private final SpanSet sequences = new SpanSet();
-    private long staleFloor;
-    private long version;
-    private long lastActiveNanos;
-    private Entry previous = this;
-    private Entry next = this;
-
-    private Entry(ProducerId producerId) {
-      this.producerId = producerId;
+  public SequenceStatus getStatus(ProducerId producerId, long sequence) {
+    int row = rows.findRow(producerId);
+    if (row == NO_ROW) {
+      return SequenceStatus.UNKNOWN_PRODUCER;
     }
-
-    public boolean isStored(long sequence) {
-      return sequences.contains(sequence);
+    SparseSequences sequences = loadSequences(row);
+    if (sequences.spans.contains(sequence)) {
+      return SequenceStatus.STORED;
     }
-
-    /** Returns whether the table may have dropped the fact that {@code sequence} is stored. */
-    public boolean isStale(long sequence) {
-      return sequence < staleFloor;
-    }
-
-    private boolean merge(SpanSet otherSequences, long otherFloor) {
-      boolean changed = otherFloor > staleFloor;
-      staleFloor = Math.max(staleFloor, otherFloor);
-      for (int i = otherSequences.findSpan(staleFloor); i < otherSequences.getSpanCount(); i++) {
-        changed |= sequences.add(otherSequences.getFirst(i), otherSequences.getLast(i));
-      }
-      if (staleFloor > 0) {
-        sequences.removeSpansBelow(staleFloor);
-      }
-      dropOldestSpans(sequences.getSpanCount(), MAX_SPAN_COUNT);
-      return changed;
-    }
-
-    /** If the first {@code spanCount} spans exceed the cap, replaces the oldest by the floor. */
-    private void dropOldestSpans(int spanCount, int maxSpanCount) {
-      if (spanCount > maxSpanCount) {
-        staleFloor = sequences.getLast(spanCount - maxSpanCount - 1) + 1;
-        sequences.removeSpansBelow(staleFloor);
-      }
-    }
-
-    private void unlink() {
-      previous.next = next;
-      next.previous = previous;
-    }
+    return sequence < sequences.getStaleFloor() ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
   }
 
-  public @Nullable Entry get(ProducerId producerId) {
-    return entries.get(producerId);
+  /** Returns whether the producer has several spans or a floor. */
+  public boolean isSparse(ProducerId producerId) {
+    return rows.getSparseSequences(rows.findRow(producerId)) != null;
   }
 
   int getProducerCount() {
-    return entries.size();
+    return rows.getProducerCount();
   }
 
   long getVersion() {
@@ -99,13 +82,8 @@ public final class ProducerTable {
 
   /** Adds a summary from a committed or sealed block. */
   void addSummary(ProducerSummary summary, long nowNanos) {
-    Entry entry = entries.computeIfAbsent(summary.producerId(), Entry::new);
-    if (entry.merge(summary.sequences(), 0) || entry.version == 0) {
-      // The floor stays at or below the lowest unresolved sequence, which may still be retried.
-      entry.dropOldestSpans(
-          entry.sequences.findSpan(summary.lowestUnresolvedSequence()), maxResolvedSpanCount);
-      markChanged(entry, nowNanos);
-    }
+    mergeSequences(
+        summary.producerId(), summary.sequences(), 0, summary.lowestUnresolvedSequence(), nowNanos);
   }
 
   /**
@@ -113,17 +91,20 @@ public final class ProducerTable {
    * maxBytes}. Returns the version through which all changes were written.
    */
   long writeEntries(long afterVersion, WireWriter writer, int maxBytes, long nowNanos) {
-    for (Entry entry = findLastThrough(afterVersion).next; entry.version != 0; entry = entry.next) {
-      entry.producerId.write(writer);
-      writer.writeVarint(entry.staleFloor);
-      writer.writeVarint(TimeUnit.NANOSECONDS.toSeconds(nowNanos - entry.lastActiveNanos));
-      entry.sequences.write(writer);
+    int row = rows.getLink(findLastRowThrough(afterVersion), NEXT_CHANGED);
+    for (; row != NO_ROW; row = rows.getLink(row, NEXT_CHANGED)) {
+      SparseSequences sequences = loadSequences(row);
+      new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)).write(writer);
+      writer.writeVarint(sequences.getStaleFloor());
+      writer.writeVarint(
+          TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
+      sequences.spans.write(writer);
       if (writer.getSize() >= maxBytes) {
-        pageEnds.put(entry.version, entry);
+        pageEnds.put(rows.getLong(row, VERSION), row);
         if (pageEnds.size() > MAX_PAGE_END_COUNT) {
           pageEnds.pollFirstEntry();
         }
-        return entry.version;
+        return rows.getLong(row, VERSION);
       }
     }
     return version;
@@ -135,48 +116,137 @@ public final class ProducerTable {
       ProducerId producerId = ProducerId.read(reader);
       long staleFloor = reader.readVarint();
       long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(reader.readVarint());
-      SpanSet sequences = SpanSet.read(reader);
-      Entry entry = entries.computeIfAbsent(producerId, Entry::new);
-      if (entry.merge(sequences, staleFloor) || entry.version == 0) {
-        markChanged(entry, lastActiveNanos);
-      }
+      mergeSequences(producerId, SpanSet.read(reader), staleFloor, 0, lastActiveNanos);
     }
   }
 
-  /** Removes the producers that have been idle for longer than {@code idleTimeoutNanos}. */
+  /** Removes a bounded number of the producers idle for longer than {@code idleTimeoutNanos}. */
   void removeIdleProducers(long idleTimeoutNanos, long nowNanos) {
-    while (!entries.isEmpty() && nowNanos - sentinel.next.lastActiveNanos > idleTimeoutNanos) {
-      Entry oldest = sentinel.next;
-      entries.remove(oldest.producerId);
-      pageEnds.remove(oldest.version);
-      oldest.unlink();
-      oldest.version = 0;
-    }
-  }
-
-  private Entry findLastThrough(long maxVersion) {
-    if (maxVersion < sentinel.next.version) {
-      return sentinel;
-    }
-    Entry entry = pageEnds.get(maxVersion);
-    if (entry == null || entry.version != maxVersion) {
-      entry = sentinel.previous;
-      while (entry.version > maxVersion) {
-        entry = entry.previous;
+    for (int count = 0; count < MAX_REMOVAL_COUNT; count++) {
+      int row = rows.getLink(NO_ROW, NEXT_CHANGED);
+      if (row == NO_ROW || nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS) <= idleTimeoutNanos) {
+        return;
       }
+      detachSparseSequences(row);
+      unlinkRow(row);
+      rows.setLong(row, VERSION, 0);
+      rows.removeRow(row);
+      budget.addProducers(-1);
     }
-    return entry;
   }
 
-  private void markChanged(Entry entry, long activeNanos) {
-    if (entry.version == 0 || activeNanos - entry.lastActiveNanos > 0) {
-      entry.lastActiveNanos = activeNanos;
+  /** Returns the table's memory to the budget. The table must not be used afterwards. */
+  void releaseBudget() {
+    budget.addProducers(-getProducerCount());
+    countSparseProducers(-sparseProducerCount, -sparseSpanCount);
+  }
+
+  private void mergeSequences(
+      ProducerId producerId,
+      SpanSet spans,
+      long staleFloor,
+      long lowestUnresolvedSequence,
+      long activeNanos) {
+    int row = rows.findRow(producerId);
+    boolean isNewProducer = row == NO_ROW;
+    if (isNewProducer) {
+      row = addEmptyRow(producerId, activeNanos);
     }
-    entry.version = ++version;
-    entry.unlink();
-    entry.previous = sentinel.previous;
-    entry.next = sentinel;
-    entry.previous.next = entry;
-    sentinel.previous = entry;
+    SparseSequences sequences = loadSequences(row);
+    int maxResolvedSpanCount = budget.getMaxResolvedSpanCount();
+    detachSparseSequences(row);
+    if (sequences.merge(spans, staleFloor) || isNewProducer) {
+      // The floor stays at or below the lowest unresolved sequence, which may still be retried.
+      sequences.dropOldestSpans(lowestUnresolvedSequence, maxResolvedSpanCount);
+      markChanged(row, activeNanos);
+    }
+    storeSequences(row, sequences);
+  }
+
+  private int addEmptyRow(ProducerId producerId, long activeNanos) {
+    int row = rows.addRow(producerId);
+    rows.setLong(row, FIRST_SEQUENCE, 0);
+    rows.setLong(row, LAST_SEQUENCE, -1);
+    rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
+    linkRows(row, row);
+    budget.addProducers(1);
+    return row;
+  }
+
+  /** The result is valid until the next call. */
+  private SparseSequences loadSequences(int row) {
+    SparseSequences sequences = rows.getSparseSequences(row);
+    if (sequences != null) {
+      return sequences;
+    }
+    scratchSequences.spans.clear();
+    long lastSequence = rows.getLong(row, LAST_SEQUENCE);
+    if (lastSequence >= 0) {
+      scratchSequences.spans.add(rows.getLong(row, FIRST_SEQUENCE), lastSequence);
+    }
+    return scratchSequences;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A row takes ownership of the scratch object.
+  private void storeSequences(int row, SparseSequences sequences) {
+    SpanSet spans = sequences.spans;
+    if (spans.getSpanCount() == 1 && sequences.getStaleFloor() == 0) {
+      rows.setLong(row, FIRST_SEQUENCE, spans.getFirst(0));
+      rows.setLong(row, LAST_SEQUENCE, spans.getLast(0));
+      return;
+    }
+    rows.setSparseSequences(row, sequences);
+    countSparseProducers(1, spans.getSpanCount());
+    if (sequences == scratchSequences) {
+      scratchSequences = new SparseSequences();
+    }
+  }
+
+  private void detachSparseSequences(int row) {
+    SparseSequences sequences = rows.getSparseSequences(row);
+    if (sequences != null) {
+      rows.setSparseSequences(row, null);
+      countSparseProducers(-1, -sequences.spans.getSpanCount());
+    }
+  }
+
+  private void countSparseProducers(long deltaProducerCount, long deltaSpanCount) {
+    sparseProducerCount += deltaProducerCount;
+    sparseSpanCount += deltaSpanCount;
+    budget.addSparseProducers(deltaProducerCount, deltaSpanCount);
+  }
+
+  private int findLastRowThrough(long maxVersion) {
+    if (maxVersion < rows.getLong(rows.getLink(NO_ROW, NEXT_CHANGED), VERSION)) {
+      return NO_ROW;
+    }
+    Integer pageEnd = pageEnds.get(maxVersion);
+    if (pageEnd != null && rows.getLong(pageEnd, VERSION) == maxVersion) {
+      return pageEnd;
+    }
+    int row = rows.getLink(NO_ROW, PREVIOUS_CHANGED);
+    while (row != NO_ROW && rows.getLong(row, VERSION) > maxVersion) {
+      row = rows.getLink(row, PREVIOUS_CHANGED);
+    }
+    return row;
+  }
+
+  private void markChanged(int row, long activeNanos) {
+    if (activeNanos - rows.getLong(row, LAST_ACTIVE_NANOS) > 0) {
+      rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
+    }
+    rows.setLong(row, VERSION, ++version);
+    unlinkRow(row);
+    linkRows(rows.getLink(NO_ROW, PREVIOUS_CHANGED), row);
+    linkRows(row, NO_ROW);
+  }
+
+  private void unlinkRow(int row) {
+    linkRows(rows.getLink(row, PREVIOUS_CHANGED), rows.getLink(row, NEXT_CHANGED));
+  }
+
+  private void linkRows(int previousRow, int nextRow) {
+    rows.setLink(previousRow, NEXT_CHANGED, nextRow);
+    rows.setLink(nextRow, PREVIOUS_CHANGED, previousRow);
   }
 }

@@ -41,7 +41,8 @@ class ProducerStateTest {
     assertThat(pageCount).isGreaterThan(2);
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(100);
     assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
-    assertThat(target.getTable().get(new ProducerId(0, 0)).isStored(2)).isTrue();
+    assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
+        .isEqualTo(ProducerTable.SequenceStatus.STORED);
   }
 
   @Test
@@ -53,8 +54,10 @@ class ProducerStateTest {
 
     target.importPage(source.exportPage(first.getTableId(), first.getThroughVersion()));
 
-    assertThat(target.getTable().get(new ProducerId(0, 0)).isStored(2)).isTrue();
-    assertThat(target.getTable().get(new ProducerId(0, 1))).isNull();
+    assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
+        .isEqualTo(ProducerTable.SequenceStatus.STORED);
+    assertThat(target.getTable().getStatus(new ProducerId(0, 1), 1))
+        .isEqualTo(ProducerTable.SequenceStatus.UNKNOWN_PRODUCER);
   }
 
   @Test
@@ -90,7 +93,8 @@ class ProducerStateTest {
   }
 
   private ProducerState createState() {
-    return new ProducerState(DataPlaneConfig.createDefault(), loop, () -> {});
+    DataPlaneConfig config = DataPlaneConfig.createDefault();
+    return new ProducerState(config, new ProducerBudget(config), loop, () -> {});
   }
 
   private static void addSequence(ProducerState state, int producerIndex, long sequence) {

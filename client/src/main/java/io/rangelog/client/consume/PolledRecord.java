@@ -1,9 +1,12 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Header;
+import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
 import java.util.List;
 
@@ -42,7 +45,14 @@ final class PolledRecord implements ConsumerRecord {
 
   @Override
   public List<Header> getHeaders() {
-    return HeaderCodec.decode(array, getValueOffset() + valueLength, headersLength);
+    try {
+      return HeaderCodec.decode(array, getValueOffset() + valueLength, headersLength);
+    } catch (MalformedDataException e) {
+      throw new RangelogException(
+          ErrorCode.MALFORMED_HEADERS,
+          "the record at position " + position + " has malformed headers: " + e.getMessage(),
+          e);
+    }
   }
 
   @Override

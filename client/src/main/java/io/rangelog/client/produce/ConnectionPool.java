@@ -50,6 +50,10 @@ final class ConnectionPool {
     connections.remove(connection.getAddress(), connection);
   }
 
+  int getConnectionCount() {
+    return connections.size();
+  }
+
   List<ProduceConnection> listConnections() {
     return List.copyOf(connections.values());
   }

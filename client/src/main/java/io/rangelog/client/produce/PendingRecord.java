@@ -38,6 +38,9 @@ final class PendingRecord {
   /** Whether the producer had a higher unresolved sequence when this one was sent. */
   boolean outOfOrder;
 
+  /** Whether the producer had ever sent this or a higher sequence before. */
+  boolean repeated;
+
   @Nullable PendingRecord previousInClient;
   @Nullable PendingRecord nextInClient;
   @Nullable PendingRecord previousInProducer;

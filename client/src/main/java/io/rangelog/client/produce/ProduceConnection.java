@@ -7,6 +7,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
@@ -88,6 +89,16 @@ final class ProduceConnection implements ConnectionHandler {
 
   void sendBarrier(BarrierRequest request) {
     connection.send(FrameType.BARRIER_REQUEST, request);
+  }
+
+  /** Sends a section without records, which is not answered and may be dropped. */
+  void sendReport(long topicId, ProducerSummary summary) {
+    if (open) {
+      writer.clear();
+      ProduceRequest.writeHeader(writer, topicId, attempt);
+      ProduceRequest.writeSection(writer, summary, 0);
+      connection.send(FrameType.PRODUCE, writer);
+    }
   }
 
   /** Removes the matching records, both transmitted and queued. */

@@ -23,8 +23,9 @@ final class ProducerState {
   final TopicSender topic;
   final boolean automatic;
   private final ProducerId id;
-  private final SequenceTracker sequences = new SequenceTracker();
+  private final ProducerSequences sequences = new ProducerSequences();
   private long nextAutomaticSequence;
+  private long recordsSinceReport;
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
 
@@ -39,6 +40,7 @@ final class ProducerState {
       record.sequence = nextAutomaticSequence++;
     }
     sequences.addRecord(record);
+    recordsSinceReport++;
   }
 
   void removeRecord(PendingRecord record, boolean acknowledged) {
@@ -76,12 +78,24 @@ final class ProducerState {
       if (flushes.isEmpty()) {
         flushes = null;
       }
+      reportSpans();
       SendException failure = takeFailure();
       if (failure == null) {
         future.complete(null);
       } else {
         future.completeExceptionally(failure);
       }
+    }
+  }
+
+  /**
+   * No later section may follow a flush, and the next process with this ID cannot report what this
+   * one saw acknowledged. Without this report, the holes of the last records would stay forever.
+   */
+  private void reportSpans() {
+    if (recordsSinceReport >= topic.getMinRecordsPerReport()) {
+      recordsSinceReport = 0;
+      topic.sendReport(new ProducerSummary(id, 0, sequences.collectSpans(false)));
     }
   }
 

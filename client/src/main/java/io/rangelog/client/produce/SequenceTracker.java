@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class SequenceTracker {
   private static final int MAX_DETACHED_SPAN_COUNT = 4;
 
-  /** Keeps a summary within the request size limit. */
-  private static final int MAX_REPORTED_SPAN_COUNT = 16_384;
+  /** Keeps a summary of two trackers within the request size limit. */
+  private static final int MAX_REPORTED_SPAN_COUNT = 8192;
 
   private @Nullable PendingRecord oldest;
   private @Nullable PendingRecord newest;
@@ -105,7 +105,17 @@ final class SequenceTracker {
       }
       record = includeAll ? record.nextInProducer : null;
     }
+    if ((includeAll || oldest == null) && isWorthReporting(tailFirst, tailLast)) {
+      spans.add(tailFirst, tailLast);
+    }
     return spans;
+  }
+
+  /** Closes the hole of a failed record whose {@code sequence} was acknowledged on a repeat. */
+  void extendDetachedSpan(long sequence) {
+    if (detachedSpans != null && detachedSpans.contains(sequence - 1)) {
+      detachedSpans.add(sequence);
+    }
   }
 
   private void addSpanBefore(@Nullable PendingRecord next, long first, long last) {

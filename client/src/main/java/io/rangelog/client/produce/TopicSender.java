@@ -10,6 +10,7 @@ import io.rangelog.client.produce.RouteTable.Route;
 import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicSender {
   private static final long ROUTE_FALLBACK_NANOS = 1_000_000_000;
+
+  /** Bounds the extra frames of a producer that flushes often. */
+  private static final int MIN_RECORDS_PER_REPORT_FRAME = 4;
 
   private record EndedProbe(HashInterval interval, boolean acknowledged) {}
 
@@ -97,6 +101,17 @@ final class TopicSender {
       scheduleRefresh();
     } else if (route.phase() == Phase.READY && connections.getOrConnect(route.address()).isOpen()) {
       resumeTask.request();
+    }
+  }
+
+  int getMinRecordsPerReport() {
+    return MIN_RECORDS_PER_REPORT_FRAME * connections.getConnectionCount();
+  }
+
+  /** Sends acknowledged spans, without records, to all connected brokers. */
+  void sendReport(ProducerSummary summary) {
+    if (terminalFailure == null && !summary.sequences().isEmpty()) {
+      connections.listConnections().forEach(connection -> connection.sendReport(topicId, summary));
     }
   }
 

@@ -51,7 +51,8 @@ class ProducerStatePageFuzzTest {
   }
 
   private static ProducerState createState() {
-    ProducerState state = new ProducerState(DataPlaneConfig.createDefault(), LOOP, () -> {});
+    DataPlaneConfig config = DataPlaneConfig.createDefault();
+    ProducerState state = new ProducerState(config, new ProducerBudget(config), LOOP, () -> {});
     SpanSet sequences = new SpanSet();
     sequences.add(0, 5);
     sequences.add(100, 200);

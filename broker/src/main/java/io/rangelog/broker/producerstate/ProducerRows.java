@@ -1,0 +1,166 @@
+package io.rangelog.broker.producerstate;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangelog.protocol.ProducerId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table of fixed-size rows by producer ID, at 72 bytes per row. Rows are array elements, so
+ * the garbage collector has no object per producer to trace. The table grows by linear hashing:
+ * each new row adds one bucket and splits one, so no insertion rehashes the table.
+ */
+final class ProducerRows {
+  /** Row 0 holds no producer. It ends hash chains, and is the sentinel of the change list. */
+  static final int NO_ROW = 0;
+
+  enum LongColumn {
+    ID_HIGH,
+    ID_LOW,
+    FIRST_SEQUENCE,
+    LAST_SEQUENCE,
+    VERSION,
+    LAST_ACTIVE_NANOS
+  }
+
+  enum LinkColumn {
+    /** The first row of the bucket with this row's index. It is unrelated to the row's producer. */
+    BUCKET_HEAD,
+    NEXT_IN_BUCKET,
+    PREVIOUS_CHANGED,
+    NEXT_CHANGED
+  }
+
+  private static final int CHUNK_ROW_COUNT = 256;
+  private static final int LONG_COLUMN_COUNT = LongColumn.values().length;
+  private static final int LINK_COLUMN_COUNT = LinkColumn.values().length;
+
+  private static final class Chunk {
+    final long[] longs = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+    final int[] links = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
+    final @Nullable SparseSequences[] sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
+  }
+
+  private final Hasher64 hasher;
+  private final List<Chunk> chunks = new ArrayList<>(List.of(new Chunk()));
+  // Also the number of allocated rows.
+  private int bucketCount = 1;
+  // Removed rows are chained through NEXT_IN_BUCKET.
+  private int firstFreeRow = NO_ROW;
+  private int producerCount;
+
+  /** Clients choose their IDs, so {@code hashSeed} must be unknown to them. */
+  ProducerRows(long hashSeed) {
+    hasher = Hashing.komihash5_0(hashSeed);
+  }
+
+  int getProducerCount() {
+    return producerCount;
+  }
+
+  /** Returns the producer's row, or {@link #NO_ROW}. */
+  int findRow(ProducerId id) {
+    int row = getLink(computeBucket(id.high(), id.low()), LinkColumn.BUCKET_HEAD);
+    while (row != NO_ROW
+        && (getLong(row, LongColumn.ID_LOW) != id.low()
+            || getLong(row, LongColumn.ID_HIGH) != id.high())) {
+      row = getLink(row, LinkColumn.NEXT_IN_BUCKET);
+    }
+    return row;
+  }
+
+  /** Adds a row for an absent producer. The caller initializes all but the ID and bucket links. */
+  int addRow(ProducerId id) {
+    int row = firstFreeRow;
+    if (row == NO_ROW) {
+      row = allocateRow();
+    } else {
+      firstFreeRow = getLink(row, LinkColumn.NEXT_IN_BUCKET);
+    }
+    setLong(row, LongColumn.ID_HIGH, id.high());
+    setLong(row, LongColumn.ID_LOW, id.low());
+    insertIntoBucket(row);
+    producerCount++;
+    return row;
+  }
+
+  void removeRow(int row) {
+    int previousRow = computeBucket(row);
+    LinkColumn column = LinkColumn.BUCKET_HEAD;
+    while (getLink(previousRow, column) != row) {
+      previousRow = getLink(previousRow, column);
+      column = LinkColumn.NEXT_IN_BUCKET;
+    }
+    setLink(previousRow, column, getLink(row, LinkColumn.NEXT_IN_BUCKET));
+    setLink(row, LinkColumn.NEXT_IN_BUCKET, firstFreeRow);
+    firstFreeRow = row;
+    producerCount--;
+  }
+
+  long getLong(int row, LongColumn column) {
+    return getChunk(row).longs[computeIndex(row, LONG_COLUMN_COUNT, column)];
+  }
+
+  void setLong(int row, LongColumn column, long value) {
+    getChunk(row).longs[computeIndex(row, LONG_COLUMN_COUNT, column)] = value;
+  }
+
+  int getLink(int row, LinkColumn column) {
+    return getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)];
+  }
+
+  void setLink(int row, LinkColumn column, int linkedRow) {
+    getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)] = linkedRow;
+  }
+
+  @Nullable SparseSequences getSparseSequences(int row) {
+    return getChunk(row).sparseSequences[row % CHUNK_ROW_COUNT];
+  }
+
+  void setSparseSequences(int row, @Nullable SparseSequences sequences) {
+    getChunk(row).sparseSequences[row % CHUNK_ROW_COUNT] = sequences;
+  }
+
+  private int allocateRow() {
+    int newRow = bucketCount++;
+    if (newRow % CHUNK_ROW_COUNT == 0) {
+      chunks.add(new Chunk());
+    }
+    int splitBucket = newRow - Integer.highestOneBit(newRow);
+    int row = getLink(splitBucket, LinkColumn.BUCKET_HEAD);
+    setLink(splitBucket, LinkColumn.BUCKET_HEAD, NO_ROW);
+    while (row != NO_ROW) {
+      int nextRow = getLink(row, LinkColumn.NEXT_IN_BUCKET);
+      insertIntoBucket(row);
+      row = nextRow;
+    }
+    return newRow;
+  }
+
+  private void insertIntoBucket(int row) {
+    int bucket = computeBucket(row);
+    setLink(row, LinkColumn.NEXT_IN_BUCKET, getLink(bucket, LinkColumn.BUCKET_HEAD));
+    setLink(bucket, LinkColumn.BUCKET_HEAD, row);
+  }
+
+  private int computeBucket(int row) {
+    return computeBucket(getLong(row, LongColumn.ID_HIGH), getLong(row, LongColumn.ID_LOW));
+  }
+
+  private int computeBucket(long idHigh, long idLow) {
+    int highestBit = Integer.highestOneBit(bucketCount);
+    int bucket = (int) hasher.hashLongLongToLong(idHigh, idLow) & (2 * highestBit - 1);
+    return bucket < bucketCount ? bucket : bucket - highestBit;
+  }
+
+  private Chunk getChunk(int row) {
+    return chunks.get(row / CHUNK_ROW_COUNT);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The column order exists only in memory.
+  private static int computeIndex(int row, int columnCount, Enum<?> column) {
+    return (row % CHUNK_ROW_COUNT) * columnCount + column.ordinal();
+  }
+}

@@ -1,0 +1,99 @@
+package io.rangelog.broker.producerstate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  private static final DataPlaneConfig CONFIG = DataPlaneConfig.createDefault();
+
+  private final ProducerBudget budget = new ProducerBudget(CONFIG);
+  private final ProducerTable table = new ProducerTable(budget, 1);
+
+  @Test
+  void matchesModelUnderInsertionsRemovalsAndExport() {
+    Random random = new Random(1);
+    Map<Integer, SpanSet> model = new HashMap<>();
+    Map<Integer, Integer> changeSteps = new HashMap<>();
+    for (int step = 0; step < 50_000; step++) {
+      int producerIndex = random.nextInt(3000);
+      long sequence = random.nextInt(6);
+      addSequence(producerIndex, sequence, step);
+      if (model.computeIfAbsent(producerIndex, _ -> new SpanSet()).add(sequence)) {
+        changeSteps.put(producerIndex, step);
+      }
+      if (step % 1000 == 0) {
+        int removalStep = step;
+        table.removeIdleProducers(5000, step);
+        model.keySet().removeIf(index -> removalStep - changeSteps.get(index) > 5000);
+      }
+    }
+    WireWriter entries = new WireWriter();
+    table.writeEntries(0, entries, Integer.MAX_VALUE, 50_000);
+    ProducerTable copy = new ProducerTable(budget, 2);
+    copy.readEntries(new WireReader(entries.toByteArray()), 0);
+
+    assertThat(table.getProducerCount()).isEqualTo(model.size());
+    for (int index = 0; index < 3000; index++) {
+      for (long sequence = 0; sequence < 6; sequence++) {
+        SequenceStatus expected = SequenceStatus.UNKNOWN_PRODUCER;
+        if (model.containsKey(index)) {
+          expected =
+              model.get(index).contains(sequence)
+                  ? SequenceStatus.STORED
+                  : SequenceStatus.NOT_STORED;
+        }
+        assertThat(table.getStatus(new ProducerId(0, index), sequence)).isEqualTo(expected);
+        assertThat(copy.getStatus(new ProducerId(0, index), sequence)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void keepsTheUnreportedSequencesOfACrashedClient() {
+    for (long sequence = 0; sequence < 150_000; sequence += 3) {
+      addSequence(0, sequence, 0);
+    }
+
+    assertThat(table.getStatus(new ProducerId(0, 0), 0)).isEqualTo(SequenceStatus.STORED);
+  }
+
+  @Test
+  void producersShareTheSpanBudgetOnceItIsExceeded() {
+    budget.addSparseProducers(CONFIG.maxProducerCount(), 3L * CONFIG.maxProducerCount());
+    for (long sequence = 0; sequence < 20; sequence += 2) {
+      addSequence(0, sequence, 0);
+    }
+
+    assertThat(table.getStatus(new ProducerId(0, 0), 0)).isEqualTo(SequenceStatus.STALE);
+    assertThat(table.getStatus(new ProducerId(0, 0), 16)).isEqualTo(SequenceStatus.STORED);
+  }
+
+  @Test
+  void deletedTableReturnsItsBudget() {
+    budget.addProducers(CONFIG.maxProducerCount() - 1);
+    addSequence(0, 0, 0);
+    assertThat(budget.canAdmitProducer(false)).isFalse();
+
+    table.releaseBudget();
+
+    assertThat(budget.canAdmitProducer(false)).isTrue();
+  }
+
+  private void addSequence(int producerIndex, long sequence, long nowNanos) {
+    SpanSet sequences = new SpanSet();
+    sequences.add(sequence);
+    table.addSummary(
+        new ProducerSummary(new ProducerId(0, producerIndex), sequence, sequences), nowNanos);
+  }
+}

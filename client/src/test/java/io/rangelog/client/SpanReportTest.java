@@ -1,0 +1,69 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.ClientSimulation.TOPIC;
+import static io.rangelog.client.ClientSimulation.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.SpanSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each broker stores a part of a gapless producer's sequences, and must still keep few spans. */
+class SpanReportTest {
+  private static final String PRODUCER_NAME = "outbox";
+
+  private final ClientSimulation simulation = new ClientSimulation();
+
+  @Test
+  void repeatsDoNotCutTheReportedSpan() {
+    SequencedProducer producer = createProducer();
+    for (int sequence = 0; sequence < 10_000; sequence++) {
+      sendSequence(producer, sequence);
+      if (sequence % 4 == 3) {
+        sendSequence(producer, simulation.random.nextInt(sequence));
+        simulation.scheduler.runFor(100_000);
+      }
+    }
+    simulation.runForMillis(100);
+
+    assertThat(listKnownSequences()).hasSize(2).allMatch(set -> set.findNextAbsent(0) > 9000);
+  }
+
+  @Test
+  void flushReportsTheLastRecordsOfEachProcess() {
+    for (int firstSequence : List.of(0, 3000, 4500)) {
+      SequencedProducer producer = createProducer();
+      for (int sequence = firstSequence; sequence < firstSequence + 3000; sequence++) {
+        sendSequence(producer, sequence);
+      }
+      simulation.awaitResult(producer.flushAsync());
+    }
+    simulation.runForMillis(100);
+
+    assertThat(listKnownSequences()).map(SpanSet::toString).containsOnly("[0..7499]");
+  }
+
+  @Test
+  void producerWithGapsShowsThatItIsEstablished() {
+    SequencedProducer producer = createProducer();
+    simulation.awaitResult(producer.trySend(10, toBytes(ClientSimulation.LOWER_KEY), toBytes("v")));
+    simulation.awaitResult(producer.trySend(20, toBytes(ClientSimulation.UPPER_KEY), toBytes("v")));
+
+    assertThat(listKnownSequences()).allMatch(set -> set.contains(10));
+  }
+
+  private SequencedProducer createProducer() {
+    return simulation.awaitResult(simulation.client.createProducerAsync(TOPIC, PRODUCER_NAME));
+  }
+
+  private List<SpanSet> listKnownSequences() {
+    return simulation.cluster.produceConnections.stream()
+        .map(connection -> connection.knownSequences.get(ProducerId.fromName(PRODUCER_NAME)))
+        .toList();
+  }
+
+  private static void sendSequence(SequencedProducer producer, long sequence) {
+    var unused = producer.trySend(sequence, toBytes("key-" + sequence), toBytes("v"));
+  }
+}
