@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DataPlane;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.delivery.DeliveryService;
@@ -54,7 +55,12 @@ public final class Broker {
   /** Recovers the data directory, which blocks, then listens and joins the cluster. */
   public static Broker start(BrokerConfig config, BrokerRuntime runtime) {
     Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
-    return start(config, runtime, storage, shard -> new TopicShard(shard, config.coordinator()));
+    RangeBudget rangeBudget = RangeBudget.createDefault();
+    return start(
+        config,
+        runtime,
+        storage,
+        shard -> new TopicShard(shard, config.coordinator(), rangeBudget));
   }
 
   /** Starts a broker whose storage and shard state machines the caller creates and can inspect. */

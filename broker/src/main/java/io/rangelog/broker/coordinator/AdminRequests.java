@@ -13,14 +13,17 @@ import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.ForcedProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +35,7 @@ final class AdminRequests {
 
   private final Services services;
   private final TopicDescriber describer;
+  private final Set<String> pendingCreateNames = new HashSet<>();
 
   AdminRequests(Services services, Planner planner) {
     this.services = services;
@@ -92,6 +96,11 @@ final class AdminRequests {
       return;
     }
     int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
+    // A retry must not be refused because of its original's reservation. Only one of them applies.
+    if (!pendingCreateNames.contains(request.getTopicName())
+        && refuseIfOverBudget(rangeCount, responder)) {
+      return;
+    }
     Change.CreateTopic.Builder change =
         Change.CreateTopic.newBuilder()
             .setName(request.getTopicName())
@@ -112,11 +121,28 @@ final class AdminRequests {
       responder.accept(unavailable);
       return;
     }
+    int shard = services.metadata().getShard();
+    services.rangeBudget().reserveRanges(shard, rangeCount);
+    pendingCreateNames.add(request.getTopicName());
     services
         .proposer()
         .propose(
             Change.newBuilder().setCreateTopic(change),
-            () -> responder.accept(findCreateOutcome(request, topicId).orElse(unavailable)));
+            () -> {
+              services.rangeBudget().reserveRanges(shard, -rangeCount);
+              pendingCreateNames.remove(request.getTopicName());
+              responder.accept(findCreateOutcome(request, topicId).orElse(unavailable));
+            });
+  }
+
+  private boolean refuseIfOverBudget(int addedRangeCount, Consumer<ControlResponse> responder) {
+    RangeBudget budget = services.rangeBudget();
+    if (addedRangeCount <= budget.getFreeRangeCount()) {
+      return false;
+    }
+    responder.accept(
+        createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount)));
+    return true;
   }
 
   private void addInitialStreams(Change.CreateTopic.Builder change) {
@@ -214,6 +240,11 @@ final class AdminRequests {
             services.config().scaling().maxRangeCount());
     if (conflict.isPresent()) {
       responder.accept(createFailure(StatusCode.INVALID_ARGUMENT, conflict.get()));
+      return;
+    }
+    ForceOperations operations = request.getForceOperations();
+    if (operations.getKind() == ForceOperations.Kind.SPLIT
+        && refuseIfOverBudget(operations.getCount(), responder)) {
       return;
     }
     services

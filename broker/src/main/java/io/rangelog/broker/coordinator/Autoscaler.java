@@ -121,9 +121,13 @@ final class Autoscaler {
       }
     }
     double splitRate = topic.getSettings().getSplitRecordsPerSecond();
+    long allowedRangeCount =
+        Math.min(
+            scaling.maxRangeCount(),
+            (long) topic.getRangeCount() + services.rangeBudget().getFreeRangeCount());
     planner.submitPlan(
         topic,
-        ScalingPolicy.planSplits(ranges, splitRate, scaling.maxRangeCount() - maxRangeCount),
+        ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount),
         0);
     if (mayMerge) {
       Plan merges =

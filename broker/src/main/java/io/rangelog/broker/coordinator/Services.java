@@ -8,6 +8,7 @@ record Services(
     CoordinatorConfig config,
     EventLoop loop,
     ShardMetadata metadata,
+    RangeBudget rangeBudget,
     ChangeProposer proposer,
     BrokerDirectory brokers,
     CommandSender sender) {

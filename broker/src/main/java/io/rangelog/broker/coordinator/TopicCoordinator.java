@@ -40,7 +40,10 @@ final class TopicCoordinator implements ShardCoordinator {
   private final AdminRequests adminRequests;
 
   TopicCoordinator(
-      ShardContext<Effects> context, CoordinatorConfig config, ShardMetadata metadata) {
+      ShardContext<Effects> context,
+      CoordinatorConfig config,
+      ShardMetadata metadata,
+      RangeBudget rangeBudget) {
     this.context = context;
     this.metadata = metadata;
     loop = new TermLoop(context.getLoop());
@@ -50,6 +53,7 @@ final class TopicCoordinator implements ShardCoordinator {
             config,
             loop,
             metadata,
+            rangeBudget,
             new ChangeProposer(context, loop, metadata.getElapsedNanos(), this::onEffects),
             brokers,
             new CommandSender(context, loop, metadata, brokers));
@@ -109,6 +113,7 @@ final class TopicCoordinator implements ShardCoordinator {
   @Override
   public void stop() {
     loop.stop();
+    services.rangeBudget().clearReservations(metadata.getShard());
   }
 
   private void onLeaderStatus(BrokerIdentity sender, LeaderStatus status) {

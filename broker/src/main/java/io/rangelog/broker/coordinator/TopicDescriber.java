@@ -44,17 +44,26 @@ final class TopicDescriber {
             .setPendingOperationCount(topic.getPendingOperations().size())
             .setOpenStreamCount(topic.getOpenStreams().size());
     if (includeRanges) {
-      topic.getRanges().forEach(range -> state.addRanges(describeRange(topic, range)));
+      long sizeBytes = 0;
+      for (Range range : topic.getRanges()) {
+        TopicState.Range description = describeRange(topic, range);
+        sizeBytes += description.getSerializedSize();
+        if (sizeBytes > MAX_RESPONSE_BYTES) {
+          return createSizeFailure(topic);
+        }
+        state.addRanges(description);
+      }
       addStreams(topic, state);
     }
     ControlResponse response = ControlResponse.newBuilder().setTopicState(state).build();
-    if (response.getSerializedSize() > MAX_RESPONSE_BYTES) {
-      return Responses.createFailure(
-          StatusCode.INVALID_ARGUMENT,
-          "the %d ranges of topic '%s' exceed the response limit of %d bytes; omit include_ranges"
-              .formatted(topic.getRangeCount(), topic.getName(), MAX_RESPONSE_BYTES));
-    }
-    return response;
+    return response.getSerializedSize() > MAX_RESPONSE_BYTES ? createSizeFailure(topic) : response;
+  }
+
+  private static ControlResponse createSizeFailure(Topic topic) {
+    return Responses.createFailure(
+        StatusCode.INVALID_ARGUMENT,
+        "the %d ranges of topic '%s' exceed the response limit of %d bytes; omit include_ranges"
+            .formatted(topic.getRangeCount(), topic.getName(), MAX_RESPONSE_BYTES));
   }
 
   private TopicState.Range describeRange(Topic topic, Range range) {

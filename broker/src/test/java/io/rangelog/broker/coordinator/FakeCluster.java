@@ -59,9 +59,11 @@ final class FakeCluster {
   /** The coordinator runs on, but can neither commit nor confirm its leadership. */
   boolean deposed;
 
+  final RangeBudget rangeBudget = new RangeBudget(1_000_000);
+
   private final CoordinatorConfig config = CoordinatorConfig.createDefault();
   private final EventLoop loop;
-  private TopicShard shard = new TopicShard(3, config);
+  private TopicShard shard = new TopicShard(3, config, rangeBudget);
   private ShardCoordinator coordinator;
   private int term;
   private long lastIdempotencyKey;
@@ -119,7 +121,7 @@ final class FakeCluster {
   void replaceCoordinator() {
     coordinator.stop();
     byte[] snapshot = shard.createSnapshot();
-    shard = new TopicShard(3, config);
+    shard = new TopicShard(3, config, rangeBudget);
     shard.restoreSnapshot(snapshot);
     coordinator = shard.startCoordinator(new Context(++term));
   }

@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.DeleteTopic;
 import io.rangelog.protocol.proto.DescribeTopic;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.Routes;
@@ -216,6 +217,22 @@ class RequestTest {
   private TopicState describeTopic() {
     DescribeTopic.Builder body = DescribeTopic.newBuilder().setIncludeRanges(true);
     return cluster.executeRequest(cluster.createRequest().setDescribeTopic(body)).getTopicState();
+  }
+
+  @Test
+  void rangesOfAllShardsOfABrokerShareOneBudget() {
+    cluster.rangeBudget.addShard(4, () -> 1_000_000 - 10);
+    cluster.createTopic(4);
+    ControlRequest.Builder create = createCreateRequest().setTopicName("other");
+    create.getCreateTopicBuilder().setRangeCount(7);
+
+    assertInvalid(create, "of which 6 are free");
+    assertInvalid(
+        cluster.createForceRequest(ForceOperations.Kind.SPLIT, 7), "7 more ranges do not fit");
+
+    cluster.setUniformTraffic(100_000);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getTopic().getRangeCount()).isEqualTo(10);
   }
 
   private void assertInvalid(ControlRequest.Builder request, String expectedText) {

@@ -3,6 +3,7 @@ package io.rangelog.simulator.cluster;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
+import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
@@ -107,7 +108,9 @@ public final class SimulatedCluster {
             new ObservedStorage(storage, brokerId, model),
             shard ->
                 shardObserver.observeShard(
-                    brokerId, shard, new TopicShard(shard, config.coordinator())));
+                    brokerId,
+                    shard,
+                    new TopicShard(shard, config.coordinator(), RangeBudget.createDefault())));
     return new RunningBroker(broker, storage, runtime.dataLoop());
   }
 
