@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -10,7 +11,9 @@ import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Carries out forced splits, merges and handoffs in rounds. The remaining count is in the metadata
@@ -31,13 +34,22 @@ final class ForcedRequestDriver {
 
   /** Returns whether the policies must still leave the result of a forced {@code kind} alone. */
   static boolean isHeld(Services services, Topic topic, ForceOperations.Kind kind) {
+    return findHeldOperations(services, topic).anyMatch(operations -> operations.getKind() == kind);
+  }
+
+  /** Returns whether a recent forced handoff named exactly the stream's brokers. */
+  static boolean isChosenByOperator(Services services, OpenStream stream) {
+    Set<Integer> brokerIds = Set.copyOf(stream.getBrokerIds());
+    return findHeldOperations(services, stream.getTopic())
+        .anyMatch(operations -> Set.copyOf(operations.getTargetBrokerIdsList()).equals(brokerIds));
+  }
+
+  private static Stream<ForceOperations> findHeldOperations(Services services, Topic topic) {
     long minProgressNanos =
         services.getElapsedNanos() - services.config().scaling().forcedHoldNanos();
     return topic.getForcedRequests().stream()
-        .anyMatch(
-            request ->
-                request.getOperations().getKind() == kind
-                    && request.getProgressElapsedNanos() > minProgressNanos);
+        .filter(request -> request.getProgressElapsedNanos() > minProgressNanos)
+        .map(ForcedRequest::getOperations);
   }
 
   static int countPendingOperations(Topic topic, ForcedRequest request) {

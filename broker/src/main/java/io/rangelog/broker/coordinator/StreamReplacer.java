@@ -157,7 +157,7 @@ final class StreamReplacer {
     // An operator may have chosen a set with a poor rack spread.
     if (failedIds.isEmpty()
         && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
-        && isLayoutHeld(stream.getTopic())) {
+        && ForcedRequestDriver.isChosenByOperator(services, stream)) {
       return Optional.empty();
     }
     boolean mayRetryFailed =

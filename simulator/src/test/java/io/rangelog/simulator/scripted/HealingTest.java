@@ -103,6 +103,22 @@ class HealingTest {
   }
 
   @SeededTest
+  void forcedHandoffDoesNotPostponeTheRackSpreadOfOtherStreams(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
+    List<Integer> replicaIds = run.selectReplicas(1);
+    run.handOff(Keys.UPPER, replicaIds);
+    List<Integer> rackIds = run.listRackMemberIds(replicaIds.getFirst());
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).losePower());
+    run.pollUntil("two racks", () -> countRacks(run, run.getReplicaIds(Keys.UPPER)) == 2);
+
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(countRacks(run, run.getReplicaIds(Keys.UPPER))).isEqualTo(3);
+    run.finish();
+  }
+
+  @SeededTest
   void coordinatorChangesDoNotPostponeRepair(long seed) {
     Duration repairDelay = Duration.ofSeconds(10);
     ScriptedRun run = new RunBuilder(seed).setRepairDelay(repairDelay).start();
