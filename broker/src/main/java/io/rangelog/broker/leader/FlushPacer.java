@@ -7,24 +7,27 @@ import java.util.List;
 /**
  * Decides when the leaders of a broker cut their next blocks. An idle broker cuts at once. A busy
  * one cuts once per interval for all streams together, so that the socket writes, wake-ups and
- * fsyncs per second stay bounded however many clients and topics it serves.
+ * fsyncs per second stay bounded however many clients and topics it serves
+ * (journal/flush-policy.md).
  */
 public final class FlushPacer {
-  private static final long FLUSH_INTERVAL_NANOS = 1_000_000;
+  private static final long MIN_INTERVAL_NANOS = 500_000;
+  private static final long MAX_INTERVAL_NANOS = 2_000_000;
 
-  /** With this many records per flush its fixed cost is small, and the interval is halved. */
-  private static final int LARGE_FLUSH_RECORD_COUNT = 48;
+  /** The interval is the time in which this many records arrive, within its bounds. */
+  private static final int TARGET_RECORD_COUNT = 48;
 
   private final EventLoop loop;
   private final LeaderTotals totals;
   private List<StreamLeader> waitingLeaders = new ArrayList<>();
-  private long nextFlushNanos;
+  private long lastFlushNanos;
+  private long intervalNanos;
   private long flushedRecordCount;
 
   public FlushPacer(EventLoop loop, LeaderTotals totals) {
-    this.totals = totals;
     this.loop = loop;
-    this.nextFlushNanos = loop.getMonotonicNanos();
+    this.totals = totals;
+    this.lastFlushNanos = loop.getMonotonicNanos();
   }
 
   /** Calls {@link StreamLeader#flush} once. The leader must not be waiting already. */
@@ -33,7 +36,7 @@ public final class FlushPacer {
     if (waitingLeaders.size() > 1) {
       return;
     }
-    long delayNanos = nextFlushNanos - loop.getMonotonicNanos();
+    long delayNanos = lastFlushNanos + intervalNanos - loop.getMonotonicNanos();
     if (delayNanos > 0) {
       loop.schedule(delayNanos, this::flushLeaders);
     } else {
@@ -41,13 +44,23 @@ public final class FlushPacer {
     }
   }
 
+  /** If nothing arrived during a commit, a producer may be waiting for it before it sends more. */
+  void onCommit() {
+    if (waitingLeaders.isEmpty()) {
+      intervalNanos = 0;
+    }
+  }
+
   private void flushLeaders() {
-    long startNanos = loop.getMonotonicNanos();
+    long nowNanos = loop.getMonotonicNanos();
     List<StreamLeader> leaders = waitingLeaders;
     waitingLeaders = new ArrayList<>();
     leaders.forEach(StreamLeader::flush);
-    boolean isLarge = totals.appendedRecordCount - flushedRecordCount >= LARGE_FLUSH_RECORD_COUNT;
+    long recordCount = Math.max(1, totals.appendedRecordCount - flushedRecordCount);
+    long nanosPerRecord = (nowNanos - lastFlushNanos) / recordCount;
+    intervalNanos =
+        Math.clamp(nanosPerRecord * TARGET_RECORD_COUNT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     flushedRecordCount = totals.appendedRecordCount;
-    nextFlushNanos = startNanos + (isLarge ? FLUSH_INTERVAL_NANOS / 2 : FLUSH_INTERVAL_NANOS);
+    lastFlushNanos = nowNanos;
   }
 }

@@ -284,6 +284,7 @@ public final class StreamLeader implements ReplicaRole {
       pendingSequences.release(committed.summaries());
       committed.actions().run();
     }
+    services.flushPacer().onCommit();
     // While records keep arriving, the notice shares a socket write with the next block.
     if (!flushRequested) {
       sendCommit();
