@@ -52,3 +52,30 @@ counts. Rare branches, by seeds that reached them: a recovery copy 1,896, a bloc
 change 1,116, a Raft snapshot transfer 959, a run above the closed end 747, repair 472, an expired cursor 251, an `UNKNOWN` replica 0.
 
 The profile is flat: no method has more than 4%, and about two thirds of the samples are in product code.
+
+## Disk faults, broker loss and topic deletion
+
+Data loss needs a rule for when the next loss is fair. A fixed delay would be wrong, because repair takes from a second to minutes.
+`LossBudget` instead watches the cluster: every broker serves, every stream and Raft group has its members on current disks, and a
+read of the damaged broker's copies finds no bad block. Raft memberships come from `Broker.getMemberStatus`; deriving them from
+frames would have needed a second model of log truncation.
+
+Each row's seeds ran on the code of that moment, and every fix shifts the schedules.
+
+| Seeds | Cause | Fix and test |
+|---|---|---|
+| 902, 1074 (of 1,200) | Product. A returning broker was told to delete its redundant copy and, in the same millisecond, listed again for rack spread. By reasoning, a delayed Delete could thus remove a counted copy, and a report from before the Delete could mark a missing copy complete. No record was lost in these runs. | The replica list has a version, which Close, Delete and reports carry. `copyThatIsListedAgainIgnoresAnEarlierDelete`, `reportFromBeforeAListingMarksNothingComplete` |
+| 424 (of 2,500), then 2 | Product. Repair dropped all its candidates while their broker restarted for 80 ms. The next scan saw the same brokers as the last, so the streams kept two copies. | Any change seen between scans forces one. `repairResumesAfterAnOutageBetweenTwoScans` |
+| 12 (of 300) | Product. A copy whose metadata was damaged waited for a command, but its stream had expired. The file stayed forever. | Such copies are reported. `copyWithoutMetadataIsDeletedAfterItsStreamExpired` |
+| 62, 63, 87, 95, 124, 125, 164, 195, 213, 248, 258, 263, 277 (of 300); 496, 817, 1368 | Both. A Raft group kept destroyed members that nobody could replace. With one of five that costs nothing, and the new check was wrong to refuse it. With three live members of four or five, no further fault was tolerated. The first fix missed three of four. | The group shrinks when that lowers its majority. `dropsFailedMembersWithoutReplacementOnlyIfTheMajorityShrinks` |
+| 5, 73, 96, 153, 157, 170, 231, 244, 278 (of 300) | Model. One command created a stream and deleted its topic, so the model never saw the stream that was then deleted. Seed 170 was traced. | Ignore the deletion of such a stream. |
+| 449, 568, 807, 809, 989, 1439, 1586, 1634 | Checker. A delivery may finish after the deletion of its copy, but the model then remembered only synced blocks. Topic deletion also removes unsynced ones. Seeds 449 and 568 were traced. | Remember the appended position. |
+| 628 | Workload. It deleted its topic under sends that it expected to succeed. | Flush first. |
+| 1260 | Harness. A failed fsync ended the process after its fault was over, and nothing restarted it. | Restart on that exit. |
+| 268 (of 2,000) | Check. Repair moved one stream per second for ten minutes, as configured, but the progress count left out rack repairs. | Count them. |
+
+The first row also changed `DiskChecker`. No protocol can stop a Delete that is already in flight, so a broker that was unlisted
+before may delete its listed copy while it is not marked complete and a majority of the others holds the end. In exchange, every
+replica that is marked complete must now hold the end.
+
+A profile of 150 seeds was again flat: apart from the event loop, the largest part was applying Raft entries, at 10%.

@@ -61,7 +61,7 @@ record Convergence(
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);
     scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
     waitUntilEmpty("final reads", workload::findUnfinishedReaders);
-    waitWhileShrinking("repair of lost data", lossBudget::findUnrepairedLosses);
+    waitWhileShrinking("repair of lost data", this::findLossRepairWork);
     List<StreamModel> endedStreams =
         model.getStreams().stream()
             .filter(stream -> stream.isClosed() || stream.isRemoved())
@@ -97,6 +97,14 @@ record Convergence(
     }
     long position = Objects.requireNonNull(model.findValidOccurrence(record)).position();
     return !read.mayStartAfter(record, position, scheduler.getNowNanos());
+  }
+
+  /** Rack repairs share the repair slots, so they count as progress while a loss is unrepaired. */
+  private List<String> findLossRepairWork() {
+    List<String> losses = lossBudget.findUnrepairedLosses();
+    return losses.isEmpty()
+        ? losses
+        : Stream.concat(losses.stream(), redundancy.findRackDeficits().stream()).toList();
   }
 
   /** Returns whether a removed stream is on no disk, or a retained one on a full replica set. */
