@@ -12,8 +12,9 @@ connection adds about a quarter.
 
 **Choice.** Frames and blocks are immutable heap arrays that live for milliseconds, and only the tail
 cache is off-heap, so the collector never copies it. No reference count exists outside the Netty
-adapter. A delivery loop encodes one frame per (intervals, position) and copies it into each
-connection. The shared-buffer variant was not built.
+adapter. A delivery loop encodes one frame per (intervals, position). At first it copied that frame
+into each connection; the estimate above was too low for cache-cold buffers, and the adapter now shares
+one direct buffer per frame ([flush-policy.md](flush-policy.md)).
 
 **Also dropped.** A delivered slice carries no key hashes and no producer summaries. With one or two
 records per block, which is the normal case at low latency, the block header and summary would add

@@ -1,0 +1,56 @@
+# When to cut a block and when to flush to consumers
+
+All runs: one 32-core AMD EPYC virtual machine, one run per row, so small differences mean nothing.
+"Surge" is `surge.json` shortened to 52 s (15,000 to 150,000 records/s in 33 s, 6 + 3 brokers of 2
+pinned cores, 600 services). The host's other tenants took 2 to 114 s of CPU from a run, which is
+given as *steal* where it was high.
+
+## The problem
+
+The first version cut a block in every loop pass, and paused 20 µs per written connection, at most
+4 ms, between two delivery flushes. A 70 s surge then used 11.3 broker cores for 95,000 records/s,
+with a p99 of 68 ms (steal 114 s). Three quarters of the delivery and data threads' time was in the
+kernel. A profile put `send` at 42% of a delivery thread, and the data thread's time in `send` (18%),
+event-fd wake-ups (11%), `epoll_pwait2` (8%) and `recv` (6%); no Java method reached 2%.
+
+**Roofline.** A socket write that wakes its reader costs about 15 µs here, twice the 6.6 µs that was
+measured without a sleeping reader. One block costs about 25 writes, reads and wake-ups on its three
+replicas, about 0.4 ms of CPU whatever its size. The surge has about 990 consumer connections, so a
+flush every 6 ms is 165,000 writes/s, or 2.5 cores. Only fewer blocks and fewer flushes help.
+
+## Blocks
+
+| Policy | Load | Broker cores | Deliver p50 / p99 |
+|---|---|---|---|
+| Every pass | 500,000 records/s | 3.5 | 1.8 / 5.8 ms |
+| Every 0.5 ms | 500,000 records/s | 3.5 | 2.2 / 6.1 ms |
+| Every 1 ms | 500,000 records/s | 3.2 | 2.8 / 7.5 ms |
+| Every 1 ms; flush pause at most 6 ms | surge | 10.0 | 6.5 / 108 ms |
+| Every 2 ms; flush pause at most 8 ms | surge | 7.5 | 8.4 / 20 ms |
+| Time for 48 records, 0.5 to 2 ms; at most 6 ms | surge | 7.9 | 6.9 / 14.5 ms |
+
+No fixed interval suits both loads: at 500,000 records/s the clients already batch, and any wait is
+pure latency. The choice is the last row. The interval is shared by all streams of a broker, and the
+commit notice leaves in the same write as the next block. If nothing arrived during a commit, the next
+block is cut at once, so that a producer that waits for each acknowledgement never waits for the timer.
+The last row also has the JVM changes of [jvm.md](jvm.md) and a generator with more threads, so its
+latency is not the interval's gain alone; its CPU figure mostly is.
+
+## Delivery
+
+The pause is now 50 µs per written connection, at most 6 ms. An 8 ms limit held p99 at 14 to 16 ms
+even at a tenth of the load, which leaves no room under 15 ms.
+
+Each connection first copied the shared frame into its own buffer. At 30 M deliveries/s that took 2.0
+cores of user time, and two delivery threads per broker were saturated (27.8 M deliveries/s, p99
+2.4 s). With one direct buffer per frame, shared by reference, user time fell to 0.9 to 1.1 cores.
+With that, three delivery threads and more generator threads, the run held 30 M/s at a p99 of 12 ms.
+
+A replay first ran at 90,000 records/s: three frames filled the send queue's limit, and nothing
+resumed the stream before the 100 ms tick. A timer that starts at 50 µs now does.
+
+## A wrong guess
+
+Surge runs showed delivery spikes of 100 to 900 ms while acknowledgements stayed under 15 ms. TCP
+retransmission timeouts looked likely, but the kernel counted none. The spikes went away with more
+consumer threads in the generator, fewer blocks, and less compiler work on the joining brokers.
