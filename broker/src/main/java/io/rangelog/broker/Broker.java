@@ -101,7 +101,7 @@ public final class Broker {
     DataNode node = dataNode;
     return switch (hello.getKind()) {
       case CLIENT_CONTROL, PEER_CONTROL -> clusterNode.admit(hello);
-      case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer();
+      case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
       case CLIENT_PRODUCE -> node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello);
       case PEER_REPLICATION, PEER_TRANSFER -> {
         if (node == null) {

@@ -67,7 +67,7 @@ final class TestDataNode implements ControlPlane {
         getEndpoint().getAddress(),
         hello ->
             hello.getKind() == ConnectionKind.CLIENT_CONSUME
-                ? delivery.admitConsumer()
+                ? delivery.admitConsumer(hello)
                 : new Network.Accept(loop, connection -> node.acceptConnection(hello, connection)));
   }
 

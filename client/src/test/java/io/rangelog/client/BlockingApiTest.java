@@ -77,7 +77,8 @@ class BlockingApiTest {
     }
     Map<String, List<String>> valuesByKey = new TreeMap<>();
     try (Consumer consumer =
-        client.createConsumer(TOPIC, StartPosition.earliest(), new ConsumerOptions(true, 4000))) {
+        client.createConsumer(
+            TOPIC, StartPosition.earliest(), new ConsumerOptions(true, 4000, false))) {
       while (!consumer.isAtEnd()) {
         for (ConsumerRecord record : consumer.poll(Duration.ofDays(1))) {
           valuesByKey
@@ -102,7 +103,8 @@ class BlockingApiTest {
   @Test
   void blockingCallOnIoThreadFailsInsteadOfDeadlocking() {
     Consumer consumer =
-        client.createConsumer(TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000));
+        client.createConsumer(
+            TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000, false));
     CompletableFuture<List<String>> topics =
         CompletableFuture.supplyAsync(client.getAdmin()::listTopics, consumer::notifyWhenReady);
     assertThatThrownBy(topics::join).hasMessageContaining("would deadlock");
@@ -111,7 +113,8 @@ class BlockingApiTest {
   @Test
   void exceptionInReadinessCallbackFailsCallsInsteadOfHangingThem() {
     Consumer failing =
-        client.createConsumer(TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000));
+        client.createConsumer(
+            TOPIC, StartPosition.latest(), new ConsumerOptions(true, 4000, false));
     Consumer other = client.createConsumer(TOPIC, StartPosition.latest());
     failing.notifyWhenReady(
         () -> {

@@ -1,5 +1,6 @@
 package io.rangelog.fuzz;
 
+import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
@@ -55,6 +56,8 @@ final class ClientConnection implements ConnectionHandler {
     switch (type) {
       case CONTROL_RESPONSE -> responses.add(Messages.parse(ControlResponse.parser(), payload));
       case DELIVERY -> deliveredRecordCount += DeliveryFuzzTest.countRecords(payload);
+      case COMPRESSED_DELIVERY ->
+          parseFrame(FrameType.DELIVERY, CompressedDelivery.decompressPayload(payload));
       case PRODUCE_ACKNOWLEDGEMENT -> {
         WireReader reader = new WireReader(payload);
         ProduceOutcome.read(reader);

@@ -4,12 +4,14 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -24,6 +26,24 @@ class DeliveryFuzzTest {
   @FuzzTest
   void readDelivery(byte[] input) {
     ParserCheck.checkParser(input, () -> checkDelivery(new Delivery(input)));
+  }
+
+  static Stream<byte[]> createCompressedSeeds() {
+    WireWriter record = new WireWriter();
+    RecordView.write(record, new byte[4], new byte[600], new byte[0]);
+    BlockBuilder builder = new BlockBuilder(1);
+    builder.addRecord(1, record.getArray(), 0, record.getSize());
+    byte[] payload = encodeDelivery(builder.buildRecordBlock(1, List.of()), IntervalSet.ALL);
+    WireWriter compressed =
+        CompressedDelivery.compressPayload(new WireWriter().writeBytes(payload));
+    return Stream.of(Objects.requireNonNull(compressed).toByteArray());
+  }
+
+  /** What the payload holds is left to {@link #readDelivery}. */
+  @MethodSource("createCompressedSeeds")
+  @FuzzTest
+  void decompressDelivery(byte[] input) {
+    ParserCheck.checkParser(input, () -> CompressedDelivery.decompressPayload(input));
   }
 
   static byte[] encodeDelivery(Block block, IntervalSet intervals) {

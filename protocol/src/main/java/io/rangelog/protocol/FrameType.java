@@ -20,6 +20,8 @@ public enum FrameType {
   /** See {@link Delivery}. */
   DELIVERY(32),
   REDIRECT(33),
+  /** See {@link CompressedDelivery}. */
+  COMPRESSED_DELIVERY(34),
   PEER_CONTROL(40),
   STREAM_START(50),
   /** One {@link Block}. */

@@ -3,6 +3,7 @@ package io.rangelog.bench.driver;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.Hashes;
@@ -18,6 +19,7 @@ public final class RangelogDriver implements Driver {
   private final RangelogClient adminClient;
   private final List<RangelogClient> producerClients;
   private final List<RangelogClient> consumerClients;
+  private final ConsumerOptions consumerOptions;
   private final String topicSuffix;
   private final List<String> topicNames = new CopyOnWriteArrayList<>();
 
@@ -26,6 +28,8 @@ public final class RangelogDriver implements Driver {
     ClientConfig config =
         ClientConfig.createBuilder(bootstrap).setSendTimeout(scenario.load().sendTimeout()).build();
     this.topicSuffix = topicSuffix;
+    consumerOptions =
+        ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());
     adminClient = RangelogClient.connect(config);
     producerClients = connectClients(config, scenario.load().clientCount());
     consumerClients = connectClients(config, scenario.consumers().clientCount());
@@ -44,7 +48,7 @@ public final class RangelogDriver implements Driver {
     int rangeCount = spec.rangeCount() == null ? 0 : spec.rangeCount();
     adminClient.getAdmin().createTopic(name, rangeCount, settings.build());
     topicNames.add(name);
-    return new RangelogTopic(name, adminClient, producerClients, consumerClients);
+    return new RangelogTopic(name, adminClient, producerClients, consumerClients, consumerOptions);
   }
 
   @Override

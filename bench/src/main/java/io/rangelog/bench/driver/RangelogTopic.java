@@ -26,17 +26,20 @@ final class RangelogTopic implements Driver.Topic {
   private final RangelogClient adminClient;
   private final List<RangelogClient> producerClients;
   private final List<RangelogClient> consumerClients;
+  private final ConsumerOptions consumerOptions;
   private final Cursor earliestCursor;
 
   RangelogTopic(
       String name,
       RangelogClient adminClient,
       List<RangelogClient> producerClients,
-      List<RangelogClient> consumerClients) {
+      List<RangelogClient> consumerClients,
+      ConsumerOptions consumerOptions) {
     this.name = name;
     this.adminClient = adminClient;
     this.producerClients = producerClients;
     this.consumerClients = consumerClients;
+    this.consumerOptions = consumerOptions;
     earliestCursor = adminClient.resolveCursor(name, StartPosition.earliest());
   }
 
@@ -68,7 +71,7 @@ final class RangelogTopic implements Driver.Topic {
               restrictStart(client, StartPosition.at(Instant.ofEpochSecond(0, epochNanos)), slice);
           case StartPoint.AfterCursor(String text) -> StartPosition.after(Cursor.parse(text));
         };
-    ConsumerOptions options = ConsumerOptions.createDefault();
+    ConsumerOptions options = consumerOptions;
     if (prefetchBytes > 0) {
       options = options.withPrefetchBytes(prefetchBytes);
     }

@@ -39,6 +39,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private final DeliveryWorker worker;
   private final EventLoop loop;
   private final Connection connection;
+  private final boolean acceptsCompression;
   private final ClientHeartbeat heartbeat;
   private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
@@ -48,7 +49,9 @@ final class ConsumeConnection implements ConnectionHandler {
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
   private boolean drainCheckScheduled;
 
-  ConsumeConnection(DeliveryWorker worker, EventLoop loop, Connection connection) {
+  ConsumeConnection(
+      DeliveryWorker worker, EventLoop loop, Connection connection, boolean acceptsCompression) {
+    this.acceptsCompression = acceptsCompression;
     this.loop = loop;
     this.worker = worker;
     this.connection = connection;
@@ -80,11 +83,21 @@ final class ConsumeConnection implements ConnectionHandler {
     return false;
   }
 
-  void sendDelivery(WireWriter payload) {
-    creditBytes -= payload.getSize();
+  void sendDelivery(DeliveryFrame frame) {
+    // Credit bounds the consumer's memory, which holds deliveries at their full size.
+    creditBytes -= frame.getPayload().getSize();
+    WireWriter compressedPayload = acceptsCompression ? frame.getCompressedPayload() : null;
+    if (compressedPayload == null) {
+      sendPayload(FrameType.DELIVERY, frame.getPayload());
+    } else {
+      sendPayload(FrameType.COMPRESSED_DELIVERY, compressedPayload);
+    }
+  }
+
+  private void sendPayload(FrameType type, WireWriter payload) {
     lastFlushNumber = worker.countDelivery(payload.getSize(), lastFlushNumber);
     heartbeat.onFrameSent();
-    connection.sendShared(FrameType.DELIVERY, payload);
+    connection.sendShared(type, payload);
   }
 
   void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {

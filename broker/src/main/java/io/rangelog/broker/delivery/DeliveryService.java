@@ -1,6 +1,7 @@
 package io.rangelog.broker.delivery;
 
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
@@ -20,8 +21,10 @@ public final class DeliveryService {
   }
 
   /** Any thread may call this. */
-  public Network.Admission admitConsumer() {
-    return workers.get(Math.floorMod(connectionCount.getAndIncrement(), workers.size())).admit();
+  public Network.Admission admitConsumer(Hello hello) {
+    return workers
+        .get(Math.floorMod(connectionCount.getAndIncrement(), workers.size()))
+        .admit(hello.getAcceptsCompression());
   }
 
   public void publishView(long streamId, StreamView view) {

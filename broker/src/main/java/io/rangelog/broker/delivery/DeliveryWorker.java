@@ -46,11 +46,12 @@ final class DeliveryWorker {
     this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
   }
 
-  Network.Admission admit() {
+  Network.Admission admit(boolean acceptsCompression) {
     return new Network.Accept(
         loop,
         connection -> {
-          ConsumeConnection consumer = new ConsumeConnection(this, loop, connection);
+          ConsumeConnection consumer =
+              new ConsumeConnection(this, loop, connection, acceptsCompression);
           connections.add(consumer);
           if (!ticking) {
             ticking = true;

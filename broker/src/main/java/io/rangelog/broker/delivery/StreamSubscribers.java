@@ -24,10 +24,9 @@ final class StreamSubscribers {
 
   private record ReadKey(long afterPosition, long maxPosition) {}
 
-  private record Frame(WireWriter payload, int recordCount) {}
-
   /** Consecutive blocks that advance a subscriber through a position, and their frames. */
-  private record Read(List<Block> blocks, long throughPosition, Map<IntervalSet, Frame> frames) {}
+  private record Read(
+      List<Block> blocks, long throughPosition, Map<IntervalSet, DeliveryFrame> frames) {}
 
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
@@ -186,15 +185,15 @@ final class StreamSubscribers {
   }
 
   private void advance(Subscription subscription, Read read) {
-    Frame frame = read.frames().get(subscription.intervals);
+    DeliveryFrame frame = read.frames().get(subscription.intervals);
     if (frame == null) {
       frame = encodeFrame(subscription, read.throughPosition(), read.blocks());
       read.frames().put(subscription.intervals, frame);
     }
     subscription.position = read.throughPosition();
-    subscription.hasUnsentAdvance = frame.recordCount() == 0;
-    if (frame.recordCount() > 0) {
-      subscription.consumer.sendDelivery(frame.payload());
+    subscription.hasUnsentAdvance = frame.getRecordCount() == 0;
+    if (frame.getRecordCount() > 0) {
+      subscription.consumer.sendDelivery(frame);
     }
     if (!subscription.isOwned()) {
       checkOwnership(subscription);
@@ -204,13 +203,13 @@ final class StreamSubscribers {
     }
   }
 
-  private static Frame encodeFrame(
+  private static DeliveryFrame encodeFrame(
       Subscription subscription, long throughPosition, List<Block> blocks) {
     WireWriter payload = new WireWriter();
     int recordCount =
         Delivery.write(
             payload, subscription.intervals, subscription.position, throughPosition, blocks);
-    return new Frame(payload, recordCount);
+    return new DeliveryFrame(payload, recordCount);
   }
 
   /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
@@ -241,8 +240,7 @@ final class StreamSubscribers {
 
   private static void sendAdvance(Subscription subscription) {
     subscription.hasUnsentAdvance = false;
-    subscription.consumer.sendDelivery(
-        encodeFrame(subscription, subscription.position, List.of()).payload());
+    subscription.consumer.sendDelivery(encodeFrame(subscription, subscription.position, List.of()));
   }
 
   private void redirectUnavailable(Subscription subscription) {

@@ -54,6 +54,11 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Option(names = "--rack", paramLabel = "NAME", description = "Prefer replicas in this rack.")
   private String rack = "";
 
+  @Option(
+      names = "--compression",
+      description = "Ask for compressed deliveries, which saves network bytes and costs CPU.")
+  private boolean compression;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
 
   public ConsumeCommand(StandardStreams streams) {
@@ -71,7 +76,8 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (cursorFile != null && !Files.notExists(cursorFile)) {
       start = StartPosition.after(CursorFiles.readCursor(cursorFile));
     }
-    ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(untilEnd);
+    ConsumerOptions options =
+        ConsumerOptions.createDefault().withStopAtEnd(untilEnd).withCompression(compression);
     try (RangelogClient client =
             RangelogClient.connect(clientOptions.createConfigBuilder().setRack(rack).build());
         Consumer consumer = client.createConsumer(topic, start, options)) {

@@ -1,6 +1,7 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalMap;
@@ -17,9 +18,6 @@ import io.rangelog.runtime.ConnectionHandler;
 
 /** One consumer's connection to one broker: its credit and its liveness. */
 final class ConsumeConnection implements ConnectionHandler {
-  private static final Hello HELLO =
-      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONSUME).build();
-
   /** After this many ticks without a handshake, another replica is likely to answer sooner. */
   private static final int SLOW_HANDSHAKE_TICK_COUNT = 3;
 
@@ -46,11 +44,16 @@ final class ConsumeConnection implements ConnectionHandler {
   private int silentTickCount;
   private boolean open;
 
-  ConsumeConnection(LoopContext context, String address, Listener listener) {
+  ConsumeConnection(LoopContext context, String address, boolean compression, Listener listener) {
     this.context = context;
     this.address = address;
     this.listener = listener;
-    this.connection = context.network().connect(context.loop(), address, HELLO, this);
+    Hello hello =
+        Hello.newBuilder()
+            .setKind(ConnectionKind.CLIENT_CONSUME)
+            .setAcceptsCompression(compression)
+            .build();
+    this.connection = context.network().connect(context.loop(), address, hello, this);
   }
 
   String getAddress() {
@@ -106,10 +109,8 @@ final class ConsumeConnection implements ConnectionHandler {
     silentTickCount = 0;
     switch (type) {
       case HEARTBEAT -> {}
-      case DELIVERY -> {
-        creditBytes -= payload.length;
-        listener.onDelivery(this, new Delivery(payload), payload.length);
-      }
+      case DELIVERY -> onDelivery(payload);
+      case COMPRESSED_DELIVERY -> onDelivery(CompressedDelivery.decompressPayload(payload));
       case REDIRECT -> listener.onRedirect(this, Messages.parse(Redirect.parser(), payload));
       default ->
           throw new MalformedDataException("unexpected " + type + " on a consume connection");
@@ -120,5 +121,10 @@ final class ConsumeConnection implements ConnectionHandler {
   public void onClose(Failure failure) {
     open = false;
     listener.onClose(this, failure.getMessage());
+  }
+
+  private void onDelivery(byte[] payload) {
+    creditBytes -= payload.length;
+    listener.onDelivery(this, new Delivery(payload), payload.length);
   }
 }

@@ -32,7 +32,7 @@ public final class ConsumerHandle implements Consumer {
     this.loop = context.loop();
     this.queue = new PrefetchQueue(loop, halfBytes);
     this.reader = new BatchReader(queue, start.cursor(), start.endLine());
-    this.fetcher = new Fetcher(context, control, start, queue, halfBytes);
+    this.fetcher = new Fetcher(context, control, start, queue, halfBytes, options.compression());
     this.onClose = onClose;
   }
 

@@ -46,6 +46,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   private final LoopContext context;
   private final PrefetchQueue queue;
   private final long totalCreditBytes;
+  private final boolean compression;
   private final FetchProgress progress;
   private final Locator locator;
   private final Map<String, ConsumeConnection> connections = new LinkedHashMap<>();
@@ -59,10 +60,12 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
       ControlClient control,
       ResolvedStart start,
       PrefetchQueue queue,
-      long totalCreditBytes) {
+      long totalCreditBytes,
+      boolean compression) {
     this.context = context;
     this.queue = queue;
     this.totalCreditBytes = totalCreditBytes;
+    this.compression = compression;
     this.progress = new FetchProgress(start, queue);
     this.selector = new ReplicaSelector(context, connections::containsKey);
     this.locator = new Locator(context.loop(), control, start, progress, this);
@@ -194,7 +197,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     }
     ConsumeConnection connection =
         connections.computeIfAbsent(
-            selected.get(), address -> new ConsumeConnection(context, address, this));
+            selected.get(), address -> new ConsumeConnection(context, address, compression, this));
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
     nowTriedAddresses.add(selected.get());
     sources.put(unfinished, new Source(connection, route, nowTriedAddresses));

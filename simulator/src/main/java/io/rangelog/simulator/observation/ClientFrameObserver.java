@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -71,7 +72,9 @@ public final class ClientFrameObserver implements FrameObserver {
   public void onSend(Frame frame) {
     switch (frame.type()) {
       case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
-      case DELIVERY -> publishDelivery(frame);
+      case DELIVERY -> publishDelivery(frame, frame.payload());
+      case COMPRESSED_DELIVERY ->
+          publishDelivery(frame, CompressedDelivery.decompressPayload(frame.payload()));
       case BARRIER_RESPONSE -> publishBarrier(frame);
       case REDIRECT -> {
         Redirect redirect = Messages.parse(Redirect.parser(), frame.payload());
@@ -137,10 +140,10 @@ public final class ClientFrameObserver implements FrameObserver {
     }
   }
 
-  private void publishDelivery(Frame frame) {
+  private void publishDelivery(Frame frame, byte[] payload) {
     int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
     IntervalMap<StreamPosition> state = getState(frame).subscriptions;
-    Delivery delivery = new Delivery(frame.payload());
+    Delivery delivery = new Delivery(payload);
     long throughPosition = delivery.getThroughPosition();
     if (!state.findIntervals(_ -> true).containsAll(delivery.getIntervals())) {
       throw new Violation(

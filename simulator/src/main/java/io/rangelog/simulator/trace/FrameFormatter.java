@@ -12,6 +12,7 @@ import io.rangelog.broker.replica.StreamPosition;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.SwimMessage;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
@@ -59,6 +60,8 @@ final class FrameFormatter {
       case SUBSCRIBE -> parseAndFormat(Subscribe.parser(), payload);
       case CREDIT -> parseAndFormat(Credit.parser(), payload);
       case DELIVERY -> formatDelivery(new Delivery(payload));
+      case COMPRESSED_DELIVERY ->
+          formatDelivery(new Delivery(CompressedDelivery.decompressPayload(payload)));
       case REDIRECT -> parseAndFormat(Redirect.parser(), payload);
       case PEER_CONTROL -> formatPeerFrame(Messages.parse(PeerFrame.parser(), payload));
       case STREAM_START -> parseAndFormat(StreamStart.parser(), payload);

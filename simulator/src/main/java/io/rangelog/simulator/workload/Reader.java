@@ -184,7 +184,9 @@ final class Reader implements Application {
             || (stage == Stage.RUNNING && Draws.drawChance(random, style.stopAtEndProbability()));
     for (int index = 0; index < current.savedState().getCursors().size(); index++) {
       workers.add(new SliceWorker(current, index));
-      workers.getLast().start(new ConsumerOptions(stopAtEnd, style.prefetchBytes()));
+      workers
+          .getLast()
+          .start(new ConsumerOptions(stopAtEnd, style.prefetchBytes(), /* compression= */ false));
     }
     if (style.maxLifetimeNanos() > 0) {
       scheduleInGeneration(
