@@ -1,8 +1,5 @@
 package io.rangelog.protocol;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +21,6 @@ public final class CompressedDelivery {
   /** Native where that loads, otherwise Java. A process without compression never loads it. */
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-  /**
-   * For the comparison in journal/compression.md only: zstd level 1 gives fewer bytes for more CPU.
-   * It is not negotiated, so brokers and consumers must all set it.
-   */
-  private static final boolean USE_ZSTD = Boolean.getBoolean("rangelog.zstd");
-
-  private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
-  private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
-
   private CompressedDelivery() {}
 
   /** Returns the compressed form of {@code payload}, or null if it would gain too little. */
@@ -43,10 +29,7 @@ public final class CompressedDelivery {
     if (sizeBytes < MIN_PAYLOAD_BYTES) {
       return null;
     }
-    byte[] block =
-        USE_ZSTD
-            ? ZSTD_COMPRESSOR.get().compress(payload.toByteArray())
-            : LZ4.fastCompressor().compress(payload.getArray(), 0, sizeBytes);
+    byte[] block = LZ4.fastCompressor().compress(payload.getArray(), 0, sizeBytes);
     if (block.length > sizeBytes * MAX_COMPRESSED_FRACTION) {
       return null;
     }
@@ -68,14 +51,8 @@ public final class CompressedDelivery {
     int decompressedBytes;
     try {
       decompressedBytes =
-          USE_ZSTD
-              ? ZSTD_DECOMPRESSOR
-                  .get()
-                  .decompressByteArray(
-                      payload, 0, payload.length, compressed, reader.getOffset(), blockBytes)
-              : LZ4.safeDecompressor()
-                  .decompress(compressed, reader.getOffset(), blockBytes, payload, 0);
-    } catch (LZ4Exception | ZstdException e) {
+          LZ4.safeDecompressor().decompress(compressed, reader.getOffset(), blockBytes, payload, 0);
+    } catch (LZ4Exception e) {
       throw new MalformedDataException("invalid LZ4 block of " + blockBytes + " bytes", e);
     }
     if (decompressedBytes != sizeBytes) {
