@@ -10,28 +10,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 
 /** The operating system interface. NIO rounds timers up to whole milliseconds; epoll does not. */
 enum Transport {
   EPOLL,
-  /**
-   * Submits the socket writes of a pass in one system call. Off until it is measured against epoll;
-   * {@code -Drangelog.ioUring=true} turns it on for that comparison (journal/io-uring.md).
-   */
-  IO_URING,
   NIO;
 
   private static final int FIRST_JDK_WITH_JNI_WARNING = 24;
 
   static Transport selectBest() {
-    if (Boolean.getBoolean("rangelog.ioUring")) {
-      IoUring.ensureAvailability();
-      return IO_URING;
-    }
     return isNativeAccessEnabled() && Epoll.isAvailable() ? EPOLL : NIO;
   }
 
@@ -49,26 +36,14 @@ enum Transport {
   }
 
   IoHandlerFactory createIoHandlerFactory() {
-    return switch (this) {
-      case EPOLL -> EpollIoHandler.newFactory();
-      case IO_URING -> IoUringIoHandler.newFactory();
-      case NIO -> NioIoHandler.newFactory();
-    };
+    return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   Channel createChannel() {
-    return switch (this) {
-      case EPOLL -> new EpollSocketChannel();
-      case IO_URING -> new IoUringSocketChannel();
-      case NIO -> new NioSocketChannel();
-    };
+    return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   ServerChannel createServerChannel() {
-    return switch (this) {
-      case EPOLL -> new EpollServerSocketChannel();
-      case IO_URING -> new IoUringServerSocketChannel();
-      case NIO -> new NioServerSocketChannel();
-    };
+    return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }

@@ -62,7 +62,7 @@ class NettyRuntimeTest {
 
   static List<Transport> listTransports() {
     return Transport.selectBest() == Transport.EPOLL
-        ? List.of(Transport.EPOLL, Transport.NIO)
+        ? List.of(Transport.values())
         : List.of(Transport.NIO);
   }
 
