@@ -17,7 +17,9 @@ public interface Disk {
     /** Creates the file if it is missing. */
     CREATE,
     /** Like CREATE, and bypasses the page cache. Offsets, lengths and buffers must be aligned. */
-    CREATE_DIRECT
+    CREATE_DIRECT,
+    /** Like EXISTING, and bypasses the page cache as CREATE_DIRECT does. */
+    EXISTING_DIRECT
   }
 
   /** Opens a file for reading and writing. */
@@ -29,7 +31,7 @@ public interface Disk {
   /** Atomically renames a file, replacing any file called {@code targetName}. */
   void rename(String sourceName, String targetName) throws IOException;
 
-  /** Deletes the file if it exists. */
+  /** Deletes the file if it exists. A large file's space may become free a little later. */
   void delete(String name) throws IOException;
 
   /** Makes the contents and sizes of {@code files} durable, with concurrent fsyncs. */

@@ -31,6 +31,7 @@ public final class SimulatedDisk {
   private long writesUntilFailure = -1;
   private long syncsUntilFailure = -1;
   private long syncCount;
+  private long writtenBytes;
 
   /** The durable state of a disk at one time. */
   public static final class Snapshot {
@@ -167,6 +168,11 @@ public final class SimulatedDisk {
     return syncCount;
   }
 
+  /** Returns the bytes of all write calls so far. */
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   SortedMap<String, SimulatedFile> getVisibleEntries() {
     return visibleEntries;
   }
@@ -194,7 +200,8 @@ public final class SimulatedDisk {
         : Math.max(0, capacityBytes - getUsedBytes());
   }
 
-  void countWrite() throws IOException {
+  void countWrite(int sizeBytes) throws IOException {
+    writtenBytes += sizeBytes;
     if (writesUntilFailure >= 0 && writesUntilFailure-- == 0) {
       throw new IOException("injected write failure");
     }

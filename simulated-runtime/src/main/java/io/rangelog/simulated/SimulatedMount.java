@@ -67,7 +67,7 @@ final class SimulatedMount implements Disk {
     if (existing != null) {
       return new Handle(existing, mode);
     }
-    if (mode == OpenMode.EXISTING) {
+    if (mode == OpenMode.EXISTING || mode == OpenMode.EXISTING_DIRECT) {
       throw new NoSuchFileException(name);
     }
     SimulatedFile created = new SimulatedFile();
@@ -270,7 +270,7 @@ final class SimulatedMount implements Disk {
     @Override
     public void write(ByteBuffer source, long offset) throws IOException {
       checkAlignment(source, offset);
-      disk.countWrite();
+      disk.countWrite(source.remaining());
       long availableBytes = file.getSizeBytes() + disk.getFreeBytes() - offset;
       byte[] bytes = new byte[(int) Math.max(0, Math.min(source.remaining(), availableBytes))];
       source.get(bytes);
@@ -294,7 +294,7 @@ final class SimulatedMount implements Disk {
     public void close() {}
 
     private void checkAlignment(ByteBuffer buffer, long offset) {
-      if (mode == OpenMode.CREATE_DIRECT
+      if ((mode == OpenMode.CREATE_DIRECT || mode == OpenMode.EXISTING_DIRECT)
           && (offset | buffer.position() | buffer.limit()) % SimulatedDisk.SECTOR_BYTES != 0) {
         throw new IllegalStateException("unaligned direct I/O of " + buffer + " at " + offset);
       }

@@ -63,6 +63,10 @@ final class ChannelFile implements DiskFile {
     return channel.size();
   }
 
+  void truncate(long sizeBytes) throws IOException {
+    channel.truncate(sizeBytes);
+  }
+
   void syncData() throws IOException {
     channel.force(false);
   }

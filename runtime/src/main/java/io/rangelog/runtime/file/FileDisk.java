@@ -30,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,18 @@ public final class FileDisk implements Disk, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final String LOCK_FILE_NAME = "lock";
   private static final int ALIGNMENT_BYTES = 4096;
+
+  /** Smaller buffers, such as the tail cache's, are allocated on loops that must not stall. */
+  private static final int MIN_HUGE_PAGE_BUFFER_BYTES = 512 << 10;
+
+  private static final int RECLAIM_STEP_BYTES = 8 << 20;
+
+  /** After each step, divided by the count of waiting files, so that the rate follows demand. */
+  private static final long RECLAIM_PAUSE_NANOS = 16_000_000;
+
+  /** Bounds the descriptors of deleted files. Further files are freed at once. */
+  private static final int MAX_RECLAIMED_FILE_COUNT = 256;
+
   private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
   private static final OpenOption[] EXISTING_OPTIONS = {READ, WRITE};
@@ -54,13 +67,18 @@ public final class FileDisk implements Disk, Closeable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final FileChannel lockChannel;
   private final OpenOption[] directOptions;
+  private final OpenOption[] existingDirectOptions;
   private final ExecutorService syncExecutor =
       Executors.newCachedThreadPool(createThreadFactory("fsync"));
   private final List<ExecutorService> queueExecutors = new CopyOnWriteArrayList<>();
   private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private final HugePageAllocator hugePages = new HugePageAllocator();
+  private final DiskQueue reclaimQueue = createQueue("reclaim");
+  private final Semaphore reclaimPermits = new Semaphore(MAX_RECLAIMED_FILE_COUNT);
   private volatile long fsyncDelayNanos;
   private volatile long writeDelayNanosPerMebibyte;
+  private volatile boolean syncFailed;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it.
@@ -78,6 +96,8 @@ public final class FileDisk implements Disk, Closeable {
     Path lockPath = directory.resolve(LOCK_FILE_NAME);
     // Closing any descriptor of a file releases its POSIX lock, so the probe comes first.
     this.directOptions = probeDirectOptions(lockPath);
+    this.existingDirectOptions =
+        Stream.of(directOptions).filter(option -> option != CREATE).toArray(OpenOption[]::new);
     this.lockChannel = FileChannel.open(lockPath, CREATE_OPTIONS);
     if (!tryLock(lockChannel)) {
       lockChannel.close();
@@ -103,6 +123,7 @@ public final class FileDisk implements Disk, Closeable {
           case EXISTING -> EXISTING_OPTIONS;
           case CREATE -> CREATE_OPTIONS;
           case CREATE_DIRECT -> directOptions;
+          case EXISTING_DIRECT -> existingDirectOptions;
         };
     try {
       ChannelFile file =
@@ -140,7 +161,18 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(directory.resolve(name));
+    Path path = directory.resolve(name);
+    if (path.toFile().length() <= RECLAIM_STEP_BYTES || !reclaimPermits.tryAcquire()) {
+      Files.deleteIfExists(path);
+      return;
+    }
+    try {
+      ChannelFile file = (ChannelFile) open(name, OpenMode.EXISTING);
+      Files.deleteIfExists(path);
+      reclaimQueue.submit(() -> reclaimSpace(file), reclaimPermits::release);
+    } catch (NoSuchFileException e) {
+      reclaimPermits.release();
+    }
   }
 
   @Override
@@ -173,6 +205,11 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public ByteBuffer allocateBuffer(int capacityBytes) {
+    ByteBuffer buffer =
+        capacityBytes >= MIN_HUGE_PAGE_BUFFER_BYTES ? hugePages.allocate(capacityBytes) : null;
+    if (buffer != null) {
+      return buffer;
+    }
     return ByteBuffer.allocateDirect(capacityBytes + ALIGNMENT_BYTES)
         .alignedSlice(ALIGNMENT_BYTES)
         .slice(0, capacityBytes);
@@ -249,9 +286,32 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** Frees a deleted file in steps: with online discard, 1 GiB at once stalls every commit. */
+  private void reclaimSpace(ChannelFile file) throws IOException {
+    try (file) {
+      // A power loss must not bring the name back with part of the contents.
+      forceDirectory(directory);
+      for (long sizeBytes = file.getSizeBytes(); sizeBytes > 0 && !stopped.get(); ) {
+        sizeBytes = Math.max(0, sizeBytes - RECLAIM_STEP_BYTES);
+        file.truncate(sizeBytes);
+        sleepNanos(
+            RECLAIM_PAUSE_NANOS / (MAX_RECLAIMED_FILE_COUNT - reclaimPermits.availablePermits()));
+      }
+    }
+  }
+
   private void syncFile(DiskFile file) throws IOException {
     sleepNanos(fsyncDelayNanos);
-    ((ChannelFile) file).syncData();
+    try {
+      ((ChannelFile) file).syncData();
+    } catch (IOException e) {
+      syncFailed = true;
+      throw e;
+    }
+    // Linux hides a write-back error that one thread has seen from descriptors opened later.
+    if (syncFailed) {
+      throw new IOException("an earlier fsync failed in " + directory);
+    }
   }
 
   private void syncFileUnchecked(DiskFile file) {

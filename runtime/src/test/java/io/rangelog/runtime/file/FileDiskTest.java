@@ -47,6 +47,38 @@ final class FileDiskTest {
   }
 
   @Test
+  void largeBuffersAreZeroedDisjointAndUsableForDirectIo() throws IOException {
+    ByteBuffer source = disk.allocateBuffer(1 << 20).put(5000, (byte) 7);
+    ByteBuffer target = disk.allocateBuffer(1 << 20);
+    assertThat(target).isEqualTo(ByteBuffer.allocate(1 << 20));
+    try (DiskFile file = disk.open("data", OpenMode.CREATE_DIRECT)) {
+      file.write(source, 0);
+    }
+    try (DiskFile file = disk.open("data", OpenMode.EXISTING_DIRECT)) {
+      file.read(target, 0);
+    }
+    assertThat(target.flip()).isEqualTo(source.flip());
+    assertThatThrownBy(() -> disk.open("missing", OpenMode.EXISTING_DIRECT))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void largeFileLosesItsNameAtOnceAndItsSpaceLater() throws IOException {
+    try (DiskFile deleted = disk.open("data", OpenMode.CREATE)) {
+      deleted.write(ByteBuffer.allocate(1), 30 << 20);
+      disk.delete("data");
+      assertThat(disk.listFiles()).isEmpty();
+      try (DiskFile successor = disk.open("data", OpenMode.CREATE)) {
+        successor.write(ByteBuffer.allocate(1), 0);
+        while (deleted.getSizeBytes() > 0) {
+          Thread.onSpinWait();
+        }
+        assertThat(successor.getSizeBytes()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
   void directReadStopsAtUnalignedEndOfFile() throws IOException {
     try (DiskFile buffered = disk.open("first", OpenMode.CREATE);
         DiskFile direct = disk.open("first", OpenMode.CREATE_DIRECT)) {
