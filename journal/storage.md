@@ -53,7 +53,7 @@ limit on a group was the bottleneck. The table has it at 128 MiB for one committ
 Quiet streams stay buffered, where a small write costs no I/O until the checkpoint. The price of
 direct writes is that a consumer just behind the tail cache reads from the device. The buffered
 variant is `StreamFileWriter.writeBuffer` without its direct branch. Writing busy streams only once
-has not been built.
+is in [write-once.md](write-once.md).
 
 ### Decided by reasoning, not measured
 

@@ -48,6 +48,7 @@ final class Checkpoint {
     if (catalogAppend == null) {
       syncFiles(disk, listGrownStreamFiles(catalog));
       long previousNumber = catalog.getExtent().getFileNumber();
+      deleteDiscardedFiles(disk);
       catalogAppend = catalog.applyChanges(listCatalogChanges());
       if (catalog.getExtent().getFileNumber() != previousNumber) {
         obsoleteFileNames.add(FileNames.getCatalogName(previousNumber));
@@ -76,6 +77,15 @@ final class Checkpoint {
     }
   }
 
+  /** Tells the streams with a data file that this checkpoint is durable. */
+  void markStreamsCheckpointed() {
+    for (StreamChange change : streamChanges) {
+      if (change.entry().getSizeBytes() > 0) {
+        change.stream().markCheckpointed();
+      }
+    }
+  }
+
   private List<String> listGrownStreamFiles(StreamCatalog catalog) {
     List<String> names = new ArrayList<>();
     for (StreamChange change : streamChanges) {
@@ -88,6 +98,21 @@ final class Checkpoint {
       }
     }
     return names;
+  }
+
+  /**
+   * A stream that was deleted during the checkpoint was not flushed or synced. Its file must not
+   * survive a crash beside a catalog entry that counts those blocks.
+   */
+  private void deleteDiscardedFiles(Disk disk) throws IOException {
+    List<StoredStream> discardedStreams =
+        streamChanges.stream().map(StreamChange::stream).filter(StoredStream::isDiscarded).toList();
+    for (StoredStream stream : discardedStreams) {
+      stream.deleteFiles(disk);
+    }
+    if (!discardedStreams.isEmpty()) {
+      disk.syncDirectory();
+    }
   }
 
   private List<CatalogEntry> listCatalogChanges() {

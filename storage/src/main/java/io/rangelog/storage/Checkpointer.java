@@ -1,13 +1,16 @@
 package io.rangelog.storage;
 
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.storage.proto.Manifest;
 import io.rangelog.storage.stream.StreamFlusher;
 import io.rangelog.storage.wal.LogRecord;
 import io.rangelog.storage.wal.RecoveredLog;
 import io.rangelog.storage.wal.WriteAheadLog;
+import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Owns the write-ahead log, applies its durable groups, and schedules the flushes and checkpoints
@@ -19,10 +22,14 @@ final class Checkpointer implements WriteAheadLog.Listener {
   /** Pending state log entries are on the heap, so they start a checkpoint sooner. */
   private static final int STATE_THRESHOLD_DIVISOR = 4;
 
+  /** Extents occupy no log space, so only the duration of a restart limits them. */
+  private static final int EXTENT_THRESHOLD_DIVISOR = 4;
+
   private final StorageConfig config;
   private final Disk disk;
   private final DurableState state;
   private final StreamFlusher flusher;
+  private final WriteThroughPolicy writeThroughPolicy;
   private final Manifest manifestHeader;
   private final DiskQueue queue;
   private final WriteAheadLog log;
@@ -37,11 +44,13 @@ final class Checkpointer implements WriteAheadLog.Listener {
       Disk disk,
       Manifest manifest,
       RecoveredLog recoveredLog,
-      DurableState state) {
+      DurableState state,
+      WriteThroughPolicy writeThroughPolicy) {
     this.config = config;
     this.disk = disk;
     this.state = state;
     this.flusher = state.getFlusher();
+    this.writeThroughPolicy = writeThroughPolicy;
     this.manifestHeader = manifest.toBuilder().setEpoch(recoveredLog.getNextEpoch()).build();
     this.queue = disk.createQueue("checkpoint");
     this.appliedGroupNumber = recoveredLog.getLastGroupNumber();
@@ -51,6 +60,12 @@ final class Checkpointer implements WriteAheadLog.Listener {
 
   WriteAheadLog getLog() {
     return log;
+  }
+
+  @Override
+  public List<LogRecord> prepareGroup(List<LogRecord> records, Consumer<DiskFile> unsyncedFiles)
+      throws IOException {
+    return writeThroughPolicy.prepareGroup(records, unsyncedFiles);
   }
 
   @Override
@@ -86,10 +101,13 @@ final class Checkpointer implements WriteAheadLog.Listener {
     long thresholdBytes =
         Math.clamp(
             (long) state.getChangedStreamCount() * config.writeBufferBytes(),
-            config.checkpointBytes(),
+            state.isEarlyCheckpointRequested()
+                ? config.logSegmentBytes()
+                : config.checkpointBytes(),
             config.maxLogBytes() / 2);
     return requested
         || log.getFilledBytes() >= thresholdBytes
+        || state.getExtentBytes() >= config.maxLogBytes() / EXTENT_THRESHOLD_DIVISOR
         || state.getStateFiles().getUnwrittenBytes()
             >= config.checkpointBytes() / STATE_THRESHOLD_DIVISOR;
   }
@@ -115,6 +133,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
   }
 
   private void finishCheckpoint(Checkpoint checkpoint) {
+    checkpoint.markStreamsCheckpointed();
     log.releaseSegments(checkpoint.getGroupNumber());
     synchronized (this) {
       running = false;

@@ -22,6 +22,8 @@ final class DurableState {
   private final FileNames fileNames = new FileNames();
   private final Set<StoredStream> changedStreams = new LinkedHashSet<>();
   private final List<StoredStream> deletedStreams = new ArrayList<>();
+  private long extentBytes;
+  private volatile boolean earlyCheckpointRequested;
 
   DurableState(StreamFlusher flusher) {
     this.flusher = flusher;
@@ -53,6 +55,20 @@ final class DurableState {
     return changedStreams.size();
   }
 
+  /** Returns the bytes that were written through, which a restart has to read. */
+  long getExtentBytes() {
+    return extentBytes;
+  }
+
+  boolean isEarlyCheckpointRequested() {
+    return earlyCheckpointRequested;
+  }
+
+  /** Records that a stream cannot be written through before a checkpoint. Needs no lock. */
+  void requestEarlyCheckpoint() {
+    earlyCheckpointRequested = true;
+  }
+
   /** Includes {@code stream} in the next checkpoint. */
   void markChanged(StoredStream stream) {
     changedStreams.add(stream);
@@ -66,6 +82,15 @@ final class DurableState {
   void appendBlock(StoredStream stream, Block block, long cacheAddress) {
     flusher.addDurableBlock(stream, block, cacheAddress);
     markChanged(stream);
+  }
+
+  void addExtent(StoredStream stream, long lastPosition, int sizeBytes) {
+    stream.setSyncedPosition(lastPosition);
+    addExtentBytes(sizeBytes);
+  }
+
+  void addExtentBytes(int sizeBytes) {
+    extentBytes += sizeBytes;
   }
 
   void deleteStream(StoredStream stream) {
@@ -91,6 +116,8 @@ final class DurableState {
             .toList();
     deletedStreams.clear();
     changedStreams.clear();
+    extentBytes = 0;
+    earlyCheckpointRequested = false;
     List<EntryFile.Append> stateAppends = stateFiles.takeAppends();
     Manifest manifest =
         header.toBuilder().clearStateFiles().addAllStateFiles(stateFiles.listFiles()).build();

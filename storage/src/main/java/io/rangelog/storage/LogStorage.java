@@ -46,7 +46,13 @@ public final class LogStorage implements Storage {
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
     this.checkpointer =
-        new Checkpointer(config, disk, result.manifest(), result.log(), result.state());
+        new Checkpointer(
+            config,
+            disk,
+            result.manifest(),
+            result.log(),
+            result.state(),
+            new WriteThroughPolicy(config, streams.getCommitWriter(), mutations, result.state()));
     this.log = checkpointer.getLog();
     this.stateLogs =
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());

@@ -1,16 +1,20 @@
 package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.storage.proto.BlockExtent;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.LogRecord;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * What each record of the write-ahead log means, for new writes and for replay alike. A stream
@@ -20,9 +24,19 @@ import java.nio.ByteBuffer;
 final class Mutations {
   private static final byte BLOCK_TYPE = 1;
   private static final byte MUTATION_TYPE = 2;
+  static final byte EXTENT_TYPE = 3;
 
   private final StreamTable streams;
   private final DurableState state;
+
+  /** The effect of a block's record. */
+  record BlockEffect(DurableState state, StoredStream stream, Block block, long cacheAddress)
+      implements Runnable {
+    @Override
+    public void run() {
+      state.appendBlock(stream, block, cacheAddress);
+    }
+  }
 
   Mutations(StreamTable streams, DurableState state) {
     this.streams = streams;
@@ -34,7 +48,19 @@ final class Mutations {
     return new LogRecord(
         BLOCK_TYPE,
         ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()),
-        () -> state.appendBlock(stream, block, address));
+        new BlockEffect(state, stream, block, address));
+  }
+
+  /** Returns the record that replaces those of the blocks in {@code extent}. */
+  LogRecord createExtentRecord(BlockExtent extent, List<BlockEffect> effects) {
+    return new LogRecord(
+        EXTENT_TYPE,
+        ByteBuffer.wrap(extent.toByteArray()),
+        () -> {
+          BlockEffect last = effects.getLast();
+          state.addExtent(last.stream(), last.block().getLastPosition(), extent.getSizeBytes());
+          effects.forEach(BlockEffect::run);
+        });
   }
 
   LogRecord applyMutation(Mutation mutation) {
@@ -42,17 +68,23 @@ final class Mutations {
         MUTATION_TYPE, ByteBuffer.wrap(mutation.toByteArray()), prepareEffect(mutation));
   }
 
-  /** Applies a durable record. A block that does not continue its stream marks that damaged. */
-  void replayRecord(byte type, byte[] array, int offset, int length) {
+  static <T extends MessageLite> T parseBody(Parser<T> parser, ByteBuffer body) {
+    return Messages.parse(parser, body.array(), body.arrayOffset(), body.remaining());
+  }
+
+  /** Applies a durable record other than an extent. */
+  void replayRecord(byte type, ByteBuffer body) {
     switch (type) {
-      case BLOCK_TYPE -> replayBlock(Block.read(new WireReader(array, offset, length)));
-      case MUTATION_TYPE ->
-          prepareEffect(Messages.parse(Mutation.parser(), array, offset, length)).run();
+      case BLOCK_TYPE ->
+          replayBlock(
+              Block.read(new WireReader(body.array(), body.arrayOffset(), body.remaining())));
+      case MUTATION_TYPE -> prepareEffect(parseBody(Mutation.parser(), body)).run();
       default -> throw new MalformedDataException("unknown log record type " + type);
     }
   }
 
-  private void replayBlock(Block block) {
+  /** Applies a durable block. If it does not continue its stream, that is marked damaged. */
+  void replayBlock(Block block) {
     StoredStream stream = streams.getStream(block.getStreamId());
     if (stream != null && stream.getLastPosition() == block.getPreviousPosition()) {
       appendBlock(stream, block).effect().run();

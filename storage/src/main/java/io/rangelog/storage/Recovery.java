@@ -1,17 +1,21 @@
 package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
+import io.rangelog.storage.proto.BlockExtent;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Manifest;
 import io.rangelog.storage.proto.StateFile;
+import io.rangelog.storage.stream.ExtentReader;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.RecoveredLog;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,13 +42,14 @@ final class Recovery {
   private final StreamTable streams;
   private final DurableState state;
   private final Mutations mutations;
+  private final ExtentReader extentReader;
   private final List<String> existingNames;
   private final Map<String, List<ByteString>> stateEntriesByName = new TreeMap<>();
 
   /** Descriptions of the damage whose extent is unknown. */
   private final List<String> problems = new ArrayList<>();
 
-  /** Streams whose data file is too short. That is normal if the log then deletes them. */
+  /** Streams whose data file lacks durable blocks. That is normal if the log deletes them. */
   private final List<StoredStream> truncatedStreams = new ArrayList<>();
 
   private boolean diskFull;
@@ -64,6 +69,7 @@ final class Recovery {
     this.streams = new StreamTable(config, disk);
     this.state = new DurableState(streams.getFlusher());
     this.mutations = new Mutations(streams, state);
+    this.extentReader = new ExtentReader(config, disk);
     this.existingNames = disk.listFiles();
     existingNames.forEach(name -> state.getFileNames().reserveNumber(FileNames.parseNumber(name)));
   }
@@ -103,14 +109,19 @@ final class Recovery {
     }
     RecoveredLog log =
         RecoveredLog.scan(
-            config, disk, manifest.getLogSalt(), manifest.getGroupNumber(), manifest.getEpoch());
+            config,
+            disk,
+            manifest.getLogSalt(),
+            manifest.getGroupNumber(),
+            manifest.getEpoch(),
+            this::verifyRecord);
     if (log.isDamaged()) {
       problems.add("log group " + (log.getLastGroupNumber() + 1) + " is damaged");
     }
     log.replay(this::replayRecord);
     truncatedStreams.removeIf(StoredStream::isDiscarded);
     truncatedStreams.forEach(
-        stream -> LOGGER.error("{} is missing or too short", stream.getDataFileName()));
+        stream -> LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
     return new Result(manifest, newDisk, log, streams, state, stateEntriesByName);
   }
@@ -159,8 +170,47 @@ final class Recovery {
     }
   }
 
-  private void replayRecord(byte type, byte[] array, int offset, int length) throws IOException {
-    mutations.replayRecord(type, array, offset, length);
+  /** An extent's stream is in the checkpoint, which is all that is loaded when this runs. */
+  private boolean verifyRecord(byte type, ByteBuffer body) throws IOException {
+    if (type != Mutations.EXTENT_TYPE) {
+      return true;
+    }
+    BlockExtent extent = Mutations.parseBody(BlockExtent.parser(), body);
+    StoredStream stream = streams.getStream(extent.getStreamId());
+    // A torn write removes no checkpointed bytes, so this file was deleted or is damaged.
+    if (stream == null || truncatedStreams.contains(stream)) {
+      return true;
+    }
+    // After a process crash, an intact extent may not be durable yet.
+    extentReader.syncFile(stream);
+    return !extentReader.readBlocks(stream, extent).isEmpty();
+  }
+
+  /** The blocks are flushed again like logged ones, which also writes their index entries. */
+  private void replayExtent(BlockExtent extent) throws IOException {
+    StoredStream stream = streams.getStream(extent.getStreamId());
+    if (stream == null || truncatedStreams.contains(stream)) {
+      return;
+    }
+    List<Block> blocks =
+        stream.getLastPosition() == extent.getPreviousPosition()
+            ? extentReader.readBlocks(stream, extent)
+            : List.of();
+    blocks.forEach(mutations::replayBlock);
+    state.addExtentBytes(extent.getSizeBytes());
+    if (blocks.isEmpty()) {
+      stream.markDamaged();
+      state.markChanged(stream);
+      truncatedStreams.add(stream);
+    }
+  }
+
+  private void replayRecord(byte type, ByteBuffer body) throws IOException {
+    if (type == Mutations.EXTENT_TYPE) {
+      replayExtent(Mutations.parseBody(BlockExtent.parser(), body));
+    } else {
+      mutations.replayRecord(type, body);
+    }
     if (!diskFull && state.getFlusher().isFlushDue()) {
       try {
         state.getFlusher().flushNow();

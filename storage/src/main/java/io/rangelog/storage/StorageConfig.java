@@ -5,6 +5,10 @@ package io.rangelog.storage;
  *
  * @param logSegmentBytes size of one file of the write-ahead log
  * @param writeBufferBytes largest single write, and unit of allocation of the tail cache
+ * @param writeThroughBytes bytes of one stream in one group, from which the group writes them to
+ *     the stream's data file instead of the log
+ * @param writeThroughPercent share of the recent commits' duration that their writes must have
+ *     taken, for a group to write any stream through
  * @param checkpointBytes growth of the write-ahead log that starts a checkpoint
  * @param maxLogBytes size of the write-ahead log at which commits wait for a checkpoint
  * @param tailCacheBytes budget of the tail cache, shared by all streams
@@ -17,6 +21,8 @@ package io.rangelog.storage;
 public record StorageConfig(
     int logSegmentBytes,
     int writeBufferBytes,
+    int writeThroughBytes,
+    int writeThroughPercent,
     long checkpointBytes,
     long maxLogBytes,
     long tailCacheBytes,
@@ -30,6 +36,8 @@ public record StorageConfig(
     requirePowerOfTwo("logSegmentBytes", logSegmentBytes);
     requirePowerOfTwo("writeBufferBytes", writeBufferBytes);
     requireAtLeast("logSegmentBytes", logSegmentBytes, writeBufferBytes);
+    requireAtLeast("writeThroughBytes", writeThroughBytes, 1);
+    requireAtLeast("writeThroughPercent", writeThroughPercent, 0);
     requireAtLeast("checkpointBytes", checkpointBytes, logSegmentBytes);
     requireAtLeast("maxLogBytes", maxLogBytes, 2 * checkpointBytes);
     requireAtLeast("tailCacheBytes", tailCacheBytes, 2L * writeBufferBytes);
@@ -44,24 +52,29 @@ public record StorageConfig(
     return new StorageConfig(
         /* logSegmentBytes= */ 8 << 20,
         /* writeBufferBytes= */ 1 << 20,
+        /* writeThroughBytes= */ 128 << 10,
+        /* writeThroughPercent= */ 33,
         /* checkpointBytes= */ 64L << 20,
         /* maxLogBytes= */ 1L << 30,
         /* tailCacheBytes= */ 64L << 20,
         /* indexIntervalBytes= */ 64 << 10,
         /* checkpointIntervalNanos= */ 30_000_000_000L,
-        /* readThreadCount= */ 2,
+        /* readThreadCount= */ 4,
         /* scrubIntervalNanos= */ 600_000_000_000L,
         /* scrubBytesPerSecond= */ 16L << 20);
   }
 
   /**
    * Returns sizes of a few KiB times {@code scale}, a power of two, so that a short run on a
-   * simulated disk reaches log recycling, checkpoints, cache eviction and disk reads.
+   * simulated disk reaches log recycling, write-through, checkpoints, cache eviction and disk
+   * reads.
    */
   public static StorageConfig createForSimulation(int scale) {
     return new StorageConfig(
         /* logSegmentBytes= */ 4096 * scale,
         /* writeBufferBytes= */ 1024 * scale,
+        /* writeThroughBytes= */ 128 * scale,
+        /* writeThroughPercent= */ 0,
         /* checkpointBytes= */ 8192L * scale,
         /* maxLogBytes= */ 131_072L * scale,
         /* tailCacheBytes= */ 16_384L * scale,
@@ -76,9 +89,27 @@ public record StorageConfig(
     return new StorageConfig(
         logSegmentBytes,
         writeBufferBytes,
+        writeThroughBytes,
+        writeThroughPercent,
         checkpointBytes,
         maxLogBytes,
         newTailCacheBytes,
+        indexIntervalBytes,
+        checkpointIntervalNanos,
+        readThreadCount,
+        scrubIntervalNanos,
+        scrubBytesPerSecond);
+  }
+
+  public StorageConfig withWriteThrough(int newWriteThroughBytes, int newWriteThroughPercent) {
+    return new StorageConfig(
+        logSegmentBytes,
+        writeBufferBytes,
+        newWriteThroughBytes,
+        newWriteThroughPercent,
+        checkpointBytes,
+        maxLogBytes,
+        tailCacheBytes,
         indexIntervalBytes,
         checkpointIntervalNanos,
         readThreadCount,

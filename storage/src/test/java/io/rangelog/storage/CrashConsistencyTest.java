@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 final class CrashConsistencyTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("seedCount", 300);
+  private static final int[] WRITE_THROUGH_SIZES = {1, 128, 512, Integer.MAX_VALUE};
 
   @Test
   void recoversEveryDurableWriteAfterAnyFault() {
@@ -104,7 +106,11 @@ final class CrashConsistencyTest {
   private static void restartThroughFailures(StorageFixture fixture) {
     RandomGenerator random = fixture.random;
     while (true) {
-      fixture.config = StorageConfig.createForSimulation(1 << random.nextInt(3));
+      fixture.config =
+          StorageConfig.createForSimulation(1 << random.nextInt(3))
+              .withWriteThrough(
+                  WRITE_THROUGH_SIZES[random.nextInt(WRITE_THROUGH_SIZES.length)],
+                  random.nextInt(3) == 0 ? 33 : 0);
       fixture.disk.failWriteAfter(random.nextInt(4) == 0 ? random.nextInt(10) : -1);
       fixture.disk.failSyncAfter(random.nextInt(4) == 0 ? random.nextInt(6) : -1);
       try {
@@ -138,14 +144,21 @@ final class CrashConsistencyTest {
       checkSalvagedState(fixture, model);
     } else if (storage.getSyncCounter() < model.getObservedSyncCounter()) {
       // Indistinguishable from a torn write, so the peers' copy of the counter has to catch it.
-      assertThat(flippedName).startsWith("wal-");
+      assertThat(flippedName).matches("wal-.*|.*\\.data");
+      // At most the two groups that were in flight together lack a later frame's proof.
+      assertThat(storage.getSyncCounter())
+          .isGreaterThanOrEqualTo(model.getObservedSyncCounter() - 2);
+    } else if (flippedName.endsWith(".data")) {
+      long flippedId = HexFormat.fromHexDigitsToLong(flippedName.split("-", -1)[1]);
+      model.getStreams().forEach((id, stream) -> checkPrefix(fixture, id, stream.blocks()));
+      model.allowDamage(flippedId);
+      model.checkRecoveredState();
+      model.getStreams().entrySet().stream()
+          .filter(entry -> entry.getKey() != flippedId)
+          .forEach(entry -> fixture.assertStreamEquals(entry.getKey(), entry.getValue().blocks()));
     } else {
       model.checkRecoveredState();
-      if (flippedName.endsWith(".data")) {
-        model.getStreams().forEach((id, stream) -> checkPrefix(fixture, id, stream.blocks()));
-      } else {
-        model.checkAllBlocks();
-      }
+      model.checkAllBlocks();
     }
   }
 

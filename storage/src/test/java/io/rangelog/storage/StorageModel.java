@@ -26,6 +26,7 @@ final class StorageModel {
   private final Map<String, Integer> largeReplaceCounts = new HashMap<>();
   private final Map<String, Long> lastCallbackNumbers = new HashMap<>();
   private final Set<Long> deletedGenerations = new HashSet<>();
+  private final Set<Long> damagedStreamIds = new HashSet<>();
   private long generationCount;
   private boolean stalled;
   private long callbackCount;
@@ -55,6 +56,11 @@ final class StorageModel {
   /** Allows streams whose deletion is not durable to be recovered as damaged. */
   void allowEarlyDeletion() {
     stalled = true;
+  }
+
+  /** Allows a stream whose data file has a flipped bit to be recovered as damaged. */
+  void allowDamage(long streamId) {
+    damagedStreamIds.add(streamId);
   }
 
   void applyRandomOperation() {
@@ -154,7 +160,8 @@ final class StorageModel {
     // A deletion frees its space early while the log is stalled.
     boolean positionsMatch =
         actual.damaged()
-            ? stalled && deletedGenerations.contains(expected.generation())
+            ? damagedStreamIds.contains(actual.streamId())
+                || (stalled && deletedGenerations.contains(expected.generation()))
             : actual.lastPosition() == expected.getLastPosition()
                 && actual.lastRecordPosition() == expected.getLastPosition();
     return positionsMatch && actual.metadata().equals(expected.metadata());

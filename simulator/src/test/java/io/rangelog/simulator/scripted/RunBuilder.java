@@ -77,6 +77,8 @@ final class RunBuilder {
         new StorageConfig(
             storage.logSegmentBytes(),
             storage.writeBufferBytes(),
+            storage.writeThroughBytes(),
+            storage.writeThroughPercent(),
             storage.checkpointBytes(),
             storage.maxLogBytes(),
             storage.tailCacheBytes(),

@@ -5,10 +5,10 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.DiskFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 
 /** Reads the consecutive blocks of a data file through a window on the heap. */
 final class BlockScanner {
+  private final DirectReader reader;
   private final DiskFile file;
   private final long streamId;
   private final long endOffset;
@@ -17,8 +17,15 @@ final class BlockScanner {
   private long windowOffset;
   private long offset;
 
-  BlockScanner(DiskFile file, long streamId, long startOffset, long endOffset, int windowBytes)
+  BlockScanner(
+      DirectReader reader,
+      DiskFile file,
+      long streamId,
+      long startOffset,
+      long endOffset,
+      int windowBytes)
       throws IOException {
+    this.reader = reader;
     this.file = file;
     this.streamId = streamId;
     this.offset = startOffset;
@@ -90,9 +97,10 @@ final class BlockScanner {
               + endOffset);
     }
     if (!isLoaded(length)) {
-      window = new byte[(int) Math.min(Math.max(length, windowBytes), endOffset - offset)];
+      window =
+          reader.readBytes(
+              file, offset, (int) Math.min(Math.max(length, windowBytes), endOffset - offset));
       windowOffset = offset;
-      file.read(ByteBuffer.wrap(window), offset);
     }
   }
 }

@@ -17,7 +17,11 @@ final class CachedBlocks {
   /**
    * The blocks with indexes from {@code start} up to {@code end}, of which there is at least one.
    */
-  record Selection(CachedBlocks blocks, int start, int end, int sizeBytes) {}
+  record Selection(CachedBlocks blocks, int start, int end, int sizeBytes) {
+    long getLastPosition() {
+      return blocks.getPreviousPosition(end);
+    }
+  }
 
   CachedBlocks(long firstPreviousPosition, int capacity) {
     this.firstPreviousPosition = firstPreviousPosition;

@@ -2,13 +2,18 @@ package io.rangelog.storage.stream;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
+import io.rangelog.runtime.Disk;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.proto.CatalogEntry;
+import java.io.IOException;
 import java.util.HexFormat;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * One stream from its creation to its deletion; creating it again gives it a new file number. Its
  * blocks pass through three stages, each advanced by one thread at a time: appended, durable in the
- * write-ahead log, and written to the data file.
+ * write-ahead log, and written to the data file and its index. A block that its group writes
+ * through is in the data file early, and the last stage only indexes it.
  */
 public final class StoredStream {
   private final long streamId;
@@ -24,9 +29,18 @@ public final class StoredStream {
   private long durableRecordPosition;
   volatile long durablePosition;
 
-  // Written. The stream file writer writes these.
+  /** The data file is durable through this position, because a durable group wrote through. */
+  volatile long syncedPosition;
+
+  private volatile boolean checkpointed;
+
+  /** Is held to write or delete the data file. A commit only tries it, and so never waits. */
+  final ReentrantLock fileLock = new ReentrantLock();
+
+  // Written. The holder of the file lock writes these.
   volatile long writtenBytes;
   volatile long writtenPosition;
+  BlockBoundary writeThroughEnd = BlockBoundary.START;
 
   /** Set before the files are deleted. */
   volatile boolean discarded;
@@ -41,6 +55,7 @@ public final class StoredStream {
     this.durableBytes = entry.getSizeBytes();
     this.durableRecordPosition = entry.getLastRecordPosition();
     this.durablePosition = entry.getLastPosition();
+    this.checkpointed = entry.getSizeBytes() > 0;
     this.writtenBytes = entry.getSizeBytes();
     this.writtenPosition = entry.getLastPosition();
   }
@@ -71,6 +86,19 @@ public final class StoredStream {
     return discarded;
   }
 
+  /** Returns whether a durable checkpoint counts at least one block of the data file. */
+  public boolean isCheckpointed() {
+    return checkpointed;
+  }
+
+  public void markCheckpointed() {
+    checkpointed = true;
+  }
+
+  public void setSyncedPosition(long position) {
+    syncedPosition = position;
+  }
+
   /** Records, during recovery, that blocks may be missing. */
   public void markDamaged() {
     damaged = true;
@@ -91,6 +119,17 @@ public final class StoredStream {
         .setLastRecordPosition(durableRecordPosition)
         .setDamaged(damaged)
         .build();
+  }
+
+  /** Deletes the files of a discarded stream, after any running write of the data file. */
+  public void deleteFiles(Disk disk) throws IOException {
+    fileLock.lock();
+    try {
+      disk.delete(getDataFileName());
+      disk.delete(getIndexFileName());
+    } finally {
+      fileLock.unlock();
+    }
   }
 
   void addDurableBlock(Block block) {

@@ -16,17 +16,22 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Blocking, verified reads of data files. */
+/**
+ * Blocking, verified reads of data files. They are direct: the kernel's read-ahead would queue
+ * megabytes ahead of a commit, and the scrub has to see the device. One thread uses it at a time.
+ */
 final class StreamFileReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFileReader.class);
   private static final int MAX_READ_BYTES = 4 << 20;
 
   private final StorageConfig config;
   private final Disk disk;
+  private final DirectReader directReader;
 
   StreamFileReader(StorageConfig config, Disk disk) {
     this.config = config;
     this.disk = disk;
+    this.directReader = new DirectReader(config, disk);
   }
 
   /** Reads as {@code Storage.read} does, and stops at the first damaged block. */
@@ -41,10 +46,16 @@ final class StreamFileReader {
     int intervalBytes = config.indexIntervalBytes();
     BlockBoundary start =
         StreamIndex.findScanStart(disk, stream, afterPosition, endOffset, intervalBytes);
-    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       int windowBytes = Math.min(maxBytes, MAX_READ_BYTES) + intervalBytes;
       BlockScanner scanner =
-          new BlockScanner(file, stream.getStreamId(), start.offsetBytes(), endOffset, windowBytes);
+          new BlockScanner(
+              directReader,
+              file,
+              stream.getStreamId(),
+              start.offsetBytes(),
+              endOffset,
+              windowBytes);
       scanner.skipThrough(afterPosition);
       long position = afterPosition;
       int sizeBytes = 0;
@@ -73,9 +84,10 @@ final class StreamFileReader {
         new StreamIndex.Entries(start.offsetBytes(), config.indexIntervalBytes());
     BlockBoundary end = start;
     Verification.Next next;
-    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       BlockScanner scanner =
           new BlockScanner(
+              directReader,
               file,
               stream.getStreamId(),
               start.offsetBytes(),
@@ -113,9 +125,10 @@ final class StreamFileReader {
   CatalogEntry salvageBlocks(CatalogEntry start) throws IOException {
     CatalogEntry.Builder entry = start.toBuilder().setDamaged(true);
     String name = new StoredStream(start).getDataFileName();
-    try (DiskFile file = disk.open(name, Disk.OpenMode.EXISTING)) {
+    try (DiskFile file = disk.open(name, Disk.OpenMode.EXISTING_DIRECT)) {
       BlockScanner scanner =
           new BlockScanner(
+              directReader,
               file,
               start.getStreamId(),
               start.getSizeBytes(),

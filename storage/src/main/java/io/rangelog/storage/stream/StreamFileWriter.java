@@ -3,44 +3,88 @@ package io.rangelog.storage.stream;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.runtime.DiskFullException;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies durable blocks from the tail cache to data files, without syncing them. One thread uses it
- * at a time. A stream's written size advances only after success, so a write can be repeated.
+ * Copies blocks from the tail cache to data files, without syncing them. One thread uses it at a
+ * time. A stream's written size advances only after success, so a write can be repeated.
  */
-final class StreamFileWriter {
+public final class StreamFileWriter {
   private static final int MAX_SELECTION_BYTES = 1 << 30;
+
+  /** A group also writes a stream's earlier unwritten blocks, up to this multiple of its own. */
+  private static final int MAX_BACKLOG_FACTOR = 4;
 
   private final StorageConfig config;
   private final Disk disk;
   private final TailCache cache;
   private final ByteBuffer buffer;
+  private final byte[] padding;
+
+  /** Receives the bytes from {@code start} to {@code end} of the buffer. */
+  private interface BufferSink {
+    /** {@code bufferOffset} is the file offset of the buffer's index 0. */
+    void write(long bufferOffset, int start, int end) throws IOException;
+  }
 
   StreamFileWriter(StorageConfig config, Disk disk, TailCache cache) {
     this.config = config;
     this.disk = disk;
     this.cache = cache;
     this.buffer = disk.allocateBuffer(config.writeBufferBytes());
+    this.padding = new byte[disk.getAlignmentBytes()];
+  }
+
+  /**
+   * Writes the consecutive {@code blocks} of a group that is not durable yet, in one direct write
+   * with any earlier blocks that the file lacks. The first sector keeps its earlier bytes.
+   *
+   * @param unsyncedFiles receives the open file, to sync and close
+   * @return the extent of {@code blocks}, or null if they have to be logged instead
+   */
+  public @Nullable BlockExtent writeThrough(
+      StoredStream stream, List<Block> blocks, Consumer<DiskFile> unsyncedFiles)
+      throws IOException {
+    if (!stream.fileLock.tryLock()) {
+      return null;
+    }
+    try {
+      return stream.discarded ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
+    } catch (DiskFullException e) {
+      // The log may still have preallocated space, and can wait for more.
+      return null;
+    } finally {
+      stream.fileLock.unlock();
+    }
   }
 
   void writeDurableBlocks(StoredStream stream) throws IOException {
     long durablePosition = stream.durablePosition;
+    long syncedPosition = Math.min(stream.syncedPosition, durablePosition);
     while (stream.writtenPosition < durablePosition) {
+      boolean synced = stream.writtenPosition < syncedPosition;
+      long throughPosition = synced ? syncedPosition : durablePosition;
       CachedBlocks.Selection selection =
-          stream.cachedBlocks.select(stream.writtenPosition, durablePosition, MAX_SELECTION_BYTES);
+          stream.cachedBlocks.select(stream.writtenPosition, throughPosition, MAX_SELECTION_BYTES);
       if (selection == null) {
         throw createEvictionError(stream);
       }
-      writeData(stream, selection);
+      if (!synced) {
+        writeData(stream, selection);
+      }
       writeIndex(stream, selection);
       long writtenBytes = stream.writtenBytes + selection.sizeBytes();
       stream.writtenBytes = writtenBytes;
-      stream.writtenPosition = selection.blocks().getPreviousPosition(selection.end());
+      stream.writtenPosition = selection.getLastPosition();
     }
   }
 
@@ -63,10 +107,71 @@ final class StreamFileWriter {
     disk.syncDirectory();
   }
 
-  private void writeData(StoredStream stream, CachedBlocks.Selection selection) throws IOException {
+  private @Nullable BlockExtent writeThroughLocked(
+      StoredStream stream, List<Block> blocks, Consumer<DiskFile> unsyncedFiles)
+      throws IOException {
+    BlockBoundary start =
+        stream.writeThroughEnd.position() > stream.writtenPosition
+            ? stream.writeThroughEnd
+            : new BlockBoundary(stream.writtenBytes, stream.writtenPosition);
+    int sizeBytes = blocks.stream().mapToInt(Block::getSizeBytes).sum();
+    long lastPosition = blocks.getLast().getLastPosition();
+    int maxBytes = (int) Math.min((1L + MAX_BACKLOG_FACTOR) * sizeBytes, MAX_SELECTION_BYTES);
+    CachedBlocks.Selection selection =
+        stream.cachedBlocks.select(start.position(), lastPosition, maxBytes);
+    if (selection == null
+        || selection.getLastPosition() != lastPosition
+        || !copyPrecedingBytes(selection, start.offsetBytes())) {
+      return null;
+    }
+    DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE_DIRECT);
+    unsyncedFiles.accept(file);
+    if (!copyBlocks(
+        selection, start.offsetBytes(), (offset, _, end) -> writePadded(file, offset, end))) {
+      return null;
+    }
+    long endOffset = start.offsetBytes() + selection.sizeBytes();
+    stream.writeThroughEnd = new BlockBoundary(endOffset, lastPosition);
+    CRC32C checksum = new CRC32C();
+    blocks.forEach(
+        block -> checksum.update(block.getArray(), block.getOffset(), block.getSizeBytes()));
+    return BlockExtent.newBuilder()
+        .setStreamId(stream.getStreamId())
+        .setPreviousPosition(blocks.getFirst().getPreviousPosition())
+        .setOffsetBytes(endOffset - sizeBytes)
+        .setSizeBytes(sizeBytes)
+        .setChecksum((int) checksum.getValue())
+        .build();
+  }
+
+  /** Puts the bytes of the sector before {@code offset} in the buffer, unless they are evicted. */
+  private boolean copyPrecedingBytes(CachedBlocks.Selection selection, long offset) {
+    CachedBlocks blocks = selection.blocks();
+    int missingBytes = (int) (offset % disk.getAlignmentBytes());
+    for (int i = selection.start() - 1; i >= 0 && missingBytes > 0; i--) {
+      int length = Math.min(missingBytes, blocks.getSizeBytes(i));
+      long address = blocks.getAddress(i) + blocks.getSizeBytes(i) - length;
+      missingBytes -= length;
+      if (!cache.copy(address, length, buffer.clear().position(missingBytes))) {
+        return false;
+      }
+    }
+    return missingBytes == 0;
+  }
+
+  /** Pads with zeros, so no later block of the stream may be in the file. */
+  private void writePadded(DiskFile file, long bufferOffset, int end) throws IOException {
+    int paddingBytes = Math.floorMod(-end, padding.length);
+    buffer.put(end, padding, 0, paddingBytes);
+    file.write(buffer.slice(0, end + paddingBytes), bufferOffset);
+  }
+
+  /** Passes the blocks to {@code sink}, a buffer at a time. Returns false if one is evicted. */
+  private boolean copyBlocks(CachedBlocks.Selection selection, long offset, BufferSink sink)
+      throws IOException {
     // The buffer mirrors the file from an aligned offset, as direct I/O requires.
-    int start = (int) (stream.writtenBytes % disk.getAlignmentBytes());
-    long bufferOffset = stream.writtenBytes - start;
+    int start = (int) (offset % disk.getAlignmentBytes());
+    long bufferOffset = offset - start;
     buffer.clear().position(start);
     for (int i = selection.start(); i < selection.end(); i++) {
       long address = selection.blocks().getAddress(i);
@@ -74,18 +179,29 @@ final class StreamFileWriter {
       while (address < endAddress) {
         int length = (int) Math.min(endAddress - address, buffer.remaining());
         if (!cache.copy(address, length, buffer)) {
-          throw createEvictionError(stream);
+          return false;
         }
         address += length;
         if (!buffer.hasRemaining()) {
-          writeBuffer(stream, bufferOffset, start, buffer.position());
+          sink.write(bufferOffset, start, buffer.position());
           bufferOffset += buffer.capacity();
           start = 0;
           buffer.clear();
         }
       }
     }
-    writeBuffer(stream, bufferOffset, start, buffer.position());
+    sink.write(bufferOffset, start, buffer.position());
+    return true;
+  }
+
+  /** Writes no byte outside the blocks: after a restart, extents may follow them. */
+  private void writeData(StoredStream stream, CachedBlocks.Selection selection) throws IOException {
+    if (!copyBlocks(
+        selection,
+        stream.writtenBytes,
+        (bufferOffset, start, end) -> writeBuffer(stream, bufferOffset, start, end))) {
+      throw createEvictionError(stream);
+    }
   }
 
   /**

@@ -39,11 +39,14 @@ public final class StreamFlusher {
     this.deleteQueue = disk.createQueue("delete");
   }
 
-  /** Records that {@code block}, cached at {@code address}, and all before it are durable. */
+  /**
+   * Records that {@code block}, cached at {@code address}, is durable. All blocks of a group must
+   * be added before a flush starts, since that takes all lower addresses for durable too.
+   */
   public synchronized void addDurableBlock(StoredStream stream, Block block, long address) {
     stream.addDurableBlock(block);
     unwrittenStreams.add(stream);
-    durableAddress = address + block.getSizeBytes();
+    durableAddress = Math.max(durableAddress, address + block.getSizeBytes());
   }
 
   /** Returns whether enough is unwritten for large writes, and no flush is running. */
@@ -82,10 +85,10 @@ public final class StreamFlusher {
   /** Deletes the stream's files in the background. */
   public void discardFiles(StoredStream stream) {
     stream.discarded = true;
-    deleteQueue.submit(() -> deleteFiles(stream), () -> {});
+    deleteQueue.submit(() -> stream.deleteFiles(disk), () -> {});
   }
 
-  /** Implements {@code Storage.overwriteBlocks}, on the one queue that writes data files. */
+  /** Implements {@code Storage.overwriteBlocks}, on the queue that flushes data files. */
   public void overwriteBlocks(
       StoredStream stream, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
     long position = start.position();
@@ -100,7 +103,7 @@ public final class StreamFlusher {
       position = block.getLastPosition();
     }
     flushQueue.submit(
-        () -> writeUnlessDiscarded(stream, () -> writer.overwriteBlocks(stream, start, blocks)),
+        () -> writeDataFile(stream, () -> writer.overwriteBlocks(stream, start, blocks)),
         onDurable);
   }
 
@@ -111,10 +114,20 @@ public final class StreamFlusher {
         write.run();
       }
     } finally {
-      // A write that raced with the deletion may have created the files again.
+      // A write that raced with the deletion may have created the index file again.
       if (stream.discarded) {
-        deleteFiles(stream);
+        stream.deleteFiles(disk);
       }
+    }
+  }
+
+  /** Never creates a deleted data file again, whose extents recovery would take for torn. */
+  private void writeDataFile(StoredStream stream, DiskQueue.Work write) throws IOException {
+    stream.fileLock.lock();
+    try {
+      writeUnlessDiscarded(stream, write);
+    } finally {
+      stream.fileLock.unlock();
     }
   }
 
@@ -128,7 +141,7 @@ public final class StreamFlusher {
 
   private void writeBatch(Batch batch) throws IOException {
     for (StoredStream stream : batch.streams()) {
-      writeUnlessDiscarded(stream, () -> writer.writeDurableBlocks(stream));
+      writeDataFile(stream, () -> writer.writeDurableBlocks(stream));
     }
   }
 
@@ -136,10 +149,5 @@ public final class StreamFlusher {
     unwrittenStreams.removeIf(
         stream -> stream.discarded || stream.writtenPosition == stream.durablePosition);
     cache.setWrittenAddress(batch.endAddress());
-  }
-
-  private void deleteFiles(StoredStream stream) throws IOException {
-    disk.delete(stream.getDataFileName());
-    disk.delete(stream.getIndexFileName());
   }
 }

@@ -29,23 +29,33 @@ public final class StreamTable {
   private final Set<StoredStream> cachedStreams = new LinkedHashSet<>();
   private final TailCache cache;
   private final StreamFlusher flusher;
-  private final StreamFileReader reader;
-  private final List<DiskQueue> readQueues = new ArrayList<>();
+  private final StreamFileWriter commitWriter;
+  private final StreamFileReader recoveryReader;
+  private final List<ReadThread> readThreads = new ArrayList<>();
   private final AtomicInteger diskReadCount = new AtomicInteger();
   private long sweptAddress;
   private volatile DamageListener damageListener = (streamId, boundary) -> {};
 
+  private record ReadThread(DiskQueue queue, StreamFileReader reader) {}
+
   public StreamTable(StorageConfig config, Disk disk) {
     this.cache = new TailCache(config, disk);
     this.flusher = new StreamFlusher(config, disk, cache);
-    this.reader = new StreamFileReader(config, disk);
+    this.commitWriter = new StreamFileWriter(config, disk, cache);
+    this.recoveryReader = new StreamFileReader(config, disk);
     for (int i = 0; i < config.readThreadCount(); i++) {
-      readQueues.add(disk.createQueue("read-" + i));
+      readThreads.add(
+          new ReadThread(disk.createQueue("read-" + i), new StreamFileReader(config, disk)));
     }
   }
 
   public StreamFlusher getFlusher() {
     return flusher;
+  }
+
+  /** Returns the writer of the thread that writes the current group. */
+  public StreamFileWriter getCommitWriter() {
+    return commitWriter;
   }
 
   /** Sets a listener that any thread may call. */
@@ -79,12 +89,12 @@ public final class StreamTable {
 
   /** Returns whether the data file is long enough for the stream. It reads no block. */
   public boolean isFileComplete(StoredStream stream) throws IOException {
-    return reader.isFileComplete(stream);
+    return recoveryReader.isFileComplete(stream);
   }
 
   /** Adds or replaces a damaged stream: {@code start} and the intact blocks that follow it. */
   public StoredStream salvageStream(CatalogEntry start) throws IOException {
-    return putStream(reader.salvageBlocks(start));
+    return putStream(recoveryReader.salvageBlocks(start));
   }
 
   /** Makes {@code block} readable, and returns its address in the cache. */
@@ -141,17 +151,23 @@ public final class StreamTable {
       return;
     }
     List<Block> blocks = new ArrayList<>();
-    readQueues
-        .get(Math.floorMod(diskReadCount.getAndIncrement(), readQueues.size()))
+    // Blocks that are appended while the read is queued are not part of its result.
+    long lastPosition = Math.min(throughPosition, stream.getLastPosition());
+    ReadThread thread =
+        readThreads.get(Math.floorMod(diskReadCount.getAndIncrement(), readThreads.size()));
+    thread
+        .queue()
         .submit(
             () ->
                 blocks.addAll(
-                    reader.read(
-                        stream,
-                        afterPosition,
-                        throughPosition,
-                        maxBytes,
-                        boundary -> reportDamage(stream, boundary))),
+                    thread
+                        .reader()
+                        .read(
+                            stream,
+                            afterPosition,
+                            lastPosition,
+                            maxBytes,
+                            boundary -> reportDamage(stream, boundary))),
             () -> loop.execute(() -> callback.accept(blocks)));
   }
 

@@ -4,8 +4,10 @@
  * <ul>
  *   <li>Every appended block is in the cache, in its data file, or both. The cache evicts only
  *       blocks that are written.
- *   <li>A block is written to its data file only after it is durable in the write-ahead log.
- *   <li>No file stays open, and a stream without cached blocks has no buffer.
+ *   <li>A block is indexed, and read from its data file, only after its group is durable. Only the
+ *       group itself writes it to that file earlier.
+ *   <li>A data file that a checkpoint counts is never created again after its deletion.
+ *   <li>No file stays open between groups, and a stream without cached blocks has no buffer.
  * </ul>
  */
 package io.rangelog.storage.stream;

@@ -52,10 +52,16 @@ final class LogWriter {
       lastWritten = false;
     }
 
+    /** Adds a file that is not a segment. The current segment stays last, and so stays open. */
+    void addFile(DiskFile file) {
+      files.addFirst(file);
+    }
+
     private DiskFile getFile(String name) throws IOException {
       if (!name.equals(lastName)) {
-        if (!lastWritten && !files.isEmpty()) {
+        if (!lastWritten && !lastName.isEmpty()) {
           files.removeLast().close();
+          lastName = "";
         }
         files.add(disk.open(name, Disk.OpenMode.CREATE_DIRECT));
         lastName = name;

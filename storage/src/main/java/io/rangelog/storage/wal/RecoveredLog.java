@@ -32,10 +32,18 @@ public final class RecoveredLog {
   private String loadedName = "";
   private ByteBuffer loadedSegment = ByteBuffer.allocate(0);
 
-  /** Receives the records of the log, in order. The array is not reused. */
+  /** Receives the records of the log, in order. The body's array is not reused. */
   public interface RecordHandler {
-    void handleRecord(byte type, byte[] array, int offset, int length) throws IOException;
+    void handleRecord(byte type, ByteBuffer body) throws IOException;
   }
+
+  /** Checks what a record's group wrote outside the log. */
+  public interface RecordVerifier {
+    /** Returns false if that write is torn, and otherwise makes it durable. */
+    boolean verifyRecord(byte type, ByteBuffer body) throws IOException;
+  }
+
+  private record RecoveredRecord(byte type, ByteBuffer body) {}
 
   private record Frame(FrameHeader header, String segmentName, int offset) {}
 
@@ -45,9 +53,18 @@ public final class RecoveredLog {
     this.readBuffer = disk.allocateBuffer(config.writeBufferBytes());
   }
 
-  /** Finds the intact groups after {@code checkpointGroupNumber}, and makes them durable. */
+  /**
+   * Finds the intact groups after {@code checkpointGroupNumber}, and makes them durable.
+   *
+   * @param verifier receives the records of the groups that no later frame calls durable
+   */
   public static RecoveredLog scan(
-      StorageConfig config, Disk disk, long salt, long checkpointGroupNumber, int checkpointEpoch)
+      StorageConfig config,
+      Disk disk,
+      long salt,
+      long checkpointGroupNumber,
+      int checkpointEpoch,
+      RecordVerifier verifier)
       throws IOException {
     RecoveredLog log = new RecoveredLog(config, disk, salt);
     log.lastGroupNumber = checkpointGroupNumber;
@@ -59,7 +76,7 @@ public final class RecoveredLog {
         log.scanSegment(name, framesByGroupAndEpoch);
       }
     }
-    log.selectGroups(framesByGroupAndEpoch, checkpointEpoch);
+    log.selectGroups(framesByGroupAndEpoch, checkpointEpoch, verifier);
     log.syncLiveSegments();
     return log;
   }
@@ -81,22 +98,8 @@ public final class RecoveredLog {
   /** Passes on the records of the intact groups. Only the first call finds any. */
   public void replay(RecordHandler handler) throws IOException {
     for (List<Frame> frames : groups) {
-      ByteBuffer payload =
-          ByteBuffer.allocate(
-              frames.stream().mapToInt(frame -> frame.header().payloadBytes()).sum());
-      for (Frame frame : frames) {
-        ByteBuffer segment = loadSegment(frame.segmentName());
-        if (!frame.header().matchesPayload(segment, frame.offset())) {
-          throw new IOException(frame.segmentName() + " changed at offset " + frame.offset());
-        }
-        int payloadOffset = frame.offset() + FrameHeader.SIZE_BYTES;
-        payload.put(segment.slice(payloadOffset, frame.header().payloadBytes()));
-      }
-      WireReader reader = new WireReader(payload.array());
-      while (reader.hasRemaining()) {
-        int length = reader.readInt();
-        byte type = reader.readByte();
-        handler.handleRecord(type, reader.getArray(), reader.skip(length), length);
+      for (RecoveredRecord record : readRecords(frames)) {
+        handler.handleRecord(record.type(), record.body());
       }
     }
     groups.clear();
@@ -136,7 +139,10 @@ public final class RecoveredLog {
   }
 
   private void selectGroups(
-      Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch, int minEpoch) {
+      Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch,
+      int minEpoch,
+      RecordVerifier verifier)
+      throws IOException {
     for (NavigableMap<Integer, List<Frame>> framesByEpoch : framesByGroupAndEpoch.values()) {
       // A process writes a group number again only if it found the earlier attempt invalid.
       List<Frame> frames = framesByEpoch.lastEntry().getValue();
@@ -148,11 +154,53 @@ public final class RecoveredLog {
           || lastHeader.frameIndex() != frames.size() - 1) {
         return;
       }
+      if (lastHeader.groupNumber() > provenGroupNumber && !verifyGroup(frames, verifier)) {
+        eraseFrame(frames.getFirst());
+        return;
+      }
       minEpoch = lastHeader.epoch();
       lastGroupNumber++;
       groups.add(frames);
       frames.forEach(frame -> lastGroupBySegment.put(frame.segmentName(), lastGroupNumber));
     }
+  }
+
+  private boolean verifyGroup(List<Frame> frames, RecordVerifier verifier) throws IOException {
+    for (RecoveredRecord record : readRecords(frames)) {
+      if (!verifier.verifyRecord(record.type(), record.body())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Later changes to other files could otherwise make a rejected group pass after a restart. */
+  private void eraseFrame(Frame frame) throws IOException {
+    try (DiskFile file = disk.open(frame.segmentName(), Disk.OpenMode.CREATE_DIRECT)) {
+      file.write(disk.allocateBuffer(disk.getAlignmentBytes()), frame.offset());
+      disk.syncFiles(List.of(file));
+    }
+  }
+
+  private List<RecoveredRecord> readRecords(List<Frame> frames) throws IOException {
+    ByteBuffer payload =
+        ByteBuffer.allocate(frames.stream().mapToInt(frame -> frame.header().payloadBytes()).sum());
+    for (Frame frame : frames) {
+      ByteBuffer segment = loadSegment(frame.segmentName());
+      if (!frame.header().matchesPayload(segment, frame.offset())) {
+        throw new IOException(frame.segmentName() + " changed at offset " + frame.offset());
+      }
+      int payloadOffset = frame.offset() + FrameHeader.SIZE_BYTES;
+      payload.put(segment.slice(payloadOffset, frame.header().payloadBytes()));
+    }
+    List<RecoveredRecord> records = new ArrayList<>();
+    WireReader reader = new WireReader(payload.array());
+    while (reader.hasRemaining()) {
+      int length = reader.readInt();
+      byte type = reader.readByte();
+      records.add(new RecoveredRecord(type, payload.slice(reader.skip(length), length)));
+    }
+    return records;
   }
 
   /** After a process crash, intact groups and file names may exist only in the page cache. */

@@ -1,6 +1,7 @@
 package io.rangelog.storage.wal;
 
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StorageConfig;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class WriteAheadLog {
   private static final int COMMITTER_COUNT = 2;
   private static final long MIN_OVERLAP_DELAY_NANOS = 500_000;
   private static final int MAX_GROUP_SEGMENT_COUNT = 4;
+  private static final int AVERAGED_COMMIT_COUNT = 16;
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
   private final StorageConfig config;
@@ -34,6 +37,8 @@ public final class WriteAheadLog {
   private final ArrayDeque<Committer> busyCommitters = new ArrayDeque<>();
   private boolean writing;
   private long lastGroupNumber;
+  private long averageWriteNanos;
+  private long averageCommitNanos;
 
   // Offsets in the sequence of this process's record bytes.
   private long appendedOffset;
@@ -44,10 +49,20 @@ public final class WriteAheadLog {
   private volatile long durableGroupNumber;
   private volatile long unsyncedBytes;
   private volatile long lastCommitNanos;
+  private volatile boolean bandwidthLimited;
   private volatile long oldestRequestNanos = NOT_WAITING;
 
-  /** Is called under the log's lock, so it must not block. */
+  /** Except for {@link #prepareGroup}, is called under the log's lock and must not block. */
   public interface Listener {
+    /**
+     * Returns the records to log instead of {@code records}, while writes take much of a commit's
+     * duration. It may write other files, and must then pass them to {@code unsyncedFiles}, which
+     * syncs and closes them with the group. It is called for one group at a time, and never
+     * repeated, so it must not throw for a full disk.
+     */
+    List<LogRecord> prepareGroup(List<LogRecord> records, Consumer<DiskFile> unsyncedFiles)
+        throws IOException;
+
     /** Receives each group, in order. */
     void onGroupDurable(long groupNumber, List<LogRecord> records);
 
@@ -165,17 +180,18 @@ public final class WriteAheadLog {
   }
 
   /** Runs on the committer's thread, so the group includes what arrived while that woke up. */
-  private synchronized void takeGroup(Committer committer) {
+  private synchronized List<LogRecord> takeGroup(Committer committer) {
+    List<LogRecord> records = new ArrayList<>();
     long limit = groupedOffset + (long) MAX_GROUP_SEGMENT_COUNT * config.logSegmentBytes();
     while (!pendingRecords.isEmpty() && groupedOffset < limit) {
       LogRecord record = pendingRecords.remove();
-      committer.records.add(record);
+      records.add(record);
       groupedOffset += record.getSizeBytes();
     }
     requestedOffset = Math.max(requestedOffset, groupedOffset);
     committer.groupNumber = ++lastGroupNumber;
     committer.endOffset = groupedOffset;
-    writer.startGroup(lastGroupNumber, durableGroupNumber, committer.records);
+    return records;
   }
 
   private synchronized void finishWrite() {
@@ -193,10 +209,18 @@ public final class WriteAheadLog {
       unsyncedBytes = appendedOffset - durableOffset;
       notifyWaiters();
       listener.onGroupDurable(oldest.groupNumber, oldest.records);
-      oldest.records.clear();
+      oldest.records = List.of();
       idleCommitters.add(oldest);
     }
+    updateBandwidthEstimate(committer.writeNanos);
     resumeCommits();
+  }
+
+  /** Where fsync latency dominates, groups are large although the disk has spare bandwidth. */
+  private void updateBandwidthEstimate(long writeNanos) {
+    averageWriteNanos += (writeNanos - averageWriteNanos) / AVERAGED_COMMIT_COUNT;
+    averageCommitNanos += (lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
+    bandwidthLimited = averageWriteNanos * 100 >= averageCommitNanos * config.writeThroughPercent();
   }
 
   private void notifyWaiters() {
@@ -213,10 +237,11 @@ public final class WriteAheadLog {
   private final class Committer {
     private final DiskQueue queue;
     private final LogWriter.WrittenFiles files = writer.new WrittenFiles();
-    private final List<LogRecord> records = new ArrayList<>();
+    private List<LogRecord> records = List.of();
     private long groupNumber;
     private long endOffset;
     private long startNanos;
+    private long writeNanos;
     private boolean synced;
 
     Committer(DiskQueue queue) {
@@ -231,12 +256,17 @@ public final class WriteAheadLog {
 
     private void writeGroup() throws IOException {
       if (!writer.hasUnwrittenFrames()) {
-        takeGroup(this);
+        records = takeGroup(this);
+        if (bandwidthLimited) {
+          records = listener.prepareGroup(records, files::addFile);
+        }
+        writer.startGroup(groupNumber, durableGroupNumber, records);
       }
       writer.writeFrames(files);
     }
 
     private void syncGroup() {
+      writeNanos = disk.getMonotonicNanos() - startNanos;
       queue.submit(files::sync, () -> finishSync(this));
       finishWrite();
     }

@@ -3,6 +3,8 @@
  *
  * <ul>
  *   <li>A group is recovered whole or not at all, and only after all groups before it.
+ *   <li>A group includes the other files that its listener wrote for it: they are synced together,
+ *       and recovery verifies both.
  *   <li>A sector that holds part of a durable group is not written again until a checkpoint has
  *       released its segment.
  *   <li>Each frame names the last group that was durable when it was written. That tells damage
