@@ -3,6 +3,7 @@ package io.rangelog.simulated;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,13 @@ public final class SimulatedDisk {
   /** The sector size, small so that shrunken files still tear in many ways. */
   static final int SECTOR_BYTES = 64;
 
+  private static final int MAX_RECENT_SYNC_COUNT = 32;
+
   private final RandomGenerator random;
   private final SortedMap<String, SimulatedFile> visibleEntries = new TreeMap<>();
   private final SortedMap<String, SimulatedFile> durableEntries = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntryChanges = new ArrayList<>();
+  private final ArrayDeque<List<String>> recentSyncs = new ArrayDeque<>();
   private @Nullable SimulatedMount mount;
   private long syncDelayNanos;
   private long capacityBytes = Long.MAX_VALUE;
@@ -171,6 +175,18 @@ public final class SimulatedDisk {
   /** Returns the bytes of all write calls so far. */
   public long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  /** Returns the file names of each of the latest calls of {@link Disk#syncFiles}, newest first. */
+  public List<List<String>> listRecentSyncs() {
+    return List.copyOf(recentSyncs);
+  }
+
+  void recordSync(List<String> names) {
+    recentSyncs.addFirst(names);
+    if (recentSyncs.size() > MAX_RECENT_SYNC_COUNT) {
+      recentSyncs.removeLast();
+    }
   }
 
   SortedMap<String, SimulatedFile> getVisibleEntries() {

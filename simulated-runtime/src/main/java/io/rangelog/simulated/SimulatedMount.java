@@ -65,14 +65,14 @@ final class SimulatedMount implements Disk {
   public DiskFile open(String name, OpenMode mode) throws IOException {
     SimulatedFile existing = disk.getVisibleEntries().get(name);
     if (existing != null) {
-      return new Handle(existing, mode);
+      return new Handle(name, existing, mode);
     }
     if (mode == OpenMode.EXISTING || mode == OpenMode.EXISTING_DIRECT) {
       throw new NoSuchFileException(name);
     }
     SimulatedFile created = new SimulatedFile();
     changeEntries(entries -> entries.put(name, created));
-    return new Handle(created, mode);
+    return new Handle(name, created, mode);
   }
 
   @Override
@@ -102,6 +102,7 @@ final class SimulatedMount implements Disk {
 
   @Override
   public void syncFiles(List<DiskFile> files) throws IOException {
+    disk.recordSync(files.stream().map(handle -> ((Handle) handle).name).toList());
     long startNanos = workLatencyNanos;
     long endNanos = startNanos;
     for (DiskFile handle : files) {
@@ -252,10 +253,12 @@ final class SimulatedMount implements Disk {
   }
 
   private final class Handle implements DiskFile {
+    private final String name;
     private final SimulatedFile file;
     private final OpenMode mode;
 
-    Handle(SimulatedFile file, OpenMode mode) {
+    Handle(String name, SimulatedFile file, OpenMode mode) {
+      this.name = name;
       this.file = file;
       this.mode = mode;
     }

@@ -18,6 +18,9 @@ final class DiskFaults {
   /** Damage at the end of the write-ahead log looks like a torn write, and so is a rollback. */
   private static final String LOG_FILE_PREFIX = "wal-";
 
+  /** Two groups may lack a later one's proof, and fsyncs of segments outside commits intervene. */
+  private static final int UNPROVEN_LOG_SYNC_COUNT = 4;
+
   private static final int MAX_BACKUP_COUNT = 4;
 
   private record Capacity(int brokerId) {}
@@ -158,16 +161,25 @@ final class DiskFaults {
     List<String> names =
         disk.listFiles().stream()
             .filter(name -> disk.getFileSizeBytes(name) > 0)
-            .filter(name -> mayRollBack || !name.startsWith(LOG_FILE_PREFIX))
+            .filter(name -> mayRollBack || !canRollBack(disk, name))
             .toList();
     if (names.isEmpty()) {
       return Optional.empty();
     }
     String name = Draws.drawElement(random, names);
-    if (name.startsWith(LOG_FILE_PREFIX)) {
+    if (canRollBack(disk, name)) {
       budget.addRollback(scheduler.getNowNanos());
     }
     return Optional.of(name);
+  }
+
+  /** A data file that one of the last groups wrote through is part of the end of the log. */
+  private static boolean canRollBack(SimulatedDisk disk, String name) {
+    return name.startsWith(LOG_FILE_PREFIX)
+        || disk.listRecentSyncs().stream()
+            .filter(names -> names.stream().anyMatch(other -> other.startsWith(LOG_FILE_PREFIX)))
+            .limit(UNPROVEN_LOG_SYNC_COUNT)
+            .anyMatch(names -> names.contains(name));
   }
 
   private List<SimulatedDisk.Snapshot> getBackups(BrokerHost broker) {
