@@ -43,11 +43,12 @@ disk with spare bandwidth behaves as before. [disk-format.md](../docs/disk-forma
 | Before | 2.1 | 1544, 389, 2157, 1273: the backlog grows |
 | Huge-page buffers alone | 2.1 | 649, 6.8, 51 |
 | Write-through alone | 1.1 to 1.2 | 16, 10.5, 28 |
-| Both | 1.1 to 1.2 | 5.4, 11.1, 8.5, 5.3, 10.3 |
+| Both | 1.1 to 1.2 | 5.4, 11.1, 8.1, 8.5, 5.3, 10.3 |
 | Both, 6 streams, 15 s (the only run of the final code) | 1.06 | 36 |
 
-With both, p99 was 12 ms in the best run, 28 to 33 ms in other undisturbed ones, and 233 ms in the
-last row; young collections of 4 to 20 ms are part of that. Four other runs of "both" had a backlog
+With both, p99 was 12 ms in the best run, 28 and 33 ms in two others, 130 to 390 ms in the five
+before deletion was paced as it is now, and 233 ms in the last row.
+Young collections of 4 to 20 ms are part of that. Four other runs of "both" had a backlog
 of 0.2 to 5 s, beside other tests' 30,000 writes/s, a slow host, or a heap that was not pre-touched.
 Overloaded, a process reached 580 MB/s. It uses 0.7 to 1.2 cores at 360 MB/s, load generation
 included. A p99 of a few milliseconds is not reached, and the roofline says that write-through
@@ -105,6 +106,7 @@ page cache. In return the scrub verifies the device instead of the cache.
 - A rejected group could become valid through later writes to its data file, so recovery erases it.
 - The bit flip test had to allow two new outcomes of a flip in a data file, which it had allowed
   only for the log: a lower sync counter, now limited to two groups, or damage, limited to that stream.
+  For the same reason the cluster simulator counts damage to such a file as a possible rollback.
 
 The changed schedules also exposed two older faults. A stream deleted during a checkpoint could
 leave a torn file beside a catalog entry that counted its blocks, which salvage then trusted. And a
