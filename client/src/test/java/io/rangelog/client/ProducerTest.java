@@ -219,6 +219,21 @@ class ProducerTest {
   }
 
   @Test
+  void quietClientDoesNotPollAfterItsRecord() {
+    Producer producer = simulation.createProducer();
+    simulation.awaitResult(send(producer, LOWER_KEY, "connect"));
+    simulation.runForMillis(100);
+
+    // A scheduled poll would hold the second record for the rest of the flush interval.
+    for (int i = 0; i < 2; i++) {
+      var unused = send(producer, LOWER_KEY, "v");
+      simulation.scheduler.runFor(200_000);
+    }
+
+    assertThat(simulation.listFrames(FrameType.PRODUCE)).hasSize(3);
+  }
+
+  @Test
   void batchesUnderLoadAndKeepsBrokerSetsSmall() {
     Producer producer = simulation.createProducer();
     for (int i = 0; i < 10_000; i++) {

@@ -118,6 +118,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   void onTick() {
+    if (closed) {
+      return;
+    }
     heartbeat.onTick();
     if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       close();

@@ -1,6 +1,7 @@
 package io.rangelog.broker.produce;
 
 import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.LeaderListener;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.protocol.proto.Hello;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A broker's produce connections and topic routers, and the memory limit that they share. */
 public final class ProduceService {
   private static final long RESUME_CHECK_INTERVAL_NANOS = 1_000_000;
+  private static final int CONNECTIONS_PER_TICK_TASK = 32;
 
   private final DataContext context;
   private final LeaderTotals leaderTotals;
@@ -48,7 +50,7 @@ public final class ProduceService {
   }
 
   public void onTick() {
-    List.copyOf(connectionsByClientId.values()).forEach(ProduceConnection::onTick);
+    tickConnections();
     routersByTopicId.values().forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
     routersByTopicId.values().removeIf(TopicRouter::isUnused);
   }
@@ -78,6 +80,25 @@ public final class ProduceService {
       }
       connection.setReadEnabled(false);
       pausedConnections.add(connection);
+    }
+  }
+
+  /**
+   * Spreads the connections over half a tick. Each idle one costs a socket write, and a thousand in
+   * one loop pass would delay all records.
+   */
+  private void tickConnections() {
+    List<ProduceConnection> connections = List.copyOf(connectionsByClientId.values());
+    for (int start = 0; start < connections.size(); start += CONNECTIONS_PER_TICK_TASK) {
+      List<ProduceConnection> group =
+          connections.subList(
+              start, Math.min(start + CONNECTIONS_PER_TICK_TASK, connections.size()));
+      if (start == 0) {
+        group.forEach(ProduceConnection::onTick);
+      } else {
+        long delayNanos = DataPlaneConfig.TICK_NANOS / 2 * start / connections.size();
+        context.loop().schedule(delayNanos, () -> group.forEach(ProduceConnection::onTick));
+      }
     }
   }
 

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class Sender implements Ticker.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
 
+  /** A client is quiet after this many flush intervals without a record. */
+  private static final int QUIET_INTERVAL_COUNT = 4;
+
   private final LoopContext context;
   private final EventLoop loop;
   private final PendingCalls calls;
@@ -44,6 +47,7 @@ public final class Sender implements Ticker.Listener {
   /** The topics that had unavailable keys at the last tick, if any other keys were available. */
   private List<TopicSender> sheddableTopics = List.of();
 
+  private long lastDispatchNanos;
   private String lastConnectionError = "none";
   private @Nullable Runnable onDrained;
 
@@ -54,7 +58,7 @@ public final class Sender implements Ticker.Listener {
     this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
     this.buffer =
         new SendBuffer(
-            context.config().sendBufferBytes(), () -> context.loop().execute(this::pollBuffer));
+            context.config().sendBufferBytes(), () -> context.loop().execute(this::startPolling));
     UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
     ConnectionPool pool = new ConnectionPool(context, new ConnectionEvents());
     this.unresolvedRecords = records;
@@ -158,6 +162,15 @@ public final class Sender implements Ticker.Listener {
    * The first record after a pause is sent at once. While records keep arriving, the loop polls
    * once per flush interval, so batches grow with the rate and senders cause no wake-ups.
    */
+  private void startPolling() {
+    long idleNanos = loop.getMonotonicNanos() - lastDispatchNanos;
+    if (idleNanos > context.config().minFlushInterval().toNanos() * QUIET_INTERVAL_COUNT) {
+      // A quiet client's next poll would find nothing, and would cost a wake-up per record.
+      dispatchBufferedRecords();
+    }
+    pollBuffer();
+  }
+
   private void pollBuffer() {
     if (!buffer.stopPollingIfEmpty()) {
       dispatchBufferedRecords();
@@ -167,6 +180,7 @@ public final class Sender implements Ticker.Listener {
 
   private void dispatchBufferedRecords() {
     long nowNanos = loop.getMonotonicNanos();
+    lastDispatchNanos = nowNanos;
     List<PendingRecord> records = buffer.swapRecords(spareRecordList);
     for (PendingRecord record : records) {
       unresolvedRecords.addRecord(record, nowNanos);
