@@ -51,6 +51,9 @@ The loop sends the first record after a pause at once, and then polls the buffer
 it only when it is not polling. A limit on requests in flight also makes batches grow, but adds up to a whole commit time, which is
 50 ms on a slow disk.
 
+With 1,000 quiet clients in one process, a third of the I/O threads' CPU time was in timed `epoll` waits. Each record caused one
+poll that found nothing, so a client that was idle for four intervals now skips it. The gain was not measured by itself.
+
 ## Evidence
 
 `RandomFaultTest` runs two producers and a restarting consumer through resets, one-way partitions, crashes, stalls and

@@ -25,3 +25,39 @@ loses one follower and is replaced.
 **Followers do not resume after a restart.** Any stream found on disk is fenced. The fence then needs
 no record of its own, and no marker is ever replayed. The cost is one recovery per stream when a
 follower restarts, which takes about as many fsyncs as the handoff that would replace it.
+
+## Holes that nobody reports
+
+A gapless producer with occasional repeats got `STALE_SEQUENCE` after 17 s on nine brokers. Repeats
+cut the span that the client reports, and a broker that sees a third of the sequences reached its
+cap of 1,024 spans. Reading the code showed a second cause: the last records of a process are never
+reported, and its successor with the same ID cannot report them.
+
+| Change | What it removes |
+|---|---|
+| Repeats have their own tracker in the client | The cut spans |
+| A flush sends the spans in a section without records; the leader adds them to its next block | The holes of a process that ends in order. A block of its own is not needed, since only a block makes a replica drop spans. |
+| The cap is 65,536 spans, within a budget per broker | Errors after a crashed process, whose holes remain. The old cap also had no total: 500,000 producers with gaps could have taken 8 GB. |
+| Unions of more than 16 spans merge two sorted lists | One array move per span, which is quadratic for interleaved sets |
+
+## Rows instead of objects
+
+An entry was six objects or references of about 200 bytes in all, in a `HashMap` that rehashes
+everything at once. It is now 72 bytes in chunked arrays, by layout, and the table grows by linear
+hashing, one bucket per insertion. A set of several spans stays an object. Pages shrank from 128 to
+64 KiB to halve the longest task, and expiry removes at most 4,096 rows per topic and tick. These
+were not timed one by one.
+
+In a CPU profile of `producers.json` at half its rate, on an overloaded machine, the data loop
+spent 38% in `send`, 8% adding blocks to the table, 2% looking up records and 2% exporting pages.
+Since socket writes dominate, the heartbeats of idle connections, which all left in one loop pass,
+now leave in groups of 32 over half a tick.
+
+## The ID limit on a cluster
+
+Only leaders checked the limit, against their own table. A follower now states its room in its
+heartbeat, and a leader admits an ID only if all replicas have room. A producer that reports
+acknowledged sequences is not new to the cluster, and passes up to twice the limit. Imports cannot be
+refused one ID at a time without losing deduplication, so they stop altogether at four times the
+limit: the range stays closed on that broker, which keeps its heap. A cluster-wide count of distinct
+IDs would prevent that state, and is not implemented.

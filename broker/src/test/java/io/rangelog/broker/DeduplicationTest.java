@@ -164,6 +164,22 @@ class DeduplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void leaderRefusesNewProducerIdsWhileAFollowerIsAtItsLimit() {
+    TestStream target = new TestStream(d, e, c);
+    target.complete(createOpen(UPPER, source.complete(createEnd(UPPER, target)), a, b, c));
+    for (int i = 0; i < createConfig().maxProducerCount(); i++) {
+      producer.producerName = "producer-" + i;
+      producer.sendAndWait(LOWER_KEY, 0);
+    }
+    runForMillis(200);
+
+    TestClient other = TestClient.createProducer(this, d);
+    assertThat(other.sendAndWait(UPPER_KEY, 1)).isEqualTo(TOO_MANY_PRODUCERS);
+    other.acknowledgedSequences.add(0);
+    assertThat(other.sendAndWait(UPPER_KEY, 1)).isEqualTo(APPENDED);
+  }
+
+  @Test
   void establishedProducersAreAdmittedUpToTwiceTheLimit() {
     producer.acknowledgedSequences.add(0);
     for (int i = 0; i < 2 * createConfig().maxProducerCount(); i++) {

@@ -2,6 +2,7 @@ package io.rangelog.broker.leader;
 
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.replica.StreamPosition;
 import io.rangelog.protocol.FrameType;
@@ -31,6 +32,7 @@ final class FollowerLink implements ConnectionHandler {
   private final BrokerEndpoint endpoint;
   private final Map<Long, FollowerProgress> progressByStreamId = new LinkedHashMap<>();
   private @Nullable Connection connection;
+  private ProducerAdmission admission = ProducerAdmission.ALL;
   private boolean open;
   private long silentNanos;
   private long connectionSilentNanos;
@@ -59,6 +61,10 @@ final class FollowerLink implements ConnectionHandler {
 
   @Nullable Connection getConnection() {
     return connection;
+  }
+
+  ProducerAdmission getAdmission() {
+    return admission;
   }
 
   boolean isOpen() {
@@ -128,7 +134,7 @@ final class FollowerLink implements ConnectionHandler {
           progress.onNotice(notice);
         }
       }
-      case HEARTBEAT -> {}
+      case HEARTBEAT -> admission = ProducerAdmission.decode(payload);
       default -> throw new MalformedDataException("unexpected " + type + " from a follower");
     }
   }

@@ -2,6 +2,7 @@ package io.rangelog.broker.leader;
 
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.replica.StreamPosition;
@@ -67,6 +68,10 @@ final class FollowerProgress {
 
   boolean isDetached() {
     return detached;
+  }
+
+  ProducerAdmission getAdmission() {
+    return link.getAdmission();
   }
 
   boolean isReachable() {

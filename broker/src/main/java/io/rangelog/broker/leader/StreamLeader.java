@@ -154,10 +154,7 @@ public final class StreamLeader implements ReplicaRole {
     } else if (status == SequenceStatus.STALE) {
       sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
     } else if (status == SequenceStatus.UNKNOWN_PRODUCER
-        && !services
-            .producerStates()
-            .getBudget()
-            .canAdmitProducer(!record.producer.sequences().isEmpty())
+        && !canAdmitProducer(record.producer)
         && !pendingSequences.containsProducer(producerId)) {
       sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
     } else if (pendingSequences.add(record.producer, record.sequence)) {
@@ -296,6 +293,14 @@ public final class StreamLeader implements ReplicaRole {
     if (memberCount < getMajoritySize()) {
       stop();
     }
+  }
+
+  /** Returns whether all replicas have room for the unknown producer of {@code section}. */
+  private boolean canAdmitProducer(ProducerSummary section) {
+    boolean established = !section.sequences().isEmpty();
+    return services.producerStates().getBudget().getAdmission().admitsProducer(established)
+        && followers.stream()
+            .allMatch(follower -> follower.getAdmission().admitsProducer(established));
   }
 
   private boolean isNextBlockFull() {

@@ -24,14 +24,13 @@ public final class ProducerBudget {
     maxResolvedSpanCount = config.maxResolvedSpanCount();
   }
 
-  /**
-   * Returns whether a leader may accept a producer that its table lacks.
-   *
-   * @param established whether the producer reports acknowledged sequences, so that its ID is in
-   *     the table of another broker already
-   */
-  public boolean canAdmitProducer(boolean established) {
-    return producerCount < maxProducerCount * (established ? ESTABLISHED_LIMIT_FACTOR : 1);
+  public ProducerAdmission getAdmission() {
+    if (producerCount < maxProducerCount) {
+      return ProducerAdmission.ALL;
+    }
+    return producerCount < maxProducerCount * ESTABLISHED_LIMIT_FACTOR
+        ? ProducerAdmission.ESTABLISHED
+        : ProducerAdmission.NONE;
   }
 
   boolean canImportProducers() {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * here, once per broker pair.
  */
 public final class LeaderConnection implements ConnectionHandler {
-  private static final byte[] EMPTY_PAYLOAD = {};
   private static final long ABANDON_TIMEOUT_NANOS = 30_000_000_000L;
 
   private final ReplicaStore store;
@@ -152,7 +151,8 @@ public final class LeaderConnection implements ConnectionHandler {
       onClose(Failure.getDefaultInstance());
     } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
       // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.
-      connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
+      connection.send(
+          FrameType.HEARTBEAT, store.getProducerStates().getBudget().getAdmission().encode());
     }
   }
 }

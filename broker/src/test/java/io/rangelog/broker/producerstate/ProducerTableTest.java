@@ -83,11 +83,11 @@ class ProducerTableTest {
   void deletedTableReturnsItsBudget() {
     budget.addProducers(CONFIG.maxProducerCount() - 1);
     addSequence(0, 0, 0);
-    assertThat(budget.canAdmitProducer(false)).isFalse();
+    assertThat(budget.getAdmission()).isEqualTo(ProducerAdmission.ESTABLISHED);
 
     table.releaseBudget();
 
-    assertThat(budget.canAdmitProducer(false)).isTrue();
+    assertThat(budget.getAdmission()).isEqualTo(ProducerAdmission.ALL);
   }
 
   private void addSequence(int producerIndex, long sequence, long nowNanos) {
