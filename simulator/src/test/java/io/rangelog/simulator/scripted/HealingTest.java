@@ -67,6 +67,26 @@ class HealingTest {
   }
 
   @SeededTest
+  void forcedHandoffWithoutNamedBrokersDoesNotDelayRackSpread(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(6).start();
+    StreamModel oldStream = run.getOwner(Keys.UPPER);
+    TestProducer producer = run.startProducer("producer");
+    producer.startTraffic(Keys.ALL, Duration.ofMillis(200));
+    List<Integer> rackIds = run.listRackMemberIds(oldStream.getInitialBrokerIds().getFirst());
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).losePower());
+    run.waitUntil("the recovery", oldStream::isClosed);
+    run.forceOperation(ForceOperations.Kind.HANDOFF);
+    assertThat(countRacks(run, run.getReplicaIds(Keys.UPPER))).isEqualTo(2);
+
+    rackIds.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(12));
+
+    assertThat(countRacks(run, run.getReplicaIds(Keys.UPPER))).isEqualTo(3);
+    producer.stopTraffic();
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @SeededTest
   void rackSpreadReturnsWithTheRack(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
     StreamModel oldStream = run.getOwner(Keys.UPPER);
