@@ -47,7 +47,8 @@ nothing changed. The logs showed replica sets with two members in one rack that 
 any forced handoff suspended the repair of rack spread for the whole topic for five minutes, in case
 an operator had chosen the set. Now only sets that a handoff named are exempt. The same three rack
 faults then cost 0.93 s (cut), 1.12 s (pause) and 0.25 s (kill). Test:
-`HealingTest.forcedHandoffWithoutNamedBrokersDoesNotDelayRackSpread`.
+`HealingTest.forcedHandoffWithoutNamedBrokersDoesNotDelayRackSpread`. The same defect was found and
+fixed separately at the same time, and that equivalent fix was kept.
 
 **A paused leader cost about 1.45 s or about 0.9 s.** The difference matches the client's 500 ms
 timeout for a route lookup sent to the paused broker. A change to the client's control connection,
