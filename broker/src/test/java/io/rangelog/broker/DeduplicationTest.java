@@ -192,6 +192,29 @@ class DeduplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void importsStopAtFourTimesTheIdLimit() {
+    TestStream target = new TestStream(d, e, f);
+    target.complete(createOpen(UPPER, source.complete(createEnd(UPPER, target)), a, b, c));
+    TestClient other = TestClient.createProducer(this, d);
+    producer.acknowledgedSequences.add(0);
+    other.acknowledgedSequences.add(0);
+    for (int i = 0; i < 2 * createConfig().maxProducerCount(); i++) {
+      producer.producerName = "lower-" + i;
+      producer.sendAndWait(LOWER_KEY, 1);
+      other.producerName = "upper-" + i;
+      other.sendAndWait(UPPER_KEY, 1);
+    }
+    target.complete(createOpen(LOWER, source.complete(createEnd(LOWER, target)), a, b, c));
+
+    // The source reaches the limit with the upper IDs, before the last page of the target's table.
+    Operation open = createOpen(UPPER, target.complete(createEnd(UPPER, source)), d, e, f);
+    source.assign(open);
+    runForMillis(10_000);
+
+    assertThat(source.findCompletion(open)).isEmpty();
+  }
+
+  @Test
   void reportWithoutRecordsReachesFollowersBeforeTheyDropSpans() {
     for (long sequence = 0; sequence < 20; sequence += 2) {
       producer.sendAndWait(LOWER_KEY, sequence);
