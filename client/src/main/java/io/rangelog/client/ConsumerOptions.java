@@ -7,7 +7,7 @@ package io.rangelog.client;
  *     record that was sent after that, and then report {@link Consumer#isAtEnd}
  * @param prefetchBytes the approximate limit of fetched records that were not polled yet
  * @param compression ask brokers for LZ4-compressed deliveries. JSON events then take half to a
- *     third of the network bytes. It is off by default because each consumer pays about 0.1
+ *     third of the network bytes. It is off by default because each consumer pays 0.1 to 0.3
  *     microseconds of CPU per record, and small or incompressible deliveries gain nothing. Turn it
  *     on when the brokers' network is the limit. See journal/compression.md.
  */

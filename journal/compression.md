@@ -1,0 +1,89 @@
+# Compression
+
+## Problem
+
+50,000 parcel events per second to 600 services are 30 million deliveries of 246 B, or 59 Gbit/s. On
+a real network the NIC is the limit long before the CPU. Compression runs once per record, but
+decompression runs 600 times.
+
+All figures are from a shared 32-core virtual machine, with the bench's `parcel-json` values and Zipf
+keys. A value starts with 64 hexadecimal digits of checker fields, which compress badly.
+
+## Blocks or frames
+
+One thread compressed 8,192 records in units of each size. The ratios:
+
+| Records per unit | Bytes | LZ4 | zstd level 1 | Deflate level 1 |
+|---|---|---|---|---|
+| 1 | 273 | 1.21 | 1.28 | 1.40 |
+| 2 | 516 | 1.57 | 1.83 | 1.94 |
+| 4 | 1,001 | 1.98 | 2.55 | 2.61 |
+| 8 | 1,970 | 2.36 | 3.31 | 3.21 |
+| 16 | 3,911 | 2.68 | 4.08 | 3.71 |
+| 64 | 15,553 | 3.08 | 5.07 | 4.27 |
+| 256 | 62,118 | 3.28 | 5.57 | 4.41 |
+| 64 with random values | 14,111 | 1.10 | 1.12 | 1.12 |
+
+At 17,000 records/s per leader, a block that covers 0.25 to 1 ms holds 4 to 17 records, and a
+DELIVERY frame that covers 4 ms holds 67. (These sizes are computed, not observed.) So frames give
+3.1 where blocks give 2.0 to 2.7. Also, a subscriber to a slice of the keys gets a byte range of each
+block, which the broker could not cut from a compressed one. Block compression was therefore not
+built. It would save disk and replication bytes, which frame compression does not.
+
+## Codec
+
+Thread CPU time per record in units of 64, the lowest and highest of six timings in one JVM, at a
+load average of 97:
+
+| Codec | Compress, ns | Decompress, ns | Jar |
+|---|---|---|---|
+| LZ4, native | 283 to 425 | 72 to 142 | 0.8 MB |
+| LZ4, Java fallback | 564 to 1,285 | 235 to 393 | the same |
+| zstd level 1 | 639 to 945 | 262 to 376 | 6.6 MB, native only |
+| Deflate level 1 | 1,893 to 2,442 | 736 to 896 | in the JDK |
+
+End to end: `fanout.json` with 200 services, 10,000 records/s, 3,000 ranges, no events, 3 unpinned
+brokers sized for 2 cores, no fsync delay, loopback, 11 s measured, variants alternating. No run had
+a violation. The client process includes the load generator and the checker. Bytes are those sent
+from the brokers' listening ports.
+
+| Values | Codec | Bytes per delivery | Broker CPU, µs per delivery | Client CPU, µs per delivery | Load average |
+|---|---|---|---|---|---|
+| JSON | none | 246, 246, 247 | 1.31, 1.73, 1.70 | 0.91, 1.32, 1.33 | 102, 51, 50 |
+| JSON | LZ4 | 95, 102, 99 | 1.50, 1.97, 1.71 | 1.20, 1.64, 1.40 | 82, 50, 48 |
+| JSON | zstd | 66, 67, 70 | 1.61, 1.73, 1.90 | 1.69, 1.61, 1.91 | 73, 63, 42 |
+| Random | none | 224, 224, 224 | 1.50, 1.57, 1.78 | 0.92, 0.97, 1.24 | 81, 65, 36 |
+| Random | LZ4 | 223, 224, 224 | 1.37, 1.46, 1.82 | 0.74, 0.88, 1.22 | 85, 71, 31 |
+
+- LZ4 cut the bytes 2.5 times for about 0.2 µs more client CPU per delivery, and zstd 3.6 times for
+  about 0.55 µs.
+- Fewer bytes did not lower the broker's CPU. At this rate it follows the number of socket writes,
+  which doubled between runs as the machine's load changed. The means rose by 9% and 10%, which is
+  less than the spread between runs.
+- Random values cost the broker one failed attempt per frame, 0.2 to 0.4 µs per record and not per
+  delivery. The frame goes out plain, so consumers pay nothing. The runs show no difference.
+
+## Choice
+
+LZ4 on the shared frame, behind `ConsumerOptions.compression` and `consume --compression`. It is off
+by default, because it only costs CPU wherever the network is not the limit.
+
+zstd sends a third fewer bytes than LZ4, but its decompression takes about three times the CPU in
+every consumer, and it would put 6.6 MB of native code without a fallback into every client. The
+commit "Add zstd level 1 as a delivery codec for comparison" holds it, and "Remove the zstd delivery
+codec" removes it. "Compress deliveries with LZ4 for consumers that ask" is the design that stays:
+
+- The consumer asks in HELLO, and the broker may still send any frame plain. Builds from before and
+  after the change read the same records from each other's brokers.
+- A frame is compressed at most once per delivery loop, when its first such subscriber is served.
+  Frames under 512 B, or that shrink by less than 20%, stay plain.
+- Credit counts uncompressed bytes, so `prefetchBytes` still bounds the consumer's memory.
+- A declared size above 255 times the block, or above the frame limit, is refused before allocation.
+
+## Not done
+
+No run had a limited network, so the gain there is inferred from the byte counts. Subscribers to
+small slices get small frames, and so the ratios at the top of the first table. A consumer that
+replays alone has every frame compressed for itself, on a loop that live consumers share; its effect
+on their latency was not measured. The simulator's random campaign leaves compression off, and
+`CompressionTest` covers it through a split and a power loss.
