@@ -72,6 +72,7 @@ Each row's seeds ran on the code of that moment, and every fix shifts the schedu
 | 449, 568, 807, 809, 989, 1439, 1586, 1634 | Checker. A delivery may finish after the deletion of its copy, but the model then remembered only synced blocks. Topic deletion also removes unsynced ones. Seeds 449 and 568 were traced. | Remember the appended position. |
 | 628 | Workload. It deleted its topic under sends that it expected to succeed. | Flush first. |
 | 1260 | Harness. A failed fsync ended the process after its fault was over, and nothing restarted it. | Restart on that exit. |
+| 2195 (of 3078) | Product. Raft refused to remove a wiped voter while another member was down, so the broker's new disk was added first. That disk was lost too, which left two voters of four: the shard never had a leader again. | A group adds no member while it has a retired one. Only the seed guards this; it has no scripted test yet. |
 | 268 (of 2,000) | Check. Repair moved one stream per second for ten minutes, as configured, but the progress count left out rack repairs. | Count them. |
 
 The first row also changed `DiskChecker`. No protocol can stop a Delete that is already in flight, so a broker that was unlisted
@@ -79,3 +80,6 @@ before may delete its listed copy while it is not marked complete and a majority
 replica that is marked complete must now hold the end.
 
 A profile of 150 seeds was again flat: apart from the event loop, the largest part was applying Raft entries, at 10%.
+
+Three of the seven surviving mutations were run again, for up to 150 seeds. `fenced-replica-keeps-reporting` failed seed 5 and
+`fence-outlives-deletion` seed 24. `cut-off-replica-redirects` survived, although `PEER_ISOLATION` was added for it.

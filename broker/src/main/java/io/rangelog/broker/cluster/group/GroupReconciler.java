@@ -75,6 +75,11 @@ final class GroupReconciler {
         return true;
       }
     }
+    // With two disks of one broker as voters, the loss of the newer one could end the majority.
+    if (membership.getMembers().stream()
+        .anyMatch(member -> view.isRetired(member.brokerId(), member.diskId()))) {
+      return true;
+    }
     for (MemberId target : targets) {
       if (directory.isAlive(target.brokerId()) && node.addLearner(target)) {
         return true;
