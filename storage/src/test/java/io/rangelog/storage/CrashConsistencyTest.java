@@ -26,7 +26,12 @@ final class CrashConsistencyTest {
 
   @Test
   void neverAcceptsFlippedBitSilently() {
-    runSeeds(CrashConsistencyTest::runBitFlip);
+    runSeeds(seed -> runBitFlip(seed, /* writesThrough= */ true));
+  }
+
+  @Test
+  void flippedBitInDataFileWithoutWriteThroughChangesNoRecoveredState() {
+    runSeeds(seed -> runBitFlip(seed, /* writesThrough= */ false));
   }
 
   private static void runSeeds(LongConsumer scenario) {
@@ -128,8 +133,11 @@ final class CrashConsistencyTest {
     }
   }
 
-  private static void runBitFlip(long seed) {
+  private static void runBitFlip(long seed, boolean writesThrough) {
     StorageFixture fixture = new StorageFixture(seed);
+    if (!writesThrough) {
+      fixture.config = fixture.config.withWriteThrough(Integer.MAX_VALUE, 0);
+    }
     StorageModel model = new StorageModel(fixture);
     long diskId = fixture.restart().getDiskId();
     runOperations(fixture, model);
@@ -144,14 +152,19 @@ final class CrashConsistencyTest {
       checkSalvagedState(fixture, model);
     } else if (storage.getSyncCounter() < model.getObservedSyncCounter()) {
       // Indistinguishable from a torn write, so the peers' copy of the counter has to catch it.
-      assertThat(flippedName).matches("wal-.*|.*\\.data");
+      assertThat(flippedName).matches(writesThrough ? "wal-.*|.*\\.data" : "wal-.*");
       // At most the two groups that were in flight together lack a later frame's proof.
       assertThat(storage.getSyncCounter())
           .isGreaterThanOrEqualTo(model.getObservedSyncCounter() - 2);
+      model.allowRollback();
+      model.checkRecoveredState();
+      model.checkAllBlocks();
     } else if (flippedName.endsWith(".data")) {
       long flippedId = HexFormat.fromHexDigitsToLong(flippedName.split("-", -1)[1]);
       model.getStreams().forEach((id, stream) -> checkPrefix(fixture, id, stream.blocks()));
-      model.allowDamage(flippedId);
+      if (writesThrough) {
+        model.allowDamage(flippedId);
+      }
       model.checkRecoveredState();
       model.getStreams().entrySet().stream()
           .filter(entry -> entry.getKey() != flippedId)

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Applies random operations to a storage and to a model of it, and compares the two. */
@@ -21,7 +22,7 @@ final class StorageModel {
 
   private final StorageFixture fixture;
   private final RandomGenerator random;
-  private final History<Map<Long, ModelStream>> streams = new History<>(new TreeMap<>());
+  private final History<Map<Long, ModelStream>> streams;
   private final Map<String, History<Optional<List<ByteString>>>> logs = new TreeMap<>();
   private final Map<String, Integer> largeReplaceCounts = new HashMap<>();
   private final Map<String, Long> lastCallbackNumbers = new HashMap<>();
@@ -42,7 +43,9 @@ final class StorageModel {
   StorageModel(StorageFixture fixture) {
     this.fixture = fixture;
     this.random = fixture.random;
-    LOG_NAMES.forEach(name -> logs.put(name, new History<>(Optional.empty())));
+    LongSupplier syncCounter = () -> fixture.storage.getSyncCounter();
+    this.streams = new History<>(new TreeMap<>(), syncCounter);
+    LOG_NAMES.forEach(name -> logs.put(name, new History<>(Optional.empty(), syncCounter)));
   }
 
   long getObservedSyncCounter() {
@@ -61,6 +64,18 @@ final class StorageModel {
   /** Allows a stream whose data file has a flipped bit to be recovered as damaged. */
   void allowDamage(long streamId) {
     damagedStreamIds.add(streamId);
+  }
+
+  /**
+   * Allows the loss of exactly those writes whose acknowledgement carried a higher sync counter
+   * than the recovered one, since peers detect no other loss (I8). A lost deletion may have freed
+   * its file.
+   */
+  void allowRollback() {
+    observedSyncCounter = fixture.storage.getSyncCounter();
+    streams.allowRollback();
+    logs.values().forEach(History::allowRollback);
+    allowEarlyDeletion();
   }
 
   void applyRandomOperation() {
