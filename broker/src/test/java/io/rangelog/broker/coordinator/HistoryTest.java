@@ -147,6 +147,38 @@ class HistoryTest {
   }
 
   @Test
+  void missingCopiesAreRepairedBeforeRackSpread() {
+    List<FakeBroker> rack = List.of(cluster.brokers.get(2), cluster.brokers.get(5));
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(1);
+    cluster.createTopic(1);
+    cluster.awaitForcedRequest(cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 200));
+    cluster.runForSeconds(3);
+    FakeBroker wiped = cluster.brokers.getFirst();
+    ReplicaId lost = new ReplicaId(wiped.brokerId, wiped.diskId);
+    List<ClosedStream> intactStreams =
+        cluster.getTopic().getClosedStreams().stream()
+            .filter(stream -> !stream.replicas().contains(lost))
+            .toList();
+    int slotCount = MaintenanceConfig.createDefault().maxConcurrentRepairs();
+    assertThat(intactStreams).hasSizeGreaterThan(2 * slotCount);
+
+    wiped.restartWithEmptyDisk();
+    rack.forEach(broker -> broker.setAlive(true));
+    cluster.waitUntil(
+        () ->
+            cluster.getTopic().getClosedStreams().stream()
+                .noneMatch(stream -> stream.replicas().contains(lost)),
+        60);
+
+    // Only the slots that the last missing copies left free may have gone to rack repairs.
+    assertThat(intactStreams)
+        .filteredOn(
+            stream -> !stream.equals(cluster.getMetadata().findClosedStream(stream.streamId())))
+        .hasSizeLessThan(slotCount);
+  }
+
+  @Test
   void deposedCoordinatorDeletesNoUnlistedCopy() {
     OpenStream stream = createClosedStream();
     FakeBroker unlisted = cluster.brokers.get((stream.getLeaderId() + 3) % 6);

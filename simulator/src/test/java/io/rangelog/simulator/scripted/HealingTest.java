@@ -88,7 +88,16 @@ class HealingTest {
 
   @SeededTest
   void rackSpreadReturnsWithTheRack(long seed) {
-    ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
+    checkRackOutage(seed, 9);
+  }
+
+  @SeededTest
+  void rackSpreadReturnsWithoutSpareMetadataMembers(long seed) {
+    checkRackOutage(seed, 6);
+  }
+
+  private static void checkRackOutage(long seed, int brokerCount) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
     StreamModel oldStream = run.getOwner(Keys.UPPER);
     TestConsumer consumer = run.startConsumer(0);
     TestProducer producer = run.startProducer("producer");
@@ -100,8 +109,10 @@ class HealingTest {
     rackIds.forEach(brokerId -> run.getBroker(brokerId).losePower());
     run.waitUntil("the recovery", oldStream::isClosed);
     run.waitForRepair();
-    run.pollUntil(
-        "the member's replacement", () -> Collections.disjoint(run.getShardMemberIds(), rackIds));
+    if (brokerCount - rackIds.size() >= run.getShardMemberIds().size()) {
+      run.pollUntil(
+          "the member's replacement", () -> Collections.disjoint(run.getShardMemberIds(), rackIds));
+    }
     assertThat(countRacks(run, run.getReplicaIds(Keys.UPPER))).isEqualTo(2);
     assertThat(countRacks(run, oldStream.getMetadata().brokerIds())).isEqualTo(2);
 
