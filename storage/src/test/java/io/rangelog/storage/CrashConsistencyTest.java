@@ -9,6 +9,7 @@ import io.rangelog.protocol.Block;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 final class CrashConsistencyTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("seedCount", 300);
+  private static final int RECENT_BIT_COUNT = 8000;
   private static final int[] WRITE_THROUGH_SIZES = {1, 128, 512, Integer.MAX_VALUE};
 
   @Test
@@ -26,12 +28,19 @@ final class CrashConsistencyTest {
 
   @Test
   void neverAcceptsFlippedBitSilently() {
-    runSeeds(seed -> runBitFlip(seed, /* writesThrough= */ true));
+    runSeeds(seed -> runBitFlip(seed, /* writesThrough= */ true, CrashConsistencyTest::flipAnyBit));
   }
 
   @Test
   void flippedBitInDataFileWithoutWriteThroughChangesNoRecoveredState() {
-    runSeeds(seed -> runBitFlip(seed, /* writesThrough= */ false));
+    runSeeds(
+        seed -> runBitFlip(seed, /* writesThrough= */ false, CrashConsistencyTest::flipAnyBit));
+  }
+
+  @Test
+  void flippedBitInLatestExtentsLosesNothingSilently() {
+    runSeeds(
+        seed -> runBitFlip(seed, /* writesThrough= */ true, CrashConsistencyTest::flipRecentBit));
   }
 
   private static void runSeeds(LongConsumer scenario) {
@@ -133,7 +142,8 @@ final class CrashConsistencyTest {
     }
   }
 
-  private static void runBitFlip(long seed, boolean writesThrough) {
+  private static void runBitFlip(
+      long seed, boolean writesThrough, BiFunction<StorageFixture, StorageModel, String> flipBit) {
     StorageFixture fixture = new StorageFixture(seed);
     if (!writesThrough) {
       fixture.config = fixture.config.withWriteThrough(Integer.MAX_VALUE, 0);
@@ -143,8 +153,7 @@ final class CrashConsistencyTest {
     runOperations(fixture, model);
     runOperations(fixture, model);
     model.waitUntilDurable();
-    fixture.disk.losePower();
-    String flippedName = fixture.disk.flipRandomBit();
+    String flippedName = flipBit.apply(fixture, model);
     restartThroughFailures(fixture);
     Storage storage = fixture.storage;
     if (storage.getDiskId() != diskId) {
@@ -173,6 +182,32 @@ final class CrashConsistencyTest {
       model.checkRecoveredState();
       model.checkAllBlocks();
     }
+  }
+
+  /** Returns the name of the damaged file. */
+  private static String flipAnyBit(StorageFixture fixture, StorageModel model) {
+    fixture.disk.losePower();
+    return fixture.disk.flipRandomBit();
+  }
+
+  /** A uniformly drawn bit is almost never in an extent of the last groups, so this selects one. */
+  private static String flipRecentBit(StorageFixture fixture, StorageModel model) {
+    RandomGenerator random = fixture.random;
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
+      model.commitBlocks();
+    }
+    fixture.disk.losePower();
+    List<String> names =
+        fixture.listFiles(".*\\.data").stream()
+            .filter(name -> fixture.disk.getFileSizeBytes(name) > 0)
+            .toList();
+    if (names.isEmpty()) {
+      return fixture.disk.flipRandomBit();
+    }
+    String name = names.get(random.nextInt(names.size()));
+    long sizeBits = (long) fixture.disk.getFileSizeBytes(name) * Byte.SIZE;
+    fixture.disk.flipBit(name, random.nextLong(Math.max(0, sizeBits - RECENT_BIT_COUNT), sizeBits));
+    return name;
   }
 
   private static void checkSalvagedState(StorageFixture fixture, StorageModel model) {

@@ -121,6 +121,13 @@ final class StorageModel {
     observedSyncCounter = fixture.storage.getSyncCounter();
   }
 
+  /** Appends a block to each stream, and waits until they are durable. */
+  void commitBlocks() {
+    getStreams().forEach(this::appendBlock);
+    syncWrites();
+    fixture.syncWrites();
+  }
+
   /** Checks the recovered state, except the blocks' contents, and continues from it. */
   void checkRecoveredState() {
     Storage storage = fixture.storage;
