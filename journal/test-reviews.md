@@ -1,0 +1,85 @@
+# Reviews of changed fault tests (model-reviewed)
+
+## Problem
+
+A fault test that is changed after it failed may hide a product fault. A model that wrote none of the
+code read the changes to existing fault tests, checkers, models and scenarios. The verdicts come from
+reading, unless a run is named. Changes that were made before a test's first commit have no diff, and
+were judged from the journal and the resulting code.
+
+No change hid a product fault. Four were weaker than they had to be.
+
+## Weaker, and restored
+
+| Change | What was no longer checked | Now |
+|---|---|---|
+| `runBitFlip` and `StorageModel`, for write-through (a1c2ab6) | A flip in a data file could lower the sync counter or damage its stream, and no run had write-through off. Once the counter was lower, the state was not checked at all, as had always been so for the log. | Without write-through, the earlier assertions hold. After a rollback, every write acknowledged at or below the recovered counter must be present. 5,000 seeds of each of the three variants pass. |
+| Rack repairs count as progress of a loss's repair (b584dd4) | Justified, since a stream with a fourth copy in progress counts as unrepaired. But rack repairs could now starve missing copies unnoticed, and no test covered that order. | `missingCopiesAreRepairedBeforeRackSpread` passes, and fails with `repair-fewest-copies-first.patch`. |
+| `rackSpreadReturnsWithTheRack`, 6 to 9 brokers (d9ebffb) | Five members cannot move onto four brokers, but the rest of the test still applied to six. | It runs with both sizes; 10 seeds each pass. |
+| Rack faults 14 s apart instead of 2 s in `faults-mixed.json` (684909b) | The change followed a wrong guess and stayed. It removed quorum loss under overlapping rack faults. | `faults-racks.json` has the earlier spacing. One run passed: 541,922 records, none failed, longest delay 10 s. |
+
+The stricter bit flip check was not enough. A planted bug that drops the earlier groups with a damaged
+extent survived all 300 seeds, because uniform flips almost never hit the last groups' extents.
+`flippedBitInLatestExtentsLosesNothingSilently` selects such bits, and catches it.
+
+## Can write-through lose an acknowledged record to one flip and a crash?
+
+No case was found that was safe before. The bytes that recovery cannot tell from a torn write are still
+those of the last two groups; they moved from the log to the data file. `DiskFaults.canRollBack`
+follows that move. A flip in an earlier extent now marks one stream as damaged, where a flip in the
+same block in the log reset the whole disk. Marking the stream as damaged for the last groups too would
+be wrong: an ordinary power loss of two replicas could then leave it without a majority forever.
+
+Two limits were missing from the guarantees:
+
+- Both designs can lose a record to one flip and a power loss of all brokers. The record is on two
+  disks, the flip rolls one back before a witness has persisted its counter, and recovery hears first
+  from that replica and the lagging one. This was reasoned, not reproduced. A recovery that waits briefly for the third
+  reply would make it rarer, and was not built.
+- Write-through rewrites the last sector of acknowledged blocks that have no copy in the log, in every
+  commit. Flushes did so too, but far less often. A disk that garbles a whole sector on power loss
+  is outside the fault model, and the simulated disk does not do it.
+
+## As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| A barrier is attributed to a stream that committed it (f676b29) | If no stream did, the check still fails. |
+| A barrier is timed from its first request (f676b29) | The client's read began before that request, and accepts a response to any retry. |
+| `DiskChecker` counts copies lost to an injected fault (2bc6ca1) | Needed for disk faults. Convergence still requires three real copies. |
+| `DiskChecker` allows a Delete in flight (61dec23) | Only for an unmarked copy beside a majority, and completion marks are now checked. |
+| The model remembers deleted unsynced blocks, and ignores a stream that one command created and deleted (543f735) | Deliveries must still be committed, and no broker has a block of such a stream. |
+| A Raft group may keep one irreplaceable member (543f735) | Four live members of five tolerate one fault, as four of four do. The other cases changed the product. |
+| The workload flushes before it deletes a topic; the harness restarts after a late fsync failure | Neither concerns a promise. |
+| Raft's convergence check (e0dbbee) | Every wait is bounded, and it catches more planted bugs than the original; see [raft.md](raft.md). |
+| 300 instead of 500 Raft seeds per build (13a8ef5) | No seed failed; 30,000 pass. |
+| Group sizes in `GroupPlannerTest` and `RandomFaultTest`; `QuorumLossIT` waits for five members (4dda63c) | The product changed. Seeds and timeouts did not, and the test now also uses a new client. |
+| `permanentLossIsRepairedAndItsMetadataMemberReplaced` (d9ebffb) | The second fault grew from a broker to a rack. |
+| The five scripts in [failure-cases.md](failure-cases.md) | Four now reach the schedule that they name. The released appends had exposed a product fault, which has a fix and its own test. |
+| `FakeBroker` accepts commands after a deletion (da3dd3a) | So does a real broker, and the new copy is fenced. |
+| `smoke.json` kills a leader (7a7929c) | It now always causes a recovery. |
+| `NOT_DRAINED` instead of `LOST` (ef2d0f2); `STALE_SEQUENCE` as its own kind (24420f4) | Both still fail the run. |
+
+## Schedules that the random campaign excludes
+
+Not all were documented limits. [guarantees.md](../docs/guarantees.md) now also states: a disk loss in a
+new cluster or in one of two brokers, streams that list a dead broker, damage as a rollback, and the
+missing deadline for one-way partitions.
+
+Two exclusions remain wider than the limits, so the campaign does not test these promised cases: a
+second disk loss before the first is repaired must give no wrong answer, and a rollback beside other
+faults must be detected while one witness survives. `OldDiskTest` scripts cases of the latter.
+
+## The design's rules that are easy to miss
+
+The design marked 22 rules, and each already had a patch in `mutations/`. They were not run again here.
+
+| Area | Patches |
+|---|---|
+| Replication (3) | `positions-after-sort`, `commit-notice-on-reconnect`, `acknowledged-before-fence` |
+| Seals (5) | `plan-after-open-markers`, `handoff-successor-without-target`, `recovery-seals-at-segment-start`, `fenced-replica-keeps-reporting`, `metadata-overrides-markers` |
+| Deduplication (5) | `exact-sequence-set`, `feed-only-committed`, `replay-only-sealed`, `blocks-carry-*`, `pending-never-exported` |
+| Coverage (4) | `coverage-as-spans`, `coverage-atomic-with-table`, `open-waits-for-*`, `open-marker-confers-no-coverage` |
+| Send order (1) | `reject-remainder-for-unknown-stream` |
+| Delivery (3) | `fenced-replica-redirects` and `cut-off-replica-redirects`, `advance-only-*`, `barrier-only-open-intervals` |
+| Old disks (1) | `confirm-disk-before-serving` |
