@@ -13,8 +13,9 @@ import io.rangelog.broker.cluster.BrokerLoad;
  * @param layoutIntervalNanos the least time between two load-driven layouts of one topic
  * @param balanceIntervalNanos between a topic's comparisons of broker loads; must exceed the time
  *     that gossip takes to reflect a move
- * @param followerChoiceCount the brokers per rack from which one leader draws followers; a value of
- *     at least the rack size gives an independent choice per stream
+ * @param followerChoiceCount the brokers per rack from which one leader draws followers; more
+ *     spread the load of a failed broker wider, but add connections and replica sets
+ *     (journal/replica-sets.md)
  * @param slowWriteDelayNanos the write delay below which no broker counts as an outlier
  */
 public record PlacementConfig(
