@@ -12,10 +12,13 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,11 @@ final class RecoveryDriver {
   /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
   private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
 
+  /** How many quorum timeouts a recovery tries to use the logs of all replicas after a restart. */
+  private static final int ALL_REPLICAS_TIMEOUT_FACTOR = 2;
+
+  private static final long NO_MAJORITY = Long.MIN_VALUE;
+
   /** Why a recovery started. */
   enum Cause {
     REPLICA_STOPPED,
@@ -38,12 +46,15 @@ final class RecoveryDriver {
     LEADER_ISOLATED
   }
 
-  private record Reply(BrokerIdentity sender, long lastPosition, long lastRecordPosition) {}
+  private record Reply(
+      BrokerIdentity sender, long lastPosition, long lastRecordPosition, boolean restarted) {}
 
   private static final class Recovery {
     final OpenStream stream;
     final long startNanos;
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
+    final Set<Integer> unknownBrokerIds = new HashSet<>();
+    long majorityNanos = NO_MAJORITY;
     long sentNanos;
     long copyPosition;
     boolean leadershipConfirmed;
@@ -108,11 +119,16 @@ final class RecoveryDriver {
         && recovery.stream.getReplicas().contains(ReplicaId.fromIdentity(sender))) {
       recovery.repliesByBrokerId.merge(
           sender.getBrokerId(),
-          new Reply(sender, status.getLastPosition(), status.getLastRecordPosition()),
+          new Reply(
+              sender,
+              status.getLastPosition(),
+              status.getLastRecordPosition(),
+              status.getRestarted()),
           (old, next) -> next.lastPosition >= old.lastPosition ? next : old);
       advance(recovery);
     } else {
       recovery.repliesByBrokerId.remove(sender.getBrokerId());
+      recovery.unknownBrokerIds.add(sender.getBrokerId());
     }
   }
 
@@ -133,10 +149,11 @@ final class RecoveryDriver {
     if (replies.size() < majorityCount) {
       return;
     }
-    // Every majority holds each committed block. The one with the shortest logs needs the least
-    // copying, and lets the recovery finish if the holder of a longer log fails.
     replies.sort(Comparator.comparingLong(Reply::lastPosition));
-    Reply longest = replies.get(majorityCount - 1);
+    Reply longest = selectLongestLog(recovery, replies);
+    if (longest == null) {
+      return;
+    }
     long holderCount =
         replies.stream().filter(reply -> reply.lastPosition >= longest.lastPosition).count();
     if (holderCount >= majorityCount) {
@@ -155,6 +172,48 @@ final class RecoveryDriver {
       recovery.copyPosition = longest.lastPosition;
       sendCommands(recovery);
     }
+  }
+
+  /**
+   * Returns the reply whose log becomes the stream's, or null to wait for another reply.
+   *
+   * <p>Every majority holds each committed block. The one with the shortest logs needs the least
+   * copying, and lets the recovery finish if the holder of a longer log fails. But a restarted
+   * replica may have lost its last writes unnoticed, if the witnesses of its sync counter lost
+   * power too (I8). A majority that needs such a replica is therefore only the last resort.
+   */
+  private @Nullable Reply selectLongestLog(Recovery recovery, List<Reply> sortedReplies) {
+    Reply ofAnyMajority = sortedReplies.get(recovery.stream.getMajorityCount() - 1);
+    if (sortedReplies.stream().noneMatch(Reply::restarted)) {
+      return ofAnyMajority;
+    }
+    long nowNanos = services.getElapsedNanos();
+    if (recovery.majorityNanos == NO_MAJORITY) {
+      recovery.majorityNanos = nowNanos;
+    }
+    Reply preferred = selectAfterRestart(recovery, sortedReplies);
+    long timeoutNanos = ALL_REPLICAS_TIMEOUT_FACTOR * config.quorumTimeoutNanos();
+    boolean isUnobtainable =
+        nowNanos - recovery.majorityNanos >= timeoutNanos
+            || (preferred != null
+                && !services.brokers().getView().isAlive(preferred.sender.getBrokerId()));
+    return isUnobtainable ? ofAnyMajority : preferred;
+  }
+
+  /** Returns the longest log of a majority that never restarted, or of all replicas, or null. */
+  private static @Nullable Reply selectAfterRestart(Recovery recovery, List<Reply> sortedReplies) {
+    int majorityCount = recovery.stream.getMajorityCount();
+    List<Reply> continuous = sortedReplies.stream().filter(reply -> !reply.restarted).toList();
+    if (continuous.size() >= majorityCount) {
+      return continuous.get(majorityCount - 1);
+    }
+    boolean allAnswered =
+        recovery.stream.getBrokerIds().stream()
+            .allMatch(
+                id ->
+                    recovery.repliesByBrokerId.containsKey(id)
+                        || recovery.unknownBrokerIds.contains(id));
+    return allAnswered ? sortedReplies.getLast() : null;
   }
 
   /** A majority of the successor has just replied, whatever the gossip says about it. */
@@ -205,6 +264,9 @@ final class RecoveryDriver {
   private boolean poll() {
     long nowNanos = services.getElapsedNanos();
     for (Recovery recovery : recoveries.values()) {
+      if (!recovery.proposed && recovery.majorityNanos != NO_MAJORITY) {
+        advance(recovery);
+      }
       long intervalNanos =
           Math.clamp(
               (nowNanos - recovery.startNanos) / MAX_RESEND_BACKOFF_FACTOR,

@@ -47,6 +47,7 @@ public final class StreamReplica {
   private @Nullable ReplicaRole role;
   private @Nullable BlockRepair repair;
   private boolean deleted;
+  private boolean restarted;
 
   private long lastPosition;
   private long lastRecordPosition;
@@ -103,6 +104,7 @@ public final class StreamReplica {
               .formatted(stream.streamId(), metadata.getFormatVersion()));
     }
     StreamReplica replica = new StreamReplica(store, metadata);
+    replica.restarted = true;
     replica.lastPosition = stream.lastPosition();
     replica.durablePosition = stream.lastPosition();
     replica.lastRecordPosition = stream.lastRecordPosition();
@@ -224,6 +226,7 @@ public final class StreamReplica {
     ReplicaStatus.Builder status = createStatus(getReportedState());
     if (status.getState() == ReplicaStatus.State.FENCED) {
       status.setLastPosition(durablePosition).setLastRecordPosition(durableRecordPosition);
+      status.setRestarted(restarted);
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());

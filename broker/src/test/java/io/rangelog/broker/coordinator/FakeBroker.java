@@ -41,6 +41,7 @@ final class FakeBroker {
     long lastPosition;
     long lastRecordPosition;
     boolean fenced;
+    boolean restarted;
     StreamClosure closure;
     StreamCommand.Assign assignment;
     long sizeBytes;
@@ -95,6 +96,7 @@ final class FakeBroker {
   void restart() {
     incarnation = cluster.random.nextLong();
     copies.values().forEach(copy -> copy.fenced = true);
+    copies.values().forEach(copy -> copy.restarted = true);
     setAlive(true);
   }
 
@@ -308,6 +310,7 @@ final class FakeBroker {
     }
     sendStatus(
         createStatus(copy, state)
+            .setRestarted(copy.restarted)
             .setLastPosition(copy.lastPosition)
             .setLastRecordPosition(copy.lastRecordPosition));
   }

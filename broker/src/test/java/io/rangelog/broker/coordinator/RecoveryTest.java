@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.proto.ForceOperations;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,33 @@ class RecoveryTest {
     cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
 
     assertThat(getClosedEnd()).isEqualTo(longestPosition);
+  }
+
+  @Test
+  void recoveryAfterPowerLossWaitsForTheOnlyIntactHolder() {
+    // The first follower acknowledged these blocks too, and lost them unnoticed.
+    leader.getCopy(stream).lastPosition += 100;
+    long acknowledgedPosition = leader.getCopy(stream).lastPosition;
+    List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
+
+    firstFollower.restart();
+    secondFollower.restart();
+    cluster.runForSeconds(1);
+    leader.restart();
+    cluster.waitUntilReplaced(stream, 1);
+
+    assertThat(getClosedEnd()).isEqualTo(acknowledgedPosition);
+  }
+
+  @Test
+  void recoveryAfterPowerLossFinishesWithoutTheThirdReplica() {
+    List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
+
+    firstFollower.restart();
+    secondFollower.restart();
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(getClosedEnd()).isEqualTo(firstFollower.getCopy(stream).lastPosition);
   }
 
   @Test
