@@ -61,3 +61,17 @@ marked complete.
 linear scan, and that a member restored from snapshots stays byte-identical. `RandomFaultTest` runs
 the coordinator against fake brokers with 10% loss, reordering, crashes, wrong gossip and coordinator
 changes; 1,500 seeds converged (`-DseedCount=1500`).
+
+## A restarted replica is not trusted alone
+
+A review found, by reasoning, a way to lose an acknowledged record that two disks held. One flipped
+bit in a broker's last group commit looks like a torn write. I8 notices that only if a peer remembers
+the higher sync counter, and after a power loss of all brokers none may. A recovery that heard first
+from that replica and from the lagging one then closed the stream without the record.
+
+A fenced replica now says whether it was read from disk after a restart. If the replicas that never
+restarted are no majority, the recovery waits up to 1.8 s for all three and takes the longest log. A
+failover after a kill or a pause is unaffected, since both survivors ran throughout. The first version
+of this rule waited forever for a preferred holder that had replied and then died;
+`recoveryUsesAnotherMajorityIfLongestLogBecomesUnreachable` caught that. The remaining gap is a replica
+whose lost writes include the stream's creation: it answers as if it had never restarted.
