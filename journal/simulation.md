@@ -83,3 +83,12 @@ A profile of 150 seeds was again flat: apart from the event loop, the largest pa
 
 Three of the seven surviving mutations were run again, for up to 150 seeds. `fenced-replica-keeps-reporting` failed seed 5 and
 `fence-outlives-deletion` seed 24. `cut-off-replica-redirects` survived, although `PEER_ISOLATION` was added for it.
+
+## A checkpoint skipped an fsync (seed 870)
+
+A data file was cut, salvaged and filled again from another replica, with the new blocks still only in
+the log. Damage to the catalog then brought back the entry with the old, full size, and replay restored
+the file to exactly that size. The checkpoint saw no growth, skipped the file's fsync and dropped the
+log, so the next power loss cut the copy again. It was detected as damaged, but metadata had counted it
+as complete. A checkpoint now always syncs a salvaged file
+(`DamageTest#salvagedFileThatReplayRestoresToItsCatalogSizeIsSynced`).

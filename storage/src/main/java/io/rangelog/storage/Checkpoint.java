@@ -90,7 +90,9 @@ final class Checkpoint {
     List<String> names = new ArrayList<>();
     for (StreamChange change : streamChanges) {
       CatalogEntry previous = catalog.getEntry(change.entry().getStreamId());
+      // A salvaged file may have been cut and written again, up to its previous size.
       if (previous == null
+          || change.entry().getDamaged()
           || previous.getFileNumber() != change.entry().getFileNumber()
           || previous.getSizeBytes() != change.entry().getSizeBytes()) {
         names.add(change.stream().getDataFileName());

@@ -146,6 +146,25 @@ final class DamageTest {
   }
 
   @Test
+  void salvagedFileThatReplayRestoresToItsCatalogSizeIsSynced() {
+    List<Block> blocks = fixture.writeStream(1, 10, 100);
+    fixture.waitForCheckpoint();
+    fixture.disk.truncateFile(
+        fixture.listFiles(FIRST_DATA_FILE).getFirst(), 4 * blocks.getFirst().getSizeBytes() + 80);
+    Storage storage = fixture.restart();
+    blocks.subList(4, blocks.size()).forEach(storage::append);
+    fixture.syncWrites();
+    // Damage to the catalog's last entry brings back the one with the full size.
+    String catalog = fixture.listFiles("catalog-.*").getFirst();
+    fixture.disk.flipBit(catalog, fixture.disk.getFileSizeBytes(catalog) * Byte.SIZE - 1);
+    fixture.restart();
+
+    fixture.restartAfterPowerLoss();
+
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
   void unsupportedFormatVersionIsRefusedInsteadOfReset() throws IOException {
     byte[] content = new WireWriter().writeInt(0).writeByte(2).toByteArray();
     CRC32C checksum = new CRC32C();
