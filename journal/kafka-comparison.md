@@ -19,8 +19,60 @@ Every run is a new JVM: in a shared one, the later system would run on call site
 earlier driver. Deliveries per CPU second count only the windows in which the CPU time was measured.
 The report's total includes the drain, which would credit an overloaded system with unmeasured work.
 
-The default tuning comes from earlier single runs of Kafka alone. It has not been searched again
-through this driver.
+## Tuning Kafka
+
+The driver's defaults (48 partitions) come from earlier runs of Kafka alone, with 8 producers: p50 8 ms
+and p99 18 ms on 8.5 cores at 500,000 records/s. The driver reproduced that, but it was far from
+Kafka's best. Fewer partitions and fewer producers per partition make larger batches: they halved the
+p99 without fsync, and cut it from the earlier 269 ms to 31 ms with fsync. The scenario files now hold
+the rows in bold. Kafka thus runs with 3 to 12 partitions where Rangelog runs with 3,000 ranges.
+
+Each row is **one** run of `bin/compare --runs 1 --time-scale 0.4 --page-cache-gib 0`, on a 32-core
+AMD EPYC virtual machine with 3 brokers of 4 pinned cores and one shared disk. Free memory had been
+touched once beforehand by reading a sparse file, for 12 or 28 s. Differences of a few milliseconds
+in p99 are within the noise. Batches are 256 KiB unless stated; "affinity" is `partitionAffinity`.
+
+`latency.json`, 500,000 records/s:
+
+| Fsync | Partitions | Producers | `linger.ms` | Other | p50 / p99 ms | Broker cores |
+|---|---|---|---|---|---|---|
+| No | 48 | 8 | 1 | | 8.2 / 18.4 | 8.9 |
+| No | 24 | 8 | 1 | Affinity | 3.4 / 11.3 | 7.9 |
+| No | 12 | 8 | 1 | | 4.1 / 11.5 | 8.4 |
+| **No** | **6** | **2** | **1** | | **2.4 / 8.6** | **6.5** |
+| No | 3 | 3 | 1 | Affinity | 2.2 / 10.9 | 4.5 |
+| No | 3 | 3 | 0 | Affinity | 2.1 / 10.5 | 4.1 |
+| Yes | 6 | 2 | 2 | | 20.0 / 43.3 | 3.7 |
+| **Yes** | **3** | **3** | **1** | **Affinity, 1 MB batches; noisy host** | **15.4 / 30.6** | **2.9** |
+
+The choice is by p99. A comparison of CPU cost should use the row with 4.1 cores.
+
+`throughput.json`, 6 producers with affinity:
+
+| Fsync | Partitions | `linger.ms` | Batches | Records/s within a p99 of 50 ms |
+|---|---|---|---|---|
+| **No** | **12** | **1** | **256 KiB** | **1,500,000** |
+| No | 6 | 2 | 1 MB | 1,407,000 |
+| **Yes** | **6** | **2** | **1 MB** | **1,213,000** |
+
+Without fsync, the scheduling delay (p99 36 and 89 ms) was most of the latency at the limit, and the
+brokers averaged 7.0 and 4.4 of their 12 cores. The limit may be in the producers or the generator, so
+1,500,000 is a lower bound for Kafka's brokers.
+
+`fanout.json`, 50,000 records/s on 3 partitions:
+
+| Fsync | Services | `linger.ms` | Deliveries/s | p50 / p99 ms | Broker cores | Generator cores |
+|---|---|---|---|---|---|---|
+| **No** | **300** | **10** | **15.0 M** | **28 / 69, noisy host** | **7.1** | **16.5** |
+| **Yes** | **300** | **10** | **15.0 M** | **32 / 54** | **5.7** | **14.4** |
+| No | 600 | 25 | 1.3 M; `NOT_DRAINED` after 5 s | 18,874 / 21,103 | 1.3 | 8.6 |
+
+The earlier guess that Kafka holds only 100 services was wrong. At 600 the generator stalled (scheduling
+delay p99 2.2 s) while the brokers were nearly idle, so that run does not show the brokers' limit. The
+cause was not diagnosed.
+
+Not tried: fetch sizes and waits, broker thread counts, more requests in flight, other consumer
+counts, and between 300 and 600 services.
 
 ## A broker that one range can saturate
 
