@@ -32,7 +32,9 @@ Two sources let a restarted broker count silence from before its start:
 
 Even so every registered broker is asked, and gets 500 ms to answer. The cached registry may be as
 old as the disk, so the broker first fetches any newer version that an answer reveals. A peer that
-answers from a new disk need not be waited for, but does not count toward the majority.
+answers from a new disk need not be waited for, and counts neither for the majority nor against
+  it. At first it counted against it: with one of four brokers destroyed and one wiped, a third that
+  restarted could never confirm its disk, and the cluster stayed down (seed 7006).
 
 ## Disk IDs
 

@@ -92,6 +92,20 @@ class OldDiskTest {
   }
 
   @Test
+  void wipedPeerDoesNotCountAgainstTheMajorityOfWitnesses() {
+    TestCluster four = TestCluster.startFounders(4);
+    List.of(0, 1, 3).forEach(id -> four.getBroker(id).crash());
+    four.getBroker(1).disk.wipe();
+
+    four.getBroker(1).startProcess();
+    four.getBroker(0).startProcess();
+
+    four.runFor(25_000);
+    assertThat(four.getBroker(0).isServing()).isFalse();
+    four.waitUntil(four.getBroker(0)::isServing, 10_000);
+  }
+
+  @Test
   void counterFromDataPlaneReachesOthersByGossip() {
     subject.crash();
     witness.controlPlane.observeSyncCounter(subject.identity, subject.storage.getSyncCounter() + 1);

@@ -173,7 +173,10 @@ public final class DiskConfirmation {
     return peers;
   }
 
-  /** A peer that has lost its registered disk has lost what it witnessed, and does not count. */
+  /**
+   * A peer that has lost its registered disk has lost what it witnessed. It counts neither for the
+   * majority nor against it, since it can never become a witness.
+   */
   private boolean hasMajority() {
     int brokerCount = 0;
     int witnessCount = 0;
@@ -183,7 +186,7 @@ public final class DiskConfirmation {
           getBrokerId(broker) == local.getBrokerId()
               || (answer != null && answer.diskId() == broker.getDiskId());
       witnessCount += witness ? 1 : 0;
-      brokerCount += witness || !broker.getAbsent() ? 1 : 0;
+      brokerCount += witness || (answer == null && !broker.getAbsent()) ? 1 : 0;
     }
     return 2 * witnessCount > brokerCount;
   }
