@@ -96,6 +96,16 @@ class ReplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void idleLeaderReportsRarelySoThatALostDeleteIsRepeated() {
+    runForMillis(2000);
+    a.leaderStatuses.clear();
+
+    runForMillis(65_000);
+
+    assertThat(a.leaderStatuses).hasSize(2);
+  }
+
+  @Test
   void followerCatchesUpFromStorageAfterPartition() {
     network.partition(List.of(a.host), List.of(c.host));
     runForMillis(3000);

@@ -33,6 +33,10 @@ import java.util.function.ObjLongConsumer;
 public final class StreamLeader implements ReplicaRole {
   private static final long LOAD_REPORT_INTERVAL_NANOS = 1_000_000_000;
   private static final long MARKER_REPORT_INTERVAL_NANOS = 200_000_000;
+
+  /** Only a report makes the coordinator repeat the Delete of a deleted topic's stream. */
+  private static final long IDLE_REPORT_INTERVAL_NANOS = 30_000_000_000L;
+
   private static final Marker BARRIER =
       Marker.newBuilder()
           .setKind(Marker.Kind.BARRIER)
@@ -211,7 +215,9 @@ public final class StreamLeader implements ReplicaRole {
         sendReport(status.setLoad(loadMeter.takeLoad(durationNanos)));
       }
     }
-    if (nanosSinceReport >= MARKER_REPORT_INTERVAL_NANOS && operations.hasUnconfirmedMarker()) {
+    if (nanosSinceReport >= IDLE_REPORT_INTERVAL_NANOS
+        || (nanosSinceReport >= MARKER_REPORT_INTERVAL_NANOS
+            && operations.hasUnconfirmedMarker())) {
       requestReport();
     }
   }
