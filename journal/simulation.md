@@ -92,3 +92,23 @@ the file to exactly that size. The checkpoint saw no growth, skipped the file's 
 log, so the next power loss cut the copy again. It was detected as damaged, but metadata had counted it
 as complete. A checkpoint now always syncs a salvaged file
 (`DamageTest#salvagedFileThatReplayRestoresToItsCatalogSizeIsSynced`).
+
+## An idle stream outlived its topic (seed 9205)
+
+A coordinator sends the Delete of an open stream a few times from memory, and afterwards only in
+answer to a report. An idle, healthy leader sent no reports. If the Deletes were lost, or the
+coordinator changed before it sent any, the stream stayed on disk (seeds 9205, 52104, 58356, 178040)
+and its consumers never learned of the deletion (58022, 104329, 108270, 142464, 158124). An idle
+leader now reports every 30 s (`ReplicationTest#idleLeaderReportsRarelySoThatALostDeleteIsRepeated`).
+Its deletion fences the followers, which then report too. With only that change, all nine seeds pass,
+and each trace is identical to the failing one up to that report. In this rare case a consumer thus
+sees `TOPIC_NOT_FOUND` about 30 s late.
+
+## A topic was created without a live majority (seed 100508)
+
+Of four brokers, one was destroyed and one was down with a wiped disk. Just after a partition healed,
+the coordinator still saw the third as dead, although it had voted. Placement fills a replica set with
+dead brokers if it must, and chose the two lost disks. The stream could neither commit nor be closed, so
+the new topic never served. Creation now answers `UNAVAILABLE`, which clients retry, unless a majority of
+a stream's replicas is alive (`RequestTest#topicIsCreatedOnlyWithALiveMajorityOfReplicas`). A broker that
+has lost its disk but is not yet seen as dead still counts as alive.

@@ -116,7 +116,7 @@ final class AdminRequests {
                     .mergeFrom(request.getCreateTopic().getSettings()));
     addInitialStreams(change);
     ControlResponse unavailable =
-        createFailure(StatusCode.UNAVAILABLE, "no broker is available to lead the topic");
+        createFailure(StatusCode.UNAVAILABLE, "too few brokers are available to host the topic");
     if (change.getStreamsCount() == 0) {
       responder.accept(unavailable);
       return;
@@ -153,6 +153,10 @@ final class AdminRequests {
     for (int leaderId :
         cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
       List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
+      // Dead brokers may never return with their disks, and only a majority can close a stream.
+      if (brokerIds.stream().filter(cluster::isAlive).count() <= brokerIds.size() / 2) {
+        continue;
+      }
       selector.addMemberships(brokerIds, 1);
       change.addStreams(services.brokers().createMembers(brokerIds));
     }

@@ -48,6 +48,27 @@ class RequestTest {
   }
 
   @Test
+  void topicIsCreatedOnlyWithALiveMajorityOfReplicas() {
+    for (int brokerId = 1; brokerId < 6; brokerId++) {
+      cluster.brokers.get(brokerId).setAlive(false);
+    }
+    cluster.runForSeconds(0.1);
+    ControlRequest.Builder create = createCreateRequest();
+
+    assertThat(cluster.executeRequest(create).getFailure().getCode())
+        .isEqualTo(StatusCode.UNAVAILABLE);
+    assertThat(cluster.getTopic()).isNull();
+
+    cluster.brokers.get(5).setAlive(true);
+    cluster.runForSeconds(0.1);
+
+    assertThat(cluster.executeRequest(create).hasTopicState()).isTrue();
+    assertThat(cluster.getTopic().getOpenStreams())
+        .isNotEmpty()
+        .allSatisfy(stream -> assertThat(stream.getBrokerIds()).contains(0, 5));
+  }
+
+  @Test
   void invalidRequestsNameTheirError() {
     cluster.createTopic(4);
     ControlRequest.Builder zeroRetention = createCreateRequest();
