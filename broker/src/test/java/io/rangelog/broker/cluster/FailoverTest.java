@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -169,6 +170,24 @@ class FailoverTest {
         .map(ClusterStatus.Shard::getCoordinatorBrokerId)
         .doesNotHaveDuplicates();
     assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
+  }
+
+  @Test
+  void shrinkingGroupRemovesVoterWithLongestDowntimeFirst() {
+    TestCluster cluster = new TestCluster(1, 5, 1, TestCluster.SHORT_TIMEOUTS).startAll();
+    cluster.getBroker(2).crash();
+    cluster.runFor(3_000);
+    cluster.getBroker(1).crash();
+
+    cluster.waitUntil(() -> getShardVoterIds(cluster.getBroker(0)).size() < 5, 20_000);
+
+    assertThat(getShardVoterIds(cluster.getBroker(0))).containsExactly(0, 1, 3, 4);
+  }
+
+  private static List<Integer> getShardVoterIds(TestBroker broker) {
+    return broker.node.getMemberStatus().raftStatusesByGroup().get(0).membership().voters().stream()
+        .map(MemberId::brokerId)
+        .toList();
   }
 
   private static void expectRackCount(ClusterStatus.Shard shard, int memberCount, int rackCount) {

@@ -88,13 +88,17 @@ final class GroupReconciler {
     return membership.voters().size() > targets.size() && removeSurplusVoter(membership, targets);
   }
 
-  /** Voters that are down go first, and this leader goes last. */
+  /**
+   * Voters that are down go first, and this leader goes last. The longest downtime goes first: that
+   * voter is the least likely to return and restore the majority after one more failure.
+   */
   private boolean removeSurplusVoter(Membership membership, List<MemberId> targets) {
     return membership.voters().stream()
         .filter(voter -> !targets.contains(voter))
         .min(
             Comparator.comparing((MemberId voter) -> voter.brokerId() == local.getBrokerId())
-                .thenComparing(voter -> directory.isAlive(voter.brokerId())))
+                .thenComparing(voter -> directory.isAlive(voter.brokerId()))
+                .thenComparingLong(voter -> -directory.getDowntimeNanos(voter.brokerId())))
         .map(node::removeMember)
         .orElse(false);
   }

@@ -90,7 +90,7 @@ public final class BrokerDirectory {
                     entry.registration.getDiskId(),
                     entry.incarnation,
                     entry.alive,
-                    entry.alive ? 0 : local.getUptimeNanos() - entry.changedNanos,
+                    getDowntimeNanos(entry.registration.getEndpoint().getBrokerId()),
                     entry.load))
         .toList();
   }
@@ -109,6 +109,12 @@ public final class BrokerDirectory {
     return entry != null
         && !entry.alive
         && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
+  }
+
+  /** Returns how long this process has found the broker down, or 0 if it is alive or unknown. */
+  public long getDowntimeNanos(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry == null || entry.alive ? 0 : local.getUptimeNanos() - entry.changedNanos;
   }
 
   public boolean isAlive(int brokerId) {
