@@ -149,7 +149,11 @@ final class DiskFaults {
   /** Only a restart reads most files, so a process that survives the flips is killed later. */
   private void flipBits(BrokerHost target, boolean mayRollBack, long durationNanos) {
     SimulatedDisk disk = target.getDisk();
-    scheduler.schedule(random.nextBoolean() ? 0 : durationNanos, target::crash);
+    // A surviving process could join a new stream that lists a destroyed broker, and then lose one
+    // of its only two copies.
+    boolean crashesImmediately =
+        random.nextBoolean() || cluster.getBrokers().stream().anyMatch(BrokerHost::isDestroyed);
+    scheduler.schedule(crashesImmediately ? 0 : durationNanos, target::crash);
     for (int count = Draws.drawCount(random, 1, 6); count > 0; count--) {
       drawFile(disk, mayRollBack)
           .ifPresent(

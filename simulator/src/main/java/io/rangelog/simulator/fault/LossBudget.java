@@ -173,12 +173,20 @@ public final class LossBudget {
     if (nowNanos > loss.endNanos) {
       loss.rollbackUnconfirmed &= loss.broker.getMemberStatus() == null;
       loss.impairment = model.getHistory().extendImpairment(loss.impairment, nowNanos);
-      if (redundancy.findMissingCopies().isEmpty() && auditCopies(loss)) {
+      if (redundancy.findMissingCopies().isEmpty()
+          && !hasDamagedOpenStream(loss.broker.getBrokerId())
+          && auditCopies(loss)) {
         model.setDiskDamaged(loss.broker.getBrokerId(), false);
         loss = null;
         repairCount++;
       }
     }
+  }
+
+  /** The remaining blocks of a truncated copy pass the audit, but only a closure repairs it. */
+  private boolean hasDamagedOpenStream(int brokerId) {
+    return redundancy.findStreams(brokerId).stream()
+        .anyMatch(stream -> stream.isOpenWithDamagedCopy(brokerId));
   }
 
   /** Returns whether an audit has found no damage, and otherwise makes sure that one runs. */

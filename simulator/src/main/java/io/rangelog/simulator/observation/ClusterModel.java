@@ -221,6 +221,12 @@ public final class ClusterModel {
     if (recoveredStreams.stream().anyMatch(RecoveredStream::damaged)) {
       publish(listener -> listener.onDamagedRecovery(brokerId));
     }
+    for (RecoveredStream recovered : recoveredStreams) {
+      StreamModel stream = streams.get(recovered.streamId());
+      if (stream != null && recovered.damaged()) {
+        stream.getCopy(brokerId).damaged = true;
+      }
+    }
     Map<Long, Long> positions =
         recoveredStreams.stream()
             .collect(Collectors.toMap(RecoveredStream::streamId, RecoveredStream::lastPosition));

@@ -27,6 +27,9 @@ public final class StreamModel {
 
     /** The durable position at the time of an injected disk loss. */
     long lostPosition;
+
+    /** Whether a restart has found the copy damaged. */
+    boolean damaged;
   }
 
   private final long topicId;
@@ -77,6 +80,11 @@ public final class StreamModel {
   public boolean isCompleteOrLost(int brokerId) {
     Copy copy = getCopy(brokerId);
     return Math.max(copy.durablePosition, copy.lostPosition) >= getEndPosition();
+  }
+
+  /** Returns whether the stream is open and the broker's copy can no longer answer a fence. */
+  public boolean isOpenWithDamagedCopy(int brokerId) {
+    return !isClosed() && getCopy(brokerId).damaged;
   }
 
   public long getEndPosition() {
