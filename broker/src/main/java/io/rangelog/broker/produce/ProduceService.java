@@ -102,10 +102,15 @@ public final class ProduceService {
     }
   }
 
+  /**
+   * A broker without a working leader buffers no further record. It keeps reading, since only a
+   * rejection moves a producer away from a broker whose disk hangs.
+   */
   private boolean isOverLimit() {
     long bufferedBytes =
         Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes());
-    return bufferedBytes > context.config().maxBufferedBytes();
+    return bufferedBytes > context.config().maxBufferedBytes()
+        && routersByTopicId.values().stream().anyMatch(TopicRouter::hasWorkingLeader);
   }
 
   private void resumeConnections() {

@@ -64,6 +64,10 @@ final class TopicRouter implements LeaderListener {
     }
   }
 
+  boolean hasWorkingLeader() {
+    return leaders.stream().anyMatch(leader -> !leader.isStalled());
+  }
+
   boolean isUnused() {
     return leaders.isEmpty() && successors.isEmpty();
   }
