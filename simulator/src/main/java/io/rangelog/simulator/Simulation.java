@@ -9,6 +9,7 @@ import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.FaultSchedule;
 import io.rangelog.simulator.fault.Faults;
 import io.rangelog.simulator.fault.LossBudget;
+import io.rangelog.simulator.fault.WitnessWaitSampler;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Read;
@@ -75,6 +76,8 @@ public final class Simulation {
     lossBudget =
         new LossBudget(
             scheduler, cluster, model, redundancy, scenario.timeouts().witnessTimeoutNanos());
+    new WitnessWaitSampler(scheduler, cluster, history, scenario.timeouts().witnessTimeoutNanos())
+        .start();
     Faults faults =
         new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);
     faultSchedule = new FaultSchedule(scheduler, faults, cluster, scenario, this::handleFault);

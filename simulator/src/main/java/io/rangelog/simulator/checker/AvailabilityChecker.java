@@ -130,6 +130,10 @@ public final class AvailabilityChecker {
       }
       impairment.hosts().stream().filter(Hosts::isBrokerHost).forEach(brokerHosts::add);
     }
+    model.getHistory().getWitnessWaits().stream()
+        .filter(
+            wait -> wait.overlaps(sendNanos - RECOVERY_NANOS, sendNanos + FAILOVER_DEADLINE_NANOS))
+        .forEach(wait -> brokerHosts.addAll(wait.hosts()));
     return brokerHosts.size() <= (replicated ? 1 : 0);
   }
 

@@ -30,8 +30,14 @@ final class CopyAudit {
     return remainingStreamCount == 0 && !damageFound;
   }
 
+  /** Metadata does not show that the copy of an open stream is lost until the stream is closed. */
+  private static boolean isOpenWithCommittedBlocks(StreamModel stream) {
+    return !stream.isClosed() && stream.computeMajorityPosition() > 0;
+  }
+
   private void verifyStream(StreamModel stream, BlockBoundary start) {
     if (stream.getDurablePosition(brokerId) == 0) {
+      damageFound |= isOpenWithCommittedBlocks(stream);
       remainingStreamCount--;
       return;
     }
@@ -44,6 +50,7 @@ final class CopyAudit {
               // Blocks above a closed end are never read, and never repaired.
               if (result.next() == Verification.Next.NOTHING
                   || result.end().position() >= stream.getEndPosition()) {
+                damageFound |= result.end().position() == 0 && isOpenWithCommittedBlocks(stream);
                 remainingStreamCount--;
               } else if (result.next() == Verification.Next.DAMAGED_BLOCK) {
                 damageFound = true;

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.fault;
 
+import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.Redundancy;
@@ -12,6 +13,8 @@ import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ public final class LossBudget {
   private final ClusterModel model;
   private final Redundancy redundancy;
   private final long witnessTimeoutNanos;
+  private final Set<Integer> joinedBrokerIds = new TreeSet<>();
 
   /** A loss before each founder has its Raft logs could take the only copy of the cluster. */
   private boolean formed;
@@ -112,7 +116,7 @@ public final class LossBudget {
     boolean admitted =
         switch (kind) {
           case BROKER_LOSS ->
-              remainingCount > MIN_BROKER_COUNT && destroyed.size() < MAX_DESTROYED_COUNT;
+              countRemainingMembers() > MIN_BROKER_COUNT && destroyed.size() < MAX_DESTROYED_COUNT;
           case OLD_DISK -> admitsRollback();
           default -> true;
         };
@@ -163,8 +167,19 @@ public final class LossBudget {
     current.startNanos = nanos;
   }
 
+  /** A broker that has started but never joined is neither a witness nor a voter. */
+  private long countRemainingMembers() {
+    return joinedBrokerIds.stream().filter(id -> !cluster.getBroker(id).isDestroyed()).count();
+  }
+
   private void poll() {
     scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
+    for (BrokerHost broker : cluster.getBrokers()) {
+      MemberStatus status = broker.getMemberStatus();
+      if (status != null && status.serving()) {
+        joinedBrokerIds.add(broker.getBrokerId());
+      }
+    }
     formed = formed || (!model.getTopics().isEmpty() && redundancy.findMissingCopies().isEmpty());
     if (loss == null) {
       return;

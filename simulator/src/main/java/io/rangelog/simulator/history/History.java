@@ -13,6 +13,7 @@ public final class History {
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
+  private final List<Impairment> witnessWaits = new ArrayList<>();
 
   private final Set<String> deletedTopicNames = new HashSet<>();
 
@@ -44,6 +45,15 @@ public final class History {
             Math.max(endNanos, impairment.endNanos()));
     impairments.set(impairments.indexOf(impairment), extended);
     return extended;
+  }
+
+  /** Logs that a restarted broker does not serve, because it waits for one that is down (I8). */
+  public void addWitnessWait(Impairment wait) {
+    witnessWaits.add(wait);
+  }
+
+  public List<Impairment> getWitnessWaits() {
+    return witnessWaits;
   }
 
   public void addDeletionRequest(String topicName) {

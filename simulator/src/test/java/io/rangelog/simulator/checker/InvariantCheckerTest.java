@@ -327,6 +327,13 @@ class InvariantCheckerTest {
     checkStalledProbe("broker0", "broker1");
   }
 
+  @Test
+  void acceptsAStalledKeyWhileASecondBrokerWaitsForAWitness() {
+    history.addWitnessWait(
+        new Impairment("WITNESS_WAIT", List.of("broker1"), List.of(), SECOND, SECOND));
+    checkStalledProbe("broker0");
+  }
+
   /** The first probe record flows, and the second does not while {@code downHosts} are down. */
   private void checkStalledProbe(String... downHosts) {
     Read read = history.createRead(TOPIC, "probe", new Read.Earliest(), 0);
