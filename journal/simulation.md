@@ -122,3 +122,17 @@ has lost its disk but is not yet seen as dead still counts as alive.
 | 196210 | Harness. Bits were flipped while no stream listed the destroyed broker, but the restart came 5 s later. By then a new stream listed both brokers, and so lost one of its two copies. | Once a broker has been destroyed, flipped bits crash the process at once. |
 
 In the last four seeds a stream lost two of three copies, and correctly stayed unavailable.
+
+## Late acknowledgements and unfinished final sends
+
+Two causes were in the broker. A hung disk kept the unsynced bytes above the memory limit, so the
+broker stopped reading its produce connections but still sent heartbeats. Its streams had moved, and
+producers waited 38 s for a rejection (seed 22208). A broker without a working leader now keeps
+reading. A group of five with two voters down removed the one that later returned and kept the
+destroyed one, so the next disk loss left two of four for good (16153). The longest downtime now goes first.
+
+Three were in the harness. The audit counted a lost copy of an open stream as repaired, and admitted
+a second loss (108413). A broker that had never joined counted toward the three that must remain
+(86508); two of four registered brokers were destroyed before either was marked absent, and the other
+two could never confirm their disks. The failover deadline counted a restarted broker as healthy
+while I8 made it wait for a witness that was down (114372, 16876).
