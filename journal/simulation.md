@@ -136,3 +136,11 @@ a second loss (108413). A broker that had never joined counted toward the three 
 (86508); two of four registered brokers were destroyed before either was marked absent, and the other
 two could never confirm their disks. The failover deadline counted a restarted broker as healthy
 while I8 made it wait for a witness that was down (114372, 16876).
+
+## A new topic listed a destroyed broker (seeds 159294, 98858)
+
+With two live brokers, the third replica of a new topic was chosen among the dead ones by rack and ID: a
+broker that was destroyed long ago, not the one that had just gone down. Damage to one of the two
+copies then cost the stream its majority. Creation now prefers the broker that went down last
+(`RequestTest#newTopicWithTwoLiveBrokersListsTheLastFailedOne`). That is a heuristic. `LossBudget` checks
+for streams that list a destroyed broker only when a fault starts, so it can still admit such a loss.

@@ -150,9 +150,11 @@ final class AdminRequests {
     PlacementConfig placement = services.config().placement();
     ReplicaSelector selector = new ReplicaSelector(cluster, placement);
     int leaderCount = LayoutPolicy.getMinLeaderCount(placement, change.getRangeCount());
+    // A dead broker is selected only if too few are alive.
+    List<Integer> fallbackIds = services.brokers().findLastFailedBrokerId().stream().toList();
     for (int leaderId :
         cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
-      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
+      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), fallbackIds, List.of());
       // Dead brokers may never return with their disks, and only a majority can close a stream.
       if (brokerIds.stream().filter(cluster::isAlive).count() <= brokerIds.size() / 2) {
         continue;

@@ -13,8 +13,10 @@ import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +131,14 @@ final class BrokerDirectory {
         && !entry.gossip.alive()
         && loop.getMonotonicNanos() - entry.deadSinceNanos
             >= config.maintenance().repairDelayNanos();
+  }
+
+  /** Returns the broker that went down last, which is the most likely to return with its disk. */
+  Optional<Integer> findLastFailedBrokerId() {
+    return entries.values().stream()
+        .filter(entry -> !entry.gossip.alive())
+        .max(Comparator.comparingLong(entry -> entry.deadSinceNanos))
+        .map(entry -> entry.gossip.getBrokerId());
   }
 
   /** Returns {@code replica} with its broker's present disk, if the broker is alive. */

@@ -69,6 +69,18 @@ class RequestTest {
   }
 
   @Test
+  void newTopicWithTwoLiveBrokersListsTheLastFailedOne() {
+    for (int brokerId : List.of(2, 3, 5, 4)) {
+      cluster.brokers.get(brokerId).setAlive(false);
+      cluster.runForSeconds(1);
+    }
+
+    cluster.createTopic(1);
+
+    assertThat(cluster.getStream().getBrokerIds()).containsExactlyInAnyOrder(0, 1, 4);
+  }
+
+  @Test
   void invalidRequestsNameTheirError() {
     cluster.createTopic(4);
     ControlRequest.Builder zeroRetention = createCreateRequest();
