@@ -113,15 +113,16 @@ the new topic never served. Creation now answers `UNAVAILABLE`, which clients re
 a stream's replicas is alive (`RequestTest#topicIsCreatedOnlyWithALiveMajorityOfReplicas`). A broker that
 has lost its disk but is not yet seen as dead still counts as alive.
 
-## Five readers that never finished
+## Readers that never finished
 
 | Seeds | Cause | Change |
 |---|---|---|
 | 74097 | Product. A group of five had one destroyed and one isolated voter, and shrank to three. It removed the isolated voter first. A second broker was destroyed before the next step, which left two voters of four for good, although three brokers ran. | The voter with the longest downtime is removed first (`FailoverTest#shrinkingGroupRemovesVoterWithLongestDowntimeFirst`). This is a heuristic: a group that has shrunk to three still cannot survive two more losses. |
-| 114298, 122093, 190068 | Harness. A follower's copy of an open stream was truncated. Its remaining blocks passed `CopyAudit`, so the loss counted as repaired before the recovery had closed the stream. A loss on a second broker then left one copy that could answer a fence. | A loss stays unrepaired while an open stream has a copy that a restart found damaged. |
-| 196210 | Harness. Bits were flipped while no stream listed the destroyed broker, but the restart came 5 s later. By then a new stream listed both brokers, and so lost one of its two copies. | Once a broker has been destroyed, flipped bits crash the process at once. |
+| 114298, 122093, 176712, 190068 | Harness. A follower's copy of an open stream was truncated. Its remaining blocks passed `CopyAudit`, so the loss counted as repaired before the recovery had closed the stream. A loss on a second broker then left one copy that could answer a fence. | A loss stays unrepaired while an open stream has a copy that a restart found damaged. |
+| 196210, 109860 | Harness. Bits were flipped while no stream listed the destroyed broker, but the restart came seconds later. By then a new stream listed both brokers, and so lost one of its two copies. | Once a broker has been destroyed, flipped bits crash the process at once. |
+| 60994 | Harness. Two of four registered brokers were destroyed, because five that could not register yet counted as survivors. A third restarted, and had no majority of witnesses, although its Raft groups had a majority. | Only brokers that have joined count, as for seed 86508 below. |
 
-In the last four seeds a stream lost two of three copies, and correctly stayed unavailable.
+In the second and third rows a stream lost two of three copies, and correctly stayed unavailable.
 
 ## Late acknowledgements and unfinished final sends
 
