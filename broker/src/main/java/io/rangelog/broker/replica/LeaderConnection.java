@@ -65,6 +65,13 @@ public final class LeaderConnection implements ConnectionHandler {
     List.copyOf(followersByStreamId.values()).forEach(StreamFollower::checkLeader);
   }
 
+  void close() {
+    if (!closed) {
+      connection.close();
+      onClose(Failure.getDefaultInstance());
+    }
+  }
+
   Connection getConnection() {
     return connection;
   }
@@ -147,8 +154,7 @@ public final class LeaderConnection implements ConnectionHandler {
     // A follower whose own disk keeps it from reading is cut off from commits just the same.
     silentNanos += DataPlaneConfig.TICK_NANOS;
     if (silentNanos > ABANDON_TIMEOUT_NANOS) {
-      connection.close();
-      onClose(Failure.getDefaultInstance());
+      close();
     } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
       // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.
       connection.send(

@@ -33,7 +33,13 @@ final class StreamFollower implements ReplicaRole {
 
   /** The leader has started the stream on {@code newConnection}, and may have missed anything. */
   void onStart(LeaderConnection newConnection, long retentionMillis) {
+    LeaderConnection previousConnection = connection;
     connection = newConnection;
+    // A delayed start may come from a connection that the leader has given up. Closing the other
+    // one makes the leader dial and start again, instead of waiting there for replies forever.
+    if (!previousConnection.equals(newConnection)) {
+      previousConnection.close();
+    }
     replica.getProducerState().extendRetention(retentionMillis);
     onDurable(replica.getDurablePosition());
   }
