@@ -98,7 +98,8 @@ public final class ReplicaSelector {
         .filter(id -> !selectedIds.contains(id))
         .min(
             Comparator.<Integer, Boolean>comparing(id -> !cluster.isAlive(id))
-                .thenComparing(cluster::isDraining)
+                // A broker that has drained and stopped is likelier to return than one that failed.
+                .thenComparing(id -> cluster.isAlive(id) && cluster.isDraining(id))
                 .thenComparing(id -> !preferredIds.contains(id))
                 .thenComparing(id -> selectedRacks.contains(cluster.getRack(id))))
         .orElseThrow();
