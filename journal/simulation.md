@@ -145,3 +145,11 @@ broker that was destroyed long ago, not the one that had just gone down. Damage 
 copies then cost the stream its majority. Creation now prefers the broker that went down last
 (`RequestTest#newTopicWithTwoLiveBrokersListsTheLastFailedOne`). That is a heuristic. `LossBudget` checks
 for streams that list a destroyed broker only when a fault starts, so it can still admit such a loss.
+
+Two more stalled the final sends. A stream start that was delayed on an old connection moved the
+follower back to it, so its coverage notice was lost and an Open never completed (184668). A follower
+that moves now closes its previous connection, and the leader dials again if it still used it. A
+recovery with too few usable brokers ranked a restarting broker, last seen draining, below a destroyed
+one; the leader's disk was lost at the same time, which left one replica of three (125480). The
+draining flag now counts only while the broker is alive. With no better candidate, a new stream can
+still list a destroyed broker.
