@@ -45,8 +45,12 @@ abstract class DataPlaneFixture {
   final TestDataNode f = new TestDataNode(this, 5);
   private long nextId = 1;
 
-  /** Small pages, reads and span caps make short tests reach the paths for large states. */
   static DataPlaneConfig createConfig() {
+    return createConfig(DataPlaneConfig.createDefault().maxBufferedBytes());
+  }
+
+  /** Small pages, reads and span caps make short tests reach the paths for large states. */
+  static DataPlaneConfig createConfig(long maxBufferedBytes) {
     DataPlaneConfig defaults = DataPlaneConfig.createDefault();
     return new DataPlaneConfig(
         defaults.leaderTimeoutNanos(),
@@ -54,7 +58,7 @@ abstract class DataPlaneFixture {
         defaults.followerLagTimeoutNanos(),
         defaults.holdTimeoutNanos(),
         defaults.maxBlockBytes(),
-        defaults.maxBufferedBytes(),
+        maxBufferedBytes,
         /* maxReadBytes= */ 1,
         defaults.maxFlushDelayNanos(),
         defaults.repairBytesPerSecond(),

@@ -96,6 +96,27 @@ class ProduceRoutingTest extends DataPlaneFixture {
   }
 
   @Test
+  void brokerOverItsMemoryLimitRejectsRecordsOnceItHasNoWorkingLeader() {
+    d.config = createConfig(/* maxBufferedBytes= */ 1024);
+    d.restart();
+    TestStream stream = openStream(ALL, d, e, f);
+    TestClient pausedProducer = TestClient.createProducer(this, d);
+    d.disk.setHung(true);
+    int recordCount = 100;
+    for (long sequence = 0; sequence < recordCount; sequence++) {
+      pausedProducer.send(LOWER_KEY, sequence);
+      runForMillis(20);
+    }
+    assertThat(pausedProducer.outcomesBySerial).isNotEmpty().hasSizeLessThan(recordCount);
+    assertThat(pausedProducer.rejections).isEmpty();
+
+    stream.fence(e);
+    stream.fence(f);
+
+    waitUntil(() -> !pausedProducer.rejections.isEmpty());
+  }
+
+  @Test
   void barrierAnswersOnlyForIntervalsOpenAtItsPosition() {
     TestStream source = openStream(ALL, a, b, c);
     holdFrames(FrameType.STREAM_APPEND, b, c);

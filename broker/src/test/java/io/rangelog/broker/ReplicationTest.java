@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus.State;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,26 @@ class ReplicationTest extends DataPlaneFixture {
 
     waitUntil(() -> !consumer.values.isEmpty());
     assertThat(consumer.values).containsExactly(0L);
+  }
+
+  @Test
+  void followerAcknowledgesAfterADelayedStartFromAnAbandonedConnection() {
+    openStream(LOWER, d, e, f);
+    List<ConnectionInfo> initialConnections = network.listConnections();
+    holdFrames(
+        frame ->
+            frame.type() == FrameType.STREAM_START
+                && frame.getDestinationHost().equals(e.host)
+                && initialConnections.contains(frame.connection()));
+    // The held start blocks the shared connection, so the leader repeats it on a new connection.
+    openStream(UPPER, d, e, f);
+    runForMillis(5000);
+
+    releaseFrames();
+    runForMillis(1000);
+    f.losePower();
+
+    assertThat(TestClient.createProducer(this, d).sendAndWait(UPPER_KEY, 0)).isEqualTo(APPENDED);
   }
 
   @Test

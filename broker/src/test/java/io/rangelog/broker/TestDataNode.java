@@ -28,6 +28,10 @@ final class TestDataNode implements ControlPlane {
   final SimulatedDisk disk;
   final List<LeaderStatus> leaderStatuses = new ArrayList<>();
   final List<ReplicaStatus> replicaStatuses = new ArrayList<>();
+
+  /** Takes effect at the next start. */
+  DataPlaneConfig config = DataPlaneFixture.createConfig();
+
   BrokerIdentity identity;
   SimulatedProcess process;
   private final DataPlaneFixture fixture;
@@ -57,7 +61,6 @@ final class TestDataNode implements ControlPlane {
             .setDiskId(storage.getDiskId())
             .setIncarnation(++incarnation)
             .build();
-    DataPlaneConfig config = DataPlaneFixture.createConfig();
     DeliveryService delivery =
         new DeliveryService(config, List.of(process.createLoop("delivery")), storage);
     node =

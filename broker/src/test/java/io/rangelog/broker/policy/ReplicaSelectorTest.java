@@ -58,6 +58,26 @@ class ReplicaSelectorTest {
         .containsExactly(0, 1, 2);
   }
 
+  @Test
+  void drainingFlagCountsOnlyForLiveBrokers() {
+    assertThat(selectWithBroker2Draining(/* alive= */ false)).containsExactly(0, 1, 2);
+    assertThat(selectWithBroker2Draining(/* alive= */ true)).containsExactly(0, 1, 3);
+  }
+
+  /** Fills the third replica with the preferred broker 2 or with broker 3, which is avoided. */
+  private static List<Integer> selectWithBroker2Draining(boolean alive) {
+    PlacementConfig config = PlacementConfig.createDefault();
+    BrokerLoad drainingLoad = new BrokerLoad(0, 0, 0, 0, 0, /* draining= */ true);
+    List<BrokerState> brokers =
+        List.of(
+            new BrokerState(0, "rack-0", true, false, BrokerLoad.NONE),
+            new BrokerState(1, "rack-1", true, false, BrokerLoad.NONE),
+            new BrokerState(2, "rack-2", alive, false, drainingLoad),
+            new BrokerState(3, "rack-2", alive, false, BrokerLoad.NONE));
+    return new ReplicaSelector(new ClusterView(brokers, config), config)
+        .selectReplicas(List.of(0, 1), List.of(0, 1, 2), List.of(3));
+  }
+
   private static List<Integer> selectAndCount(ReplicaSelector selector, int leaderId) {
     List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
     selector.addMemberships(brokerIds, 1);
