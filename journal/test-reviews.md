@@ -83,3 +83,31 @@ The design marked 22 rules, and each already had a patch in `mutations/`. They w
 | Send order (1) | `reject-remainder-for-unknown-stream` |
 | Delivery (3) | `fenced-replica-redirects` and `cut-off-replica-redirects`, `advance-only-*`, `barrier-only-open-intervals` |
 | Old disks (1) | `confirm-disk-before-serving` |
+
+## Second review: changes during the large campaign (model-reviewed)
+
+Another model that wrote none of the code read every change to the simulator after 6fd419d, through
+46ed25f. Only 653cb4d and 1bb1191 change the harness or a checker; the others add regression seeds. The
+verdicts come from reading. No safety check, deadline value or seed was changed or removed.
+
+| Change | Verdict |
+|---|---|
+| A loss stays unrepaired while an open stream has a damaged (653cb4d) or missing (1bb1191) copy | Justified. The second loss took two of three copies, and a lost majority is a stated limit. The guarantees now say that a damaged copy counts as gone. Convergence is stricter, since it now also waits for the closure. The broker counts as impaired for that much longer. |
+| Flipped bits crash the process at once after a broker was destroyed (653cb4d) | Justified, but wider than the limit: it applies even if enough brokers remain that no stream would list the destroyed one. Flips under a running process are now tested only before the first destruction. |
+| Only joined brokers count toward the three that must remain (1bb1191) | The count was wrong, but **the failing seeds showed a real product limit that was not documented**. With two of four registered brokers destroyed, a restarted one never confirms its disk, although its Raft groups have a majority of disks (60994, 86508). No answer is wrong, but the outage is permanent. It is now in the guarantees, and is not fixed. |
+| A restarted broker that waits for a witness counts as impaired (1bb1191) | The wait was a stated limit; its consequence, up to 30 s without a quorum while only one process is down, now is too. The exemption ends at the witness timeout and needs a second impaired broker. The 5 s deadline and convergence are unchanged. It is wider than the limit, see below. |
+
+`WitnessWaitSampler` does not check why a broker has no member status. Any broker without a process
+counts as the missing witness, even one that is marked absent or has been silent for over 30 s, for which
+the product must not wait. The campaign would thus miss a needless wait of up to 30 s.
+`OldDiskTest#silenceThatPeersObservedCountsTowardTheTimeout` and
+`#absentBrokerDoesNotDelayRestartOfWholeCluster` script these two cases. The sampler was not narrowed; it
+should count only a witness that has been down for less than the witness timeout.
+
+Three fixes had only a seed. Each now has a test that failed with the fixes reverted:
+
+| Seed | Test |
+|---|---|
+| 22208 | `ProduceRoutingTest#brokerOverItsMemoryLimitRejectsRecordsOnceItHasNoWorkingLeader` |
+| 184668 | `ReplicationTest#followerAcknowledgesAfterADelayedStartFromAnAbandonedConnection` |
+| 125480 | `ReplicaSelectorTest#drainingFlagCountsOnlyForLiveBrokers` |
