@@ -34,5 +34,5 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 | Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [producer-state](producer-state.md), [cursor-format](cursor-format.md) |
 | Storage | [storage](storage.md), [write-once](write-once.md) |
 | Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
-| Evidence | [simulation](simulation.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [test-reviews](test-reviews.md), [delivery-checker](delivery-checker.md), [kafka-comparison](kafka-comparison.md) |
+| Evidence | [simulation](simulation.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [delivery-checker](delivery-checker.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [command-line](command-line.md) |

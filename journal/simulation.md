@@ -153,3 +153,12 @@ recovery with too few usable brokers ranked a restarting broker, last seen drain
 one; the leader's disk was lost at the same time, which left one replica of three (125480). The
 draining flag now counts only while the broker is alive. With no better candidate, a new stream can
 still list a destroyed broker.
+
+## Two campaigns of 200,000 seeds
+
+The first, on the commit "Leave a wiped peer out of the majority of witnesses", had 60 failing seeds.
+All were stalls or missed deadlines; none lost, repeated or reordered a record. Their causes are the
+sections above: seven product faults, and errors in the harness's accounting of losses. Seed 41591 was
+one of the latter: a second copy of an open stream was damaged before the first was repaired. The
+second campaign, on `46ed25f`, used mostly the same seed numbers and had no failure. The fixes shift
+schedules, but a campaign on new seed numbers is still to be run.

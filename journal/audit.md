@@ -1,0 +1,65 @@
+# The audit on separate machines
+
+The method and the latest results are in [docs/audit.md](../docs/audit.md).
+
+## The first seven runs
+
+Nine brokers in three racks and one client machine, each a VM with 2 cores, 8 GiB and ext4, at a
+round trip of about 2 ms. The load is 23,000 new records/s over about 30 to 400 ranges.
+Each row is a single run. The client machine is nearly saturated, so delays include its
+queueing: the longest is 0.2 to 0.4 s without any fault. In the first 20 s, while the JVMs compile, it
+is 1.4 to 4.4 s. In the direct power-loss run it was 11.4 s and lasted until 25 s; the generator itself
+lagged 3.5 s then, and the rest is unexplained. The first fault comes after 30 s or more.
+
+| Run | Commit | Acknowledged records | Splits, merges, handoffs | Violations |
+|---|---|---|---|---|
+| Kills, pauses, clocks, disks | `a3f416a` | 9,851,952 | 3,589, 3,342, 2,488 | 24,210 `STALE_SEQUENCE` |
+| Partitions, slow disk, new machine | `24420f4` | 10,770,123 | 3,850, 3,627, 2,552 | 60,240 `STALE_SEQUENCE` |
+| Power loss, buffered | `f246b3b` | 6,531,170 | 1,400, 1,033, 711 | 60,227 `STALE_SEQUENCE` |
+| Control: buffered, without fsync | `f246b3b` | | 544, 231, 119 | **219,068 `LOST`**, and others |
+| Power loss, buffered | `46f6a4f` | 6,547,015 | 1,434, 1,061, 1,104 | None |
+| Power loss, buffered, write-through | `46f6a4f` | 6,562,745 | 1,410, 1,003, 1,043 | None |
+| Power loss, direct | `46f6a4f` | 6,556,893 | 2,035, 1,723, 1,398 | None |
+
+Apart from the control, no run lost, duplicated or reordered a record, or resumed wrongly. The first
+runs found two defects, which `46f6a4f` no longer shows. The first two rows have not been repeated
+since.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| Repeats cut the spans that a producer reports | `STALE_SEQUENCE` for sequences a few seconds old | `939e040` |
+| Any forced handoff stopped the return to three racks for 5 minutes | Losing a second rack, 10 to 40 s after the first had returned, stalled up to 29% of the records until it returned too | `481fca6` |
+
+| Fault | Longest delay from scheduled send to delivery |
+|---|---|
+| Graceful restart of 3 brokers in turn | 0.34 s |
+| `kill -9` of a broker | 0.27 s |
+| 20 s pause of a broker; of a rack | 1.21 s; 1.75 s |
+| Silent cut of a broker; of a rack | 1.32 s; 1.56 s |
+| A broker receives nothing | 1.40 s |
+| Two racks reach only the third; a broker is cut from 5 of its 8 peers | 0.97 s; 1.69 s |
+| A rack is killed, is cut from the other brokers, or sends nothing | 25.5 s, 20.2 s, 23.5 s: the second defect |
+| The client cannot reach one broker for 10 s | 10.6 s: leadership moves only for faults that brokers see |
+| Empty disk; machine destroyed and replaced | 0.37 s; 0.98 s |
+| Clock of a broker +3 h, of a rack -3 h, and back | 0.44 s |
+| Full disk, with a restart | 0.49 s |
+| Disk limited to 40 operations/s | 0.51 s |
+| 5% packet loss and 10% reordering at a broker | 0.29 s |
+| Power loss of a broker; of a rack (`46f6a4f`) | 1.21 s; 1.24 s |
+| Power loss of a rack, 7 s after another has returned | 1.22 s, 1.40 s and 6.8 s in three runs. In the last, a stream was still on two racks |
+| Power loss of all brokers, restarted after 1 s | 9 to 11 s, of which over 4 s are the start of the JVM |
+| All racks cut from each other for 15 s | 17.4 s |
+
+## After the fixes
+
+The partition run was repeated at `502b262` and the buffered power-loss run at `46ed25f`, with a client
+machine of 4 cores. Neither had a violation, and `STALE_SEQUENCE` was gone. Three stalls remained:
+
+- A rack lost power about 7 s after another had returned, and 44,580 records waited up to 8.3 s. The
+  coordinator's log shows streams on brokers [1, 4, 0] and [2, 3, 5]: two replicas in one rack.
+  `StreamReplacer` waits 5 s before it improves a replica set, also when only the rack spread is
+  missing, and then replaces 8 streams per second. Dropping that wait is the obvious next step.
+- Two partitions stalled 7% and 10% of the records for their whole 20 s: a rack cut from the other
+  brokers, and one broker cut from five peers. Each came 10 s after an earlier partition had healed, so
+  the same late rack spread may be the cause, but the second had cost only 1.69 s in the first run. The
+  logs were not kept, so neither is diagnosed.
