@@ -17,7 +17,9 @@ alternated, three runs each. No run had a violation.
 - **Few:** the default.
 - **All:** `coordinator.placement.followerChoiceCount=100`.
 - **Random:** a count of 1, with `Collections.shuffle(brokerIds)` in `ReplicaSelector.getChoices`. That
-  line is unseeded, so it was never committed.
+  line was unseeded. The commit "Offer an independent choice of followers per stream" has it with the
+  loop's random generator, as `coordinator.placement.followerChoiceCount=0`. The default design is
+  in the same class.
 
 | | Few | All | Random |
 |---|---|---|---|

@@ -148,7 +148,7 @@ final class AdminRequests {
   private void addInitialStreams(Change.CreateTopic.Builder change) {
     ClusterView cluster = services.brokers().getView();
     PlacementConfig placement = services.config().placement();
-    ReplicaSelector selector = new ReplicaSelector(cluster, placement);
+    ReplicaSelector selector = services.brokers().createSelector();
     int leaderCount = LayoutPolicy.getMinLeaderCount(placement, change.getRangeCount());
     // A dead broker is selected only if too few are alive.
     List<Integer> fallbackIds = services.brokers().findLastFailedBrokerId().stream().toList();

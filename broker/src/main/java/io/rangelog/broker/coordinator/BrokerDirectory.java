@@ -169,9 +169,13 @@ final class BrokerDirectory {
     return endpointChangeCount;
   }
 
+  ReplicaSelector createSelector() {
+    return new ReplicaSelector(getView(), config.placement(), loop.getRandom());
+  }
+
   /** Returns a selector that knows where the topic's open streams are. */
   ReplicaSelector createSelector(Topic topic) {
-    ReplicaSelector selector = new ReplicaSelector(getView(), config.placement());
+    ReplicaSelector selector = createSelector();
     topic.getOpenStreams().forEach(stream -> selector.addMemberships(stream.getBrokerIds(), 1));
     return selector;
   }

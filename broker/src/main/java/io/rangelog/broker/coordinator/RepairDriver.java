@@ -5,7 +5,6 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.ClusterView;
-import io.rangelog.broker.policy.ReplicaSelector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -138,7 +137,8 @@ final class RepairDriver {
     List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
     List<Integer> retainedIds = listedIds.stream().filter(id -> !brokers.isLost(id)).toList();
     if (!survivors.isEmpty() && retainedIds.size() < expectedCount) {
-      new ReplicaSelector(brokers.getView(), services.config().placement())
+      brokers
+          .createSelector()
           .selectUsableBroker(retainedIds, List.of(), listedIds)
           .ifPresent(
               brokerId -> {
@@ -170,7 +170,9 @@ final class RepairDriver {
       replicas.remove(racks.lastIndexOf(crowdedRack));
     }
     if (hasUnusedRack(replicas)) {
-      new ReplicaSelector(cluster, services.config().placement())
+      services
+          .brokers()
+          .createSelector()
           .selectUsableBroker(
               ReplicaId.getBrokerIds(replicas),
               ReplicaId.getBrokerIds(stream.replicas()),

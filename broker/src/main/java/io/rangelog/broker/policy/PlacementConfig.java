@@ -26,6 +26,14 @@ public record PlacementConfig(
     long balanceIntervalNanos,
     int followerChoiceCount,
     long slowWriteDelayNanos) {
+  /**
+   * The {@code followerChoiceCount} that draws each stream's followers at random. It halves the
+   * largest share of a failed broker's load that one broker takes. It is off because it has four
+   * times the replica sets and more connections; use it where brokers have little spare capacity
+   * (journal/replica-sets.md).
+   */
+  public static final int INDEPENDENT_CHOICE = 0;
+
   public static PlacementConfig createDefault() {
     return new PlacementConfig(
         5_000,

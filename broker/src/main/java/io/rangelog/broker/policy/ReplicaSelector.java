@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +19,16 @@ import java.util.stream.Stream;
  */
 public final class ReplicaSelector {
   private final ClusterView cluster;
+  private final RandomGenerator random;
+  private final boolean independent;
   private final int choiceCount;
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
 
-  public ReplicaSelector(ClusterView cluster, PlacementConfig config) {
+  public ReplicaSelector(ClusterView cluster, PlacementConfig config, RandomGenerator random) {
     this.cluster = cluster;
-    this.choiceCount = config.followerChoiceCount();
+    this.random = random;
+    this.independent = config.followerChoiceCount() == PlacementConfig.INDEPENDENT_CHOICE;
+    this.choiceCount = independent ? 1 : config.followerChoiceCount();
   }
 
   /** Adds {@code delta} to the number of the topic's streams that each broker replicates. */
@@ -89,6 +94,9 @@ public final class ReplicaSelector {
     List<Integer> brokerIds = new ArrayList<>(cluster.getUsableBrokerIds(rack));
     int leaderIndex = Math.max(0, leaderRack.indexOf(leaderId));
     Collections.rotate(brokerIds, -leaderIndex * brokerIds.size() / Math.max(1, leaderRack.size()));
+    if (independent) {
+      Collections.shuffle(brokerIds, random);
+    }
     return brokerIds.stream().filter(isAvailable).limit(choiceCount);
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,6 +38,23 @@ class ReplicaSelectorTest {
     }
 
     assertThat(replicaSets).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void independentChoiceUsesManyReplicaSetsInDistinctRacks() {
+    PlacementConfig config =
+        new PlacementConfig(1, 1, 1, 1, 1, PlacementConfig.INDEPENDENT_CHOICE, 1);
+    ReplicaSelector selector = createSelector(90, id -> true, config);
+    Set<List<Integer>> replicaSets = new HashSet<>();
+
+    for (int i = 0; i < 100; i++) {
+      replicaSets.add(selectAndCount(selector, 7));
+    }
+
+    assertThat(replicaSets)
+        .hasSizeGreaterThan(80)
+        .allSatisfy(
+            ids -> assertThat(ids).extracting(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2));
   }
 
   @Test
@@ -74,7 +92,7 @@ class ReplicaSelectorTest {
             new BrokerState(1, "rack-1", true, false, BrokerLoad.NONE),
             new BrokerState(2, "rack-2", alive, false, drainingLoad),
             new BrokerState(3, "rack-2", alive, false, BrokerLoad.NONE));
-    return new ReplicaSelector(new ClusterView(brokers, config), config)
+    return new ReplicaSelector(new ClusterView(brokers, config), config, new SplittableRandom(1))
         .selectReplicas(List.of(0, 1), List.of(0, 1, 2), List.of(3));
   }
 
@@ -85,13 +103,17 @@ class ReplicaSelectorTest {
   }
 
   private static ReplicaSelector createSelector(int brokerCount, IntPredicate isAlive) {
-    PlacementConfig config = PlacementConfig.createDefault();
+    return createSelector(brokerCount, isAlive, PlacementConfig.createDefault());
+  }
+
+  private static ReplicaSelector createSelector(
+      int brokerCount, IntPredicate isAlive, PlacementConfig config) {
     List<BrokerState> brokers =
         IntStream.range(0, brokerCount)
             .mapToObj(
                 id ->
                     new BrokerState(id, "rack-" + id % 3, isAlive.test(id), false, BrokerLoad.NONE))
             .toList();
-    return new ReplicaSelector(new ClusterView(brokers, config), config);
+    return new ReplicaSelector(new ClusterView(brokers, config), config, new SplittableRandom(1));
   }
 }
