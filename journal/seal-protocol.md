@@ -75,3 +75,22 @@ failover after a kill or a pause is unaffected, since both survivors ran through
 of this rule waited forever for a preferred holder that had replied and then died;
 `recoveryUsesAnotherMajorityIfLongestLogBecomesUnreachable` caught that. The remaining gap is a replica
 whose lost writes include the stream's creation: it answers as if it had never restarted.
+
+That left three known ways to lose the record: the other copy was not copied within 1.8 s, its broker
+failed again, or the creation was lost. The options:
+
+| Option | Verdict |
+|---|---|
+| Tell damage from a torn write, with a checksum per sector | A zeroed or stale sector still looks unwritten. The last write before a power loss is undecidable on one disk. |
+| Prove each group with another fsync before acknowledging | Doubles the acknowledgement latency of every record |
+| Wait for the third replica forever | A power loss that destroys one broker would stop its streams for good, although no disk was damaged |
+| Wait as long as I8 waits for a witness, 30 s | Chosen |
+
+The wait is nearly free. A broker that restarts beside a silent peer already waits 30 s for I8, and the
+recovery counts that downtime. Only a peer that confirms and then fails adds a wait. For the lost
+creation, a stream's metadata records its followers' incarnations. A copy that a fence created counts as
+restarted if its process is a later one. Counting every such copy would have stalled an ordinary failover
+for 30 s, whenever a leader died before one follower had heard of the stream.
+
+Two tests had expected a closure within 1 s and 3 s while the possible holder had been down for only a
+moment, which is the loss itself. They now let it be down for 30 s first, and allow 1 s.

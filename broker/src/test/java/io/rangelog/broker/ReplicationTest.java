@@ -180,6 +180,17 @@ class ReplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void fenceReplyTellsWhetherTheFenceCreatedTheCopy() {
+    producer.sendAndWait(LOWER_KEY, 0);
+    TestStream unknown = new TestStream(a, b, c);
+
+    stream.fence(b);
+    assertThat(stream.getStatuses(b, State.FENCED).getLast().getCreatedFenced()).isFalse();
+    unknown.fence(b);
+    assertThat(unknown.getStatuses(b, State.FENCED).getLast().getCreatedFenced()).isTrue();
+  }
+
+  @Test
   void delayedAcknowledgementOfARestoredDiskCommitsNothing() {
     runForMillis(50);
     c.losePower();

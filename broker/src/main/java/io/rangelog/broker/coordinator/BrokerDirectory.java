@@ -126,11 +126,14 @@ final class BrokerDirectory {
 
   /** Returns whether the broker has been dead for so long that its copies count as lost. */
   boolean isLost(int brokerId) {
+    return isDownFor(brokerId, config.maintenance().repairDelayNanos());
+  }
+
+  boolean isDownFor(int brokerId, long durationNanos) {
     Entry entry = entries.get(brokerId);
     return entry != null
         && !entry.gossip.alive()
-        && loop.getMonotonicNanos() - entry.deadSinceNanos
-            >= config.maintenance().repairDelayNanos();
+        && loop.getMonotonicNanos() - entry.deadSinceNanos >= durationNanos;
   }
 
   /** Returns the broker that went down last, which is the most likely to return with its disk. */
@@ -184,8 +187,13 @@ final class BrokerDirectory {
   NewStream createMembers(List<Integer> brokerIds) {
     return NewStream.newBuilder()
         .addAllReplicas(ReplicaId.toProtos(brokerIds.stream().map(this::getReplicaId).toList()))
-        .setLeaderIncarnation(requireNonNull(entries.get(brokerIds.getFirst())).incarnation)
+        .setLeaderIncarnation(getIncarnation(brokerIds.getFirst()))
+        .addAllFollowerIncarnations(brokerIds.stream().skip(1).map(this::getIncarnation).toList())
         .build();
+  }
+
+  private long getIncarnation(int brokerId) {
+    return requireNonNull(entries.get(brokerId)).incarnation;
   }
 
   private void setIdentity(Entry entry, long diskId, long incarnation) {

@@ -32,9 +32,6 @@ final class RecoveryDriver {
   /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
   private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
 
-  /** How many quorum timeouts a recovery tries to use the logs of all replicas after a restart. */
-  private static final int ALL_REPLICAS_TIMEOUT_FACTOR = 2;
-
   private static final long NO_MAJORITY = Long.MIN_VALUE;
 
   /** Why a recovery started. */
@@ -117,13 +114,14 @@ final class RecoveryDriver {
     // Another disk never saw the blocks that the descriptor's disk acknowledged.
     if (status.getState() == ReplicaStatus.State.FENCED
         && recovery.stream.getReplicas().contains(ReplicaId.fromIdentity(sender))) {
+      boolean restarted =
+          status.getRestarted()
+              || (status.getCreatedFenced()
+                  && recovery.stream.hasRestartedSinceCreation(
+                      sender.getBrokerId(), sender.getIncarnation()));
       recovery.repliesByBrokerId.merge(
           sender.getBrokerId(),
-          new Reply(
-              sender,
-              status.getLastPosition(),
-              status.getLastRecordPosition(),
-              status.getRestarted()),
+          new Reply(sender, status.getLastPosition(), status.getLastRecordPosition(), restarted),
           (old, next) -> next.lastPosition >= old.lastPosition ? next : old);
       advance(recovery);
     } else {
@@ -180,10 +178,12 @@ final class RecoveryDriver {
    * <p>Every majority holds each committed block. The one with the shortest logs needs the least
    * copying, and lets the recovery finish if the holder of a longer log fails. But a restarted
    * replica may have lost its last writes unnoticed, if the witnesses of its sync counter lost
-   * power too (I8). A majority that needs such a replica is therefore only the last resort.
+   * power too (I8). A majority that needs such a replica is therefore used only once the other
+   * replicas have been unavailable for as long as I8 waits for a witness.
    */
   private @Nullable Reply selectLongestLog(Recovery recovery, List<Reply> sortedReplies) {
-    Reply ofAnyMajority = sortedReplies.get(recovery.stream.getMajorityCount() - 1);
+    int majorityCount = recovery.stream.getMajorityCount();
+    Reply ofAnyMajority = sortedReplies.get(majorityCount - 1);
     if (sortedReplies.stream().noneMatch(Reply::restarted)) {
       return ofAnyMajority;
     }
@@ -191,29 +191,30 @@ final class RecoveryDriver {
     if (recovery.majorityNanos == NO_MAJORITY) {
       recovery.majorityNanos = nowNanos;
     }
-    Reply preferred = selectAfterRestart(recovery, sortedReplies);
-    long timeoutNanos = ALL_REPLICAS_TIMEOUT_FACTOR * config.quorumTimeoutNanos();
-    boolean isUnobtainable =
-        nowNanos - recovery.majorityNanos >= timeoutNanos
-            || (preferred != null
-                && !services.brokers().getView().isAlive(preferred.sender.getBrokerId()));
-    return isUnobtainable ? ofAnyMajority : preferred;
+    if (nowNanos - recovery.majorityNanos >= config.rollbackWitnessTimeoutNanos()) {
+      return ofAnyMajority;
+    }
+    List<Reply> continuous = sortedReplies.stream().filter(reply -> !reply.restarted).toList();
+    boolean hasContinuousMajority = continuous.size() >= majorityCount;
+    if (!hasContinuousMajority && isReplyAwaited(recovery)) {
+      return null;
+    }
+    Reply preferred =
+        hasContinuousMajority ? continuous.get(majorityCount - 1) : sortedReplies.getLast();
+    return isAbandoned(preferred.sender.getBrokerId()) ? ofAnyMajority : preferred;
   }
 
-  /** Returns the longest log of a majority that never restarted, or of all replicas, or null. */
-  private static @Nullable Reply selectAfterRestart(Recovery recovery, List<Reply> sortedReplies) {
-    int majorityCount = recovery.stream.getMajorityCount();
-    List<Reply> continuous = sortedReplies.stream().filter(reply -> !reply.restarted).toList();
-    if (continuous.size() >= majorityCount) {
-      return continuous.get(majorityCount - 1);
-    }
-    boolean allAnswered =
-        recovery.stream.getBrokerIds().stream()
-            .allMatch(
-                id ->
-                    recovery.repliesByBrokerId.containsKey(id)
-                        || recovery.unknownBrokerIds.contains(id));
-    return allAnswered ? sortedReplies.getLast() : null;
+  private boolean isReplyAwaited(Recovery recovery) {
+    return recovery.stream.getBrokerIds().stream()
+        .anyMatch(
+            id ->
+                !recovery.repliesByBrokerId.containsKey(id)
+                    && !recovery.unknownBrokerIds.contains(id)
+                    && !isAbandoned(id));
+  }
+
+  private boolean isAbandoned(int brokerId) {
+    return services.brokers().isDownFor(brokerId, config.rollbackWitnessTimeoutNanos());
   }
 
   /** A majority of the successor has just replied, whatever the gossip says about it. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -15,7 +16,7 @@ public final class OpenStream {
   private final long streamId;
   private final Topic topic;
   private final List<ReplicaId> replicas;
-  private final long leaderIncarnation;
+  private final NewStream members;
   private final long openElapsedNanos;
 
   final TreeMap<Long, PendingOperation> operations = new TreeMap<>();
@@ -26,16 +27,11 @@ public final class OpenStream {
   final List<Run> sealedRuns = new ArrayList<>();
   long assignmentVersion;
 
-  OpenStream(
-      long streamId,
-      Topic topic,
-      List<ReplicaId> replicas,
-      long leaderIncarnation,
-      long openElapsedNanos) {
+  OpenStream(long streamId, Topic topic, NewStream members, long openElapsedNanos) {
     this.streamId = streamId;
     this.topic = topic;
-    this.replicas = replicas;
-    this.leaderIncarnation = leaderIncarnation;
+    this.members = members;
+    this.replicas = ReplicaId.fromProtos(members.getReplicasList());
     this.openElapsedNanos = openElapsedNanos;
   }
 
@@ -65,7 +61,23 @@ public final class OpenStream {
   }
 
   public long getLeaderIncarnation() {
-    return leaderIncarnation;
+    return members.getLeaderIncarnation();
+  }
+
+  /**
+   * Returns whether a replica's process is known to be a later one than at the stream's creation.
+   */
+  public boolean hasRestartedSinceCreation(int brokerId, long incarnation) {
+    int followerIndex = getBrokerIds().indexOf(brokerId) - 1;
+    if (followerIndex < 0) {
+      return incarnation != getLeaderIncarnation();
+    }
+    return followerIndex < members.getFollowerIncarnationsCount()
+        && incarnation != members.getFollowerIncarnations(followerIndex);
+  }
+
+  NewStream getMembers() {
+    return members;
   }
 
   public long getOpenElapsedNanos() {

@@ -64,7 +64,7 @@ public final class SnapshotCodec {
       builder.addOpenStreams(
           Snapshot.OpenStream.newBuilder()
               .setStreamId(stream.getStreamId())
-              .setMembers(encodeMembers(stream.getReplicas(), stream.getLeaderIncarnation()))
+              .setMembers(stream.getMembers())
               .setOpenElapsedNanos(stream.getOpenElapsedNanos())
               .setAssignmentVersion(stream.assignmentVersion)
               .addAllOperations(stream.getOperations())
@@ -117,11 +117,7 @@ public final class SnapshotCodec {
   private static void addOpenStream(Topic topic, Snapshot.OpenStream encoded) {
     OpenStream stream =
         new OpenStream(
-            encoded.getStreamId(),
-            topic,
-            ReplicaId.fromProtos(encoded.getMembers().getReplicasList()),
-            encoded.getMembers().getLeaderIncarnation(),
-            encoded.getOpenElapsedNanos());
+            encoded.getStreamId(), topic, encoded.getMembers(), encoded.getOpenElapsedNanos());
     stream.assignmentVersion = encoded.getAssignmentVersion();
     stream.sealedRuns.addAll(decodeRuns(stream.getStreamId(), encoded.getSealedRunsList()));
     for (PendingOperation operation : encoded.getOperationsList()) {

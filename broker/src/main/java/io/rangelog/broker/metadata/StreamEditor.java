@@ -27,8 +27,7 @@ final class StreamEditor {
         new OpenStream(
             ShardIds.createId(metadata.getShard(), ++metadata.lastStreamNumber),
             topic,
-            ReplicaId.fromProtos(members.getReplicasList()),
-            members.getLeaderIncarnation(),
+            members,
             metadata.elapsedNanos);
     topic.openStreams.put(stream.getStreamId(), stream);
     metadata.topicsByStreamId.put(stream.getStreamId(), topic);

@@ -48,6 +48,7 @@ public final class StreamReplica {
   private @Nullable BlockRepair repair;
   private boolean deleted;
   private boolean restarted;
+  private boolean everActive;
 
   private long lastPosition;
   private long lastRecordPosition;
@@ -226,13 +227,14 @@ public final class StreamReplica {
     ReplicaStatus.Builder status = createStatus(getReportedState());
     if (status.getState() == ReplicaStatus.State.FENCED) {
       status.setLastPosition(durablePosition).setLastRecordPosition(durableRecordPosition);
-      status.setRestarted(restarted);
+      status.setRestarted(restarted).setCreatedFenced(!restarted && !everActive);
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());
   }
 
   void setRole(ReplicaRole newRole) {
+    everActive = true;
     role = newRole;
   }
 

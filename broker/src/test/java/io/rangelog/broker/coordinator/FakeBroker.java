@@ -42,6 +42,7 @@ final class FakeBroker {
     long lastRecordPosition;
     boolean fenced;
     boolean restarted;
+    boolean createdFenced;
     StreamClosure closure;
     StreamCommand.Assign assignment;
     long sizeBytes;
@@ -124,6 +125,7 @@ final class FakeBroker {
       deletedStreamIds.add(streamId);
       return;
     }
+    boolean isUnknown = !copies.containsKey(streamId);
     Copy copy = findOrCreateCopy(command.getStream());
     if (command.hasAssign() && isLeading(copy)) {
       if (command.getAssign().getVersion() > getVersion(copy)) {
@@ -133,6 +135,7 @@ final class FakeBroker {
       return;
     }
     copy.fenced = true;
+    copy.createdFenced |= isUnknown;
     if (command.hasClose()) {
       copy.descriptor = command.getStream();
       copy.closure = command.getClose().getClosure();
@@ -311,6 +314,7 @@ final class FakeBroker {
     sendStatus(
         createStatus(copy, state)
             .setRestarted(copy.restarted)
+            .setCreatedFenced(copy.createdFenced)
             .setLastPosition(copy.lastPosition)
             .setLastRecordPosition(copy.lastRecordPosition));
   }

@@ -14,6 +14,9 @@ class RecoveryTest {
   /** Shorter than any resend interval, so that only steps driven by events fit into it. */
   private static final double EVENT_DRIVEN_SECONDS = 0.02;
 
+  /** I8 keeps a restarted broker from answering until a silent peer has been down for this long. */
+  private static final double WITNESS_TIMEOUT_SECONDS = 30;
+
   private final FakeCluster cluster = new FakeCluster(6);
   private OpenStream stream;
   private FakeBroker leader;
@@ -69,7 +72,7 @@ class RecoveryTest {
 
     firstFollower.restart();
     secondFollower.restart();
-    cluster.runForSeconds(1);
+    cluster.runForSeconds(28);
     leader.restart();
     cluster.waitUntilReplaced(stream, 1);
 
@@ -77,12 +80,56 @@ class RecoveryTest {
   }
 
   @Test
+  void recoveryAfterPowerLossWaitsForSlowCopyAndSecondFailureOfTheHolder() {
+    leader.getCopy(stream).lastPosition += 100;
+    long acknowledgedPosition = leader.getCopy(stream).lastPosition;
+    cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
+    List.of(leader, firstFollower, secondFollower).forEach(FakeBroker::restart);
+    cluster.runForSeconds(10);
+    leader.setAlive(false);
+    cluster.runForSeconds(10);
+
+    cluster.dropsCommand = (brokerId, command) -> false;
+    leader.restart();
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(getClosedEnd()).isEqualTo(acknowledgedPosition);
+  }
+
+  @Test
+  void restartedReplicaThatLostTheStreamCreationIsNotTrusted() {
+    leader.getCopy(stream).lastPosition += 100;
+    long acknowledgedPosition = leader.getCopy(stream).lastPosition;
+    firstFollower.setAlive(false);
+    firstFollower.copies.clear();
+    leader.setAlive(false);
+
+    firstFollower.restart();
+    cluster.runForSeconds(10);
+    leader.restart();
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(getClosedEnd()).isEqualTo(acknowledgedPosition);
+  }
+
+  @Test
+  void runningReplicaThatNeverReceivedTheStreamIsTrusted() {
+    firstFollower.copies.clear();
+
+    leader.setAlive(false);
+    cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
+
+    assertThat(getClosedEnd()).isEqualTo(secondFollower.getCopy(stream).lastPosition);
+  }
+
+  @Test
   void recoveryAfterPowerLossFinishesWithoutTheThirdReplica() {
     List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(WITNESS_TIMEOUT_SECONDS);
 
     firstFollower.restart();
     secondFollower.restart();
-    cluster.waitUntilReplaced(stream, 3);
+    cluster.waitUntilReplaced(stream, 1);
 
     assertThat(getClosedEnd()).isEqualTo(firstFollower.getCopy(stream).lastPosition);
   }
@@ -109,6 +156,7 @@ class RecoveryTest {
     cluster.runForSeconds(1);
 
     secondFollower.setAlive(false);
+    cluster.runForSeconds(WITNESS_TIMEOUT_SECONDS);
     leader.restart();
     cluster.waitUntilReplaced(stream, 1);
 
