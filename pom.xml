@@ -22,6 +22,7 @@
     <module>runtime</module>
     <module>simulated-runtime</module>
     <module>client</module>
+    <module>gateway</module>
     <module>consensus</module>
     <module>storage</module>
     <module>broker</module>
@@ -82,6 +83,11 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

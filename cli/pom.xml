@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-bench</artifactId>
     </dependency>
     <dependency>

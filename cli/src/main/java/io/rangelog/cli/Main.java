@@ -1,6 +1,5 @@
 package io.rangelog.cli;
 
-import io.rangelog.bench.scenario.Durations;
 import io.rangelog.cli.admin.ClusterCommand;
 import io.rangelog.cli.admin.TopicCommand;
 import io.rangelog.cli.broker.BrokerCommand;
@@ -8,6 +7,7 @@ import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.cli.records.ConsumeCommand;
 import io.rangelog.cli.records.CursorCommand;
 import io.rangelog.cli.records.ProduceCommand;
+import io.rangelog.runtime.Durations;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

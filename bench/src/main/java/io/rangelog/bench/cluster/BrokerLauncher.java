@@ -69,6 +69,8 @@ public final class BrokerLauncher {
       ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path file)
       throws IOException {
     Properties properties = new Properties();
+    // A free port cannot collide with the base port of another cluster.
+    properties.setProperty("http-listen", LoopbackAddresses.HOST + ":0");
     properties.putAll(cluster.settings().brokerProperties());
     properties.setProperty("id", Integer.toString(brokerId));
     properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());
@@ -77,6 +79,8 @@ public final class BrokerLauncher {
     properties.setProperty(
         "seeds", String.join(",", advertisedAddresses.subList(0, cluster.seedCount())));
     properties.setProperty("data-dir", file.resolveSibling("data").toString());
+    properties.setProperty(
+        "http-url-file", file.resolveSibling(LocalBroker.HTTP_URL_FILE_NAME).toString());
     properties.setProperty("fsync-delay", cluster.settings().fsyncDelay().toNanos() / 1000 + "us");
     try (Writer writer = Files.newBufferedWriter(file)) {
       properties.store(writer, "Generated from cluster.json each time the broker starts");

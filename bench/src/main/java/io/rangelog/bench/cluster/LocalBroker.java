@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One broker process on this machine, across its restarts. Thread-safe. */
 public final class LocalBroker {
+  static final String HTTP_URL_FILE_NAME = "http-url";
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(40);
   private static final int LOG_TAIL_BYTES = 4096;
 
@@ -50,6 +51,12 @@ public final class LocalBroker {
 
   public String getAddress() {
     return address;
+  }
+
+  /** Returns the URL of the HTTP API and the console, once the broker has started with HTTP on. */
+  public Optional<String> findHttpUrl() throws IOException {
+    Path file = directory.resolve(HTTP_URL_FILE_NAME);
+    return Files.exists(file) ? Optional.of(Files.readString(file).strip()) : Optional.empty();
   }
 
   public Path getDataDirectory() {

@@ -2,11 +2,11 @@ package io.rangelog.bench.run;
 
 import static io.rangelog.bench.scenario.JsonFields.formatEnum;
 
-import io.rangelog.bench.scenario.Durations;
 import io.rangelog.bench.scenario.Effect;
 import io.rangelog.bench.scenario.Event;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.Target;
+import io.rangelog.runtime.Durations;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package io.rangelog.bench.scenario;
 
+import io.rangelog.runtime.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

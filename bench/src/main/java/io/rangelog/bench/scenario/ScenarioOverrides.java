@@ -1,5 +1,6 @@
 package io.rangelog.bench.scenario;
 
+import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

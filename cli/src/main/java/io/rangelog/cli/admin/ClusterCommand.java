@@ -1,13 +1,18 @@
 package io.rangelog.cli.admin;
 
+import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.json.Reports;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +46,19 @@ public final class ClusterCommand {
       throw new CommandException("CLUSTER_NOT_READY", e);
     }
     streams.error().println("The cluster is ready. Brokers: " + cluster.getBrokers().size());
+    writeHttpUrls(cluster, options.getDirectory());
     streams.printLine(cluster.getBootstrap());
+  }
+
+  private void writeHttpUrls(LocalCluster cluster, Path directory) throws IOException {
+    List<String> urls = new ArrayList<>();
+    for (LocalBroker broker : cluster.getBrokers()) {
+      broker.findHttpUrl().ifPresent(urls::add);
+    }
+    Files.write(directory.resolve("http-urls"), urls);
+    if (!urls.isEmpty()) {
+      streams.error().println("Console and HTTP API: " + urls.getFirst());
+    }
   }
 
   @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")

@@ -77,6 +77,10 @@ final class LaunchOptions {
             requireNonNullElse(brokerProperties, previous.brokerProperties())));
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   int getBrokerCount(LocalCluster cluster) {
     int existingCount = cluster.getBrokers().size();
     return requireNonNullElse(

@@ -4,6 +4,7 @@ import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Admin;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;

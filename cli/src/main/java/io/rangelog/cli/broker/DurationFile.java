@@ -1,6 +1,6 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.bench.scenario.Durations;
+import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,9 +6,12 @@ import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.cli.common.LoggingConfigurator;
 import io.rangelog.cli.common.SignalHook;
+import io.rangelog.gateway.Gateway;
+import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.netty.NettyRuntime;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -25,6 +28,7 @@ final class RunCommand implements Callable<Integer> {
   private static final long DRAIN_TIMEOUT_SECONDS = 30;
 
   @Mixin final BrokerOptions options = new BrokerOptions();
+  @Mixin private final HttpOptions httpOptions = new HttpOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -34,7 +38,8 @@ final class RunCommand implements Callable<Integer> {
     try (FileDisk disk =
             new FileDisk(
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
-        NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess)) {
+        NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess);
+        Gateway gateway = httpOptions.openGateway(config.cluster())) {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
@@ -60,6 +65,13 @@ final class RunCommand implements Callable<Integer> {
               config.cluster().listenAddress(),
               ProcessHandle.current().pid(),
               options.getDataDirectory());
+      if (gateway != null) {
+        // The routes that need this process instead of a client.
+        List<Route> processRoutes = List.of();
+        gateway.start(processRoutes);
+        LoggerFactory.getLogger(RunCommand.class)
+            .info("HTTP is served at {}", httpOptions.getUrl());
+      }
       try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime))) {
         new CountDownLatch(1).await();
       }

@@ -1,6 +1,6 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.bench.scenario.Durations;
+import io.rangelog.runtime.Durations;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.rangelog.cli.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.bench.scenario.Durations;
 import io.rangelog.broker.BrokerConfig;
+import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.rangelog.cli.records;
+package io.rangelog.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

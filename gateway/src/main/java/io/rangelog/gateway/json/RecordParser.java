@@ -1,4 +1,4 @@
-package io.rangelog.cli.records;
+package io.rangelog.gateway.json;
 
 import io.rangelog.client.Header;
 import io.rangelog.protocol.MalformedDataException;
@@ -13,14 +13,14 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 
 /** Parses one input line. It refuses whatever it would otherwise have to drop or alter. */
-final class RecordParser {
+public final class RecordParser {
   private RecordParser() {}
 
   /** The contents of one line. */
-  static final class InputRecord {
-    final byte[] key;
-    final byte[] value;
-    final List<Header> headers;
+  public static final class InputRecord {
+    public final byte[] key;
+    public final byte[] value;
+    public final List<Header> headers;
 
     private InputRecord(byte[] key, byte[] value, List<Header> headers) {
       this.key = key;
@@ -30,7 +30,7 @@ final class RecordParser {
   }
 
   /** Throws {@link MalformedDataException} if the line is not exactly one record. */
-  static InputRecord parseLine(byte[] array, int offset, int length) {
+  public static InputRecord parseLine(byte[] array, int offset, int length) {
     if (!RecordJson.isUtf8(array, offset, length)) {
       throw new MalformedDataException(
           "the line is not UTF-8; convert the input, or use keyBase64 and valueBase64");

@@ -1,12 +1,12 @@
-package io.rangelog.cli.records;
+package io.rangelog.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.cli.records.RecordParser.InputRecord;
 import io.rangelog.client.Header;
+import io.rangelog.gateway.json.RecordParser.InputRecord;
 import io.rangelog.protocol.MalformedDataException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,12 +1,15 @@
-package io.rangelog.cli.records;
+package io.rangelog.gateway.json;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.OutputStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /** The JSON form of a record. Bytes that are not UTF-8 use the Base64 field instead. */
-final class RecordJson {
+public final class RecordJson {
   static final String KEY = "key";
   static final String KEY_BASE64 = "keyBase64";
   static final String VALUE = "value";
@@ -23,6 +26,11 @@ final class RecordJson {
           .build();
 
   private RecordJson() {}
+
+  /** Returns a generator for {@link RecordWriter}, which writes nothing between root values. */
+  public static JsonGenerator createGenerator(OutputStream output) {
+    return FACTORY.createGenerator(ObjectWriteContext.empty(), output);
+  }
 
   static boolean isUtf8(byte[] array, int offset, int length) {
     return UnsafeByteOperations.unsafeWrap(array, offset, length).isValidUtf8();

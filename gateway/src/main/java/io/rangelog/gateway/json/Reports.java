@@ -1,11 +1,11 @@
-package io.rangelog.cli.admin;
+package io.rangelog.gateway.json;
 
-import io.rangelog.bench.scenario.Durations;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.Durations;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -20,10 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
  * Defines the fields of the operator reports. IDs and positions are strings, because many JSON
  * readers round 64-bit integers.
  */
-final class Reports {
+public final class Reports {
   private Reports() {}
 
-  static ObjectNode describeCluster(ClusterStatus status) {
+  public static ObjectNode describeCluster(ClusterStatus status) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     report.put("clusterId", formatId(status.getClusterId()));
     report.put("brokerCount", status.getBrokersCount());
@@ -52,7 +52,7 @@ final class Reports {
     return report;
   }
 
-  static ObjectNode describeTopic(TopicState topic, boolean includeRanges) {
+  public static ObjectNode describeTopic(TopicState topic, boolean includeRanges) {
     TopicSettings settings = topic.getSettings();
     ObjectNode report =
         JsonNodeFactory.instance

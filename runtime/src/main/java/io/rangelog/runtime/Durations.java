@@ -1,4 +1,4 @@
-package io.rangelog.bench.scenario;
+package io.rangelog.runtime;
 
 import java.math.BigDecimal;
 import java.time.Duration;

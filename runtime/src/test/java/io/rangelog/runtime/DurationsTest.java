@@ -1,4 +1,4 @@
-package io.rangelog.bench.scenario;
+package io.rangelog.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

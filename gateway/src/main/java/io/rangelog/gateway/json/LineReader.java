@@ -1,4 +1,4 @@
-package io.rangelog.cli.records;
+package io.rangelog.gateway.json;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Iterates over the non-blank lines of a byte stream without copying them, and returns each as soon
  * as it has arrived. Unlike {@link java.io.BufferedReader}, it skips over a line of any length.
  */
-final class LineReader {
+public final class LineReader {
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
@@ -23,14 +23,14 @@ final class LineReader {
   private int lineEnd;
   private boolean oversized;
 
-  LineReader(InputStream input, int maxLineBytes) {
+  public LineReader(InputStream input, int maxLineBytes) {
     this.input = input;
     this.maxLineBytes = maxLineBytes;
     this.buffer = new byte[Math.min(INITIAL_BUFFER_BYTES, maxLineBytes + 1)];
   }
 
   /** Advances to the next non-blank line, and returns false if there is none. */
-  boolean readLine() throws IOException {
+  public boolean readLine() throws IOException {
     while (readRawLine()) {
       lineNumber++;
       // Concatenated files have a byte order mark at the start of each part.
@@ -46,24 +46,24 @@ final class LineReader {
   }
 
   /** Counts from 1, and includes blank lines. */
-  long getLineNumber() {
+  public long getLineNumber() {
     return lineNumber;
   }
 
   /** Returns whether the line exceeds the limit, in which case its bytes were discarded. */
-  boolean isOversized() {
+  public boolean isOversized() {
     return oversized;
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return buffer;
   }
 
-  int getOffset() {
+  public int getOffset() {
     return lineStart;
   }
 
-  int getLength() {
+  public int getLength() {
     return lineEnd - lineStart;
   }
 

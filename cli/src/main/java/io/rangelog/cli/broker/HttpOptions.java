@@ -1,0 +1,130 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.gateway.Gateway;
+import io.rangelog.gateway.http.OriginPolicy;
+import io.rangelog.runtime.HostAndPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** The HTTP options of {@code broker run}. */
+final class HttpOptions {
+  private static final int DEFAULT_PORT_OFFSET = 1000;
+  private static final String ANY_PORT_SUFFIX = ":0";
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT|off",
+      description =
+          "Address of the HTTP API and the console. Port 0 selects a free one (default: the listen"
+              + " address with its port + 1000, or a free port if that is in use).")
+  private @Nullable String listenAddress;
+
+  @Option(
+      names = "--http-url-file",
+      paramLabel = "FILE",
+      description =
+          "Receives the URL. With port 0, a restart keeps the port in it if that is free.")
+  private @Nullable Path urlFile;
+
+  @Option(
+      names = "--http-allow-hosts",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Further host names by which HTTP requests may address this broker.")
+  private List<String> allowedHosts = List.of();
+
+  @Option(
+      names = "--http-allow-origins",
+      paramLabel = "ORIGIN",
+      split = ",",
+      description = "Origins, such as https://app.example, whose web pages may call the HTTP API.")
+  private List<String> allowedOrigins = List.of();
+
+  private @Nullable String url;
+
+  /** Binds the HTTP address, and returns null if HTTP is off. */
+  @Nullable Gateway openGateway(ClusterConfig cluster) throws IOException {
+    if ("off".equals(listenAddress)) {
+      if (urlFile != null) {
+        Files.deleteIfExists(urlFile);
+      }
+      return null;
+    }
+    String host;
+    Gateway gateway;
+    if (listenAddress == null) {
+      HostAndPort nativeAddress = HostAndPort.parse(cluster.listenAddress());
+      host = nativeAddress.host();
+      gateway = bindPreferredPort(cluster, host, nativeAddress.port() + DEFAULT_PORT_OFFSET);
+    } else if (listenAddress.endsWith(ANY_PORT_SUFFIX)) {
+      // HostAndPort has no port 0.
+      host = HostAndPort.parse(listenAddress + "1").host();
+      gateway = bindPreferredPort(cluster, host, readPreviousPort());
+    } else {
+      HostAndPort address = HostAndPort.parse(listenAddress);
+      host = address.host();
+      gateway = bindPort(cluster, host, address.port());
+    }
+    if (new InetSocketAddress(host, 0).getAddress().isAnyLocalAddress()) {
+      host = HostAndPort.parse(cluster.advertisedAddress()).host();
+    }
+    url = "http://" + new HostAndPort(host, gateway.getPort());
+    if (urlFile != null) {
+      Files.writeString(urlFile, url + "\n");
+    }
+    return gateway;
+  }
+
+  /** Returns null before {@link #openGateway}, and if HTTP is off. */
+  @Nullable String getUrl() {
+    return url;
+  }
+
+  /** A port that the operator did not choose must not keep the broker from starting. */
+  private Gateway bindPreferredPort(ClusterConfig cluster, String host, int port)
+      throws IOException {
+    try {
+      return bindPort(cluster, host, port);
+    } catch (IOException | IllegalArgumentException e) {
+      Gateway gateway = bindPort(cluster, host, 0);
+      LoggerFactory.getLogger(HttpOptions.class)
+          .warn("HTTP uses port {} instead of {}: {}", gateway.getPort(), port, e.getMessage());
+      return gateway;
+    }
+  }
+
+  private Gateway bindPort(ClusterConfig cluster, String host, int port) throws IOException {
+    List<String> hosts = new ArrayList<>(allowedHosts);
+    hosts.addAll(List.of(host, HostAndPort.parse(cluster.advertisedAddress()).host()));
+    List<String> bootstrap =
+        Stream.concat(Stream.of(cluster.advertisedAddress()), cluster.seeds().stream())
+            .distinct()
+            .toList();
+    return new Gateway(
+        new InetSocketAddress(host, port),
+        new OriginPolicy(hosts, allowedOrigins, /* usesTls= */ false),
+        _ -> ClientConfig.createBuilder(bootstrap).setRack(cluster.rack()));
+  }
+
+  private int readPreviousPort() throws IOException {
+    try {
+      return urlFile == null
+          ? 0
+          : Math.max(0, URI.create(Files.readString(urlFile).strip()).getPort());
+    } catch (NoSuchFileException | IllegalArgumentException e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.rangelog.gateway;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.api.Api;
+import io.rangelog.gateway.http.HttpLimits;
+import io.rangelog.gateway.http.HttpServer;
+import io.rangelog.gateway.http.OriginPolicy;
+import io.rangelog.gateway.http.Route;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The HTTP server of one broker process. Until its first request it has one thread, no client. */
+public final class Gateway implements AutoCloseable {
+  private static final int MAX_BODY_BYTES = 8 << 20;
+  private static final long IDLE_CHECK_INTERVAL_SECONDS = 5;
+
+  private final HttpServer server;
+  private final Api api;
+
+  /**
+   * Binds {@code address}, and answers no request before {@link #start}.
+   *
+   * @param clientConfigFactory takes a bearer token, which is empty for a request without one
+   */
+  public Gateway(
+      InetSocketAddress address,
+      OriginPolicy originPolicy,
+      Function<String, ClientConfig.Builder> clientConfigFactory)
+      throws IOException {
+    // The gateway shares the broker's heap, so its budgets are fractions of it.
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    int connectionCount = Math.clamp(heapBytes >> 19, 64, 16_384);
+    HttpLimits limits =
+        new HttpLimits(
+            connectionCount,
+            connectionCount * 3 / 4,
+            MAX_BODY_BYTES,
+            Math.max(MAX_BODY_BYTES, heapBytes / 16),
+            Duration.ofSeconds(60));
+    this.server = new HttpServer(address, limits, originPolicy);
+    this.api = new Api(token -> RangelogClient.connect(clientConfigFactory.apply(token).build()));
+  }
+
+  /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */
+  public void start(List<Route> processRoutes) {
+    List<Route> routes = new ArrayList<>(api.createRoutes());
+    routes.addAll(processRoutes);
+    server.serveRoutes(routes);
+    var _ =
+        server
+            .getScheduler()
+            .scheduleWithFixedDelay(
+                api::closeIdleResources,
+                IDLE_CHECK_INTERVAL_SECONDS,
+                IDLE_CHECK_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    api.close();
+  }
+}

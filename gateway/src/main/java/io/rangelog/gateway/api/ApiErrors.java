@@ -1,0 +1,31 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.gateway.http.HttpException;
+
+/** Maps the client's error codes to HTTP statuses. */
+final class ApiErrors {
+  private ApiErrors() {}
+
+  static HttpException convertException(RangelogException exception) {
+    String code = exception.getCode().name();
+    String message = String.valueOf(exception.getMessage()).replace(code + ": ", "");
+    return new HttpException(getStatus(exception.getCode()), code, message);
+  }
+
+  private static HttpResponseStatus getStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, CURSOR_DAMAGED, CURSOR_WRONG_TOPIC -> HttpResponseStatus.BAD_REQUEST;
+      case TOPIC_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case TOPIC_ALREADY_EXISTS, STALE_SEQUENCE -> HttpResponseStatus.CONFLICT;
+      case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED -> HttpResponseStatus.GONE;
+      case RECORD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case TOO_MANY_PRODUCERS, BUFFER_FULL, KEY_UNAVAILABLE, CLOSED ->
+          HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
+      default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+    };
+  }
+}

@@ -1,0 +1,147 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One client per bearer token, opened by its first request and closed when idle. Thread-safe. */
+final class ClientPool implements AutoCloseable {
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Pattern BEARER = Pattern.compile("(?i)bearer +(\\S{1,1024})");
+
+  /** A handler that needs the caller's client. */
+  interface SessionHandler {
+    Response handleRequest(Request request, Session session)
+        throws IOException, InterruptedException;
+  }
+
+  /** The client of one token. It stays open while it has references. */
+  final class Session {
+    private final String token;
+    private final RangelogClient client;
+    private int referenceCount;
+    private long releaseNanos;
+
+    private Session(String token) {
+      this.token = token;
+      this.client = clientFactory.apply(token);
+    }
+
+    RangelogClient getClient() {
+      return client;
+    }
+
+    /** Keeps the client open after the handler has returned, until {@link #release}. */
+    void retain() {
+      synchronized (ClientPool.this) {
+        referenceCount++;
+      }
+    }
+
+    void release() {
+      synchronized (ClientPool.this) {
+        referenceCount--;
+        releaseNanos = clock.getAsLong();
+      }
+    }
+  }
+
+  private final Function<String, RangelogClient> clientFactory;
+  private final int maxClientCount;
+  private final LongSupplier clock;
+  private final Map<String, Session> sessions = new HashMap<>();
+
+  ClientPool(
+      Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
+    this.clientFactory = clientFactory;
+    this.maxClientCount = maxClientCount;
+    this.clock = clock;
+  }
+
+  Route.Handler wrapHandler(SessionHandler handler) {
+    return request -> {
+      Session session = acquireSession(readToken(request));
+      try {
+        return handler.handleRequest(request, session);
+      } catch (RangelogException e) {
+        throw ApiErrors.convertException(e);
+      } finally {
+        session.release();
+      }
+    };
+  }
+
+  synchronized void closeIdleClients() {
+    for (Session session : List.copyOf(sessions.values())) {
+      if (session.referenceCount == 0
+          && clock.getAsLong() - session.releaseNanos >= IDLE_TIMEOUT.toNanos()) {
+        closeSession(session);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    List.copyOf(sessions.values()).forEach(this::closeSession);
+  }
+
+  private synchronized Session acquireSession(String token) {
+    Session session = sessions.get(token);
+    if (session == null) {
+      if (sessions.size() >= maxClientCount) {
+        closeSession(findEvictableSession());
+      }
+      session = new Session(token);
+      sessions.put(token, session);
+    }
+    session.retain();
+    return session;
+  }
+
+  private Session findEvictableSession() {
+    return sessions.values().stream()
+        .filter(session -> session.referenceCount == 0)
+        .min(Comparator.comparingLong(session -> session.releaseNanos))
+        .orElseThrow(
+            () ->
+                HttpException.createOverloaded(
+                    "the limit of " + maxClientCount + " tokens in use at once is reached"));
+  }
+
+  private void closeSession(Session session) {
+    sessions.remove(session.token);
+    // Closing waits for the client's thread.
+    Thread.startVirtualThread(session.client::close);
+  }
+
+  /** Returns the empty string for a request without a token. */
+  private static String readToken(Request request) {
+    String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
+    if (header == null) {
+      return "";
+    }
+    Matcher matcher = BEARER.matcher(header);
+    if (!matcher.matches()) {
+      throw new HttpException(
+          HttpResponseStatus.UNAUTHORIZED,
+          "UNAUTHENTICATED",
+          "the Authorization header must have the form 'Bearer TOKEN'");
+    }
+    return matcher.group(1);
+  }
+}

@@ -1,0 +1,133 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.Admin;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.Durations;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Cluster status and topic administration. */
+final class TopicEndpoints {
+  private static final String TOPIC_PATH = "/v1/topics/{topic}";
+  private static final long RANGE_REPORT_TIMEOUT_SECONDS = 10;
+
+  /** A report of 30,000 ranges takes tens of megabytes of the broker's heap while it is built. */
+  private final Semaphore rangeReportPermits = new Semaphore(2, /* fair= */ true);
+
+  List<Route> createRoutes(ClientPool clients) {
+    return List.of(
+        Route.create(HttpMethod.GET, "/v1/cluster", clients.wrapHandler(this::describeCluster)),
+        Route.create(HttpMethod.GET, "/v1/topics", clients.wrapHandler(this::listTopics)),
+        Route.create(HttpMethod.POST, "/v1/topics", clients.wrapHandler(this::createTopic)),
+        Route.create(
+            HttpMethod.GET, TOPIC_PATH, clients.wrapHandler(this::describeTopic), "ranges"),
+        Route.create(HttpMethod.PATCH, TOPIC_PATH, clients.wrapHandler(this::alterTopic)),
+        Route.create(HttpMethod.DELETE, TOPIC_PATH, clients.wrapHandler(this::deleteTopic)),
+        createForceRoute(clients, "/split", ForceOperations.Kind.SPLIT),
+        createForceRoute(clients, "/merge", ForceOperations.Kind.MERGE),
+        createForceRoute(clients, "/handoff", ForceOperations.Kind.HANDOFF));
+  }
+
+  private Response describeCluster(Request request, Session session) {
+    return Response.createJson(Reports.describeCluster(getAdmin(session).getClusterStatus()));
+  }
+
+  private Response listTopics(Request request, Session session) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    getAdmin(session).listTopics().forEach(report.putArray("topics")::add);
+    return Response.createJson(report);
+  }
+
+  private Response createTopic(Request request, Session session) throws IOException {
+    JsonBody body =
+        JsonBody.readBody(request, "name", "ranges", "retention", "splitRate", "autoscale");
+    TopicState topic =
+        getAdmin(session)
+            .createTopic(
+                body.getString("name"),
+                body.findPositiveInt("ranges").orElse(0),
+                readSettings(body));
+    return Response.createJson(
+        HttpResponseStatus.CREATED, Reports.describeTopic(topic, /* includeRanges= */ false));
+  }
+
+  private Response describeTopic(Request request, Session session) throws InterruptedException {
+    String name = request.getPathParameter("topic");
+    Admin admin = getAdmin(session);
+    return request.getBoolean("ranges")
+        ? createRangeReport(() -> Reports.describeTopic(admin.describeTopic(name, true), true))
+        : createSummary(admin.describeTopic(name, false));
+  }
+
+  private Response alterTopic(Request request, Session session) throws IOException {
+    TopicSettings settings =
+        readSettings(JsonBody.readBody(request, "retention", "splitRate", "autoscale"));
+    if (settings.equals(TopicSettings.getDefaultInstance())) {
+      throw new IllegalArgumentException("the body must have retention, splitRate or autoscale");
+    }
+    return createSummary(getAdmin(session).alterTopic(request.getPathParameter("topic"), settings));
+  }
+
+  private Response deleteTopic(Request request, Session session) {
+    return createSummary(getAdmin(session).deleteTopic(request.getPathParameter("topic")));
+  }
+
+  private static Route createForceRoute(
+      ClientPool clients, String pathSuffix, ForceOperations.Kind kind) {
+    return Route.create(
+        HttpMethod.POST,
+        TOPIC_PATH + pathSuffix,
+        clients.wrapHandler(
+            (request, session) -> {
+              int count = JsonBody.readBody(request, "count").findPositiveInt("count").orElse(1);
+              return createSummary(
+                  getAdmin(session)
+                      .forceOperations(request.getPathParameter("topic"), kind, count));
+            }));
+  }
+
+  private Response createRangeReport(Supplier<JsonNode> report) throws InterruptedException {
+    if (!rangeReportPermits.tryAcquire(RANGE_REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw HttpException.createOverloaded(
+          "other reports of ranges took more than " + RANGE_REPORT_TIMEOUT_SECONDS + " s");
+    }
+    try {
+      return Response.createJson(report.get());
+    } finally {
+      rangeReportPermits.release();
+    }
+  }
+
+  private static TopicSettings readSettings(JsonBody body) {
+    TopicSettings.Builder settings = TopicSettings.newBuilder();
+    body.findString("retention")
+        .ifPresent(text -> settings.setRetentionMillis(Durations.parseDuration(text).toMillis()));
+    body.findNumber("splitRate").ifPresent(settings::setSplitRecordsPerSecond);
+    body.findBoolean("autoscale").ifPresent(settings::setAutoscale);
+    return settings.build();
+  }
+
+  private static Response createSummary(TopicState topic) {
+    return Response.createJson(Reports.describeTopic(topic, /* includeRanges= */ false));
+  }
+
+  private static Admin getAdmin(Session session) {
+    return session.getClient().getAdmin();
+  }
+}

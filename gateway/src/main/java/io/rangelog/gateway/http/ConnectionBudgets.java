@@ -1,0 +1,28 @@
+package io.rangelog.gateway.http;
+
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The resources that the connections of one server share. Used only on its event loop. */
+final class ConnectionBudgets {
+  final EvictingBudget connections;
+  final EvictingBudget requestBytes;
+  final EvictingBudget responseBytes;
+  private final Map<InetAddress, Integer> connectionCounts = new HashMap<>();
+
+  ConnectionBudgets(HttpLimits limits) {
+    connections = new EvictingBudget(limits.maxConnectionCount());
+    requestBytes = new EvictingBudget(limits.maxBufferedBytes());
+    responseBytes = new EvictingBudget(limits.maxBufferedBytes());
+  }
+
+  /** Returns the count of connections from {@code address}, including the new one. */
+  int addConnection(InetAddress address) {
+    return connectionCounts.merge(address, 1, Integer::sum);
+  }
+
+  void removeConnection(InetAddress address) {
+    connectionCounts.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+  }
+}

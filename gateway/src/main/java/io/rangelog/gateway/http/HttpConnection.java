@@ -1,0 +1,299 @@
+package io.rangelog.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles the requests of one connection and starts an {@link Exchange} for each, in order.
+ * Methods named {@code submit...} are thread-safe; the others run on the event loop.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** Closing during an upload resets the connection, and the peer would not see the refusal. */
+  private static final long LINGER_SECONDS = 5;
+
+  private final SocketChannel channel;
+  private final InetAddress peerAddress;
+  private final Router router;
+  private final HttpLimits limits;
+  private final ConnectionBudgets budgets;
+  private final EvictingBudget.Share connectionShare;
+  private final EvictingBudget.Share requestShare;
+  private final EvictingBudget.Share responseShare;
+
+  /** What was read during an exchange. Reading stops while it is not empty. */
+  private final ArrayDeque<HttpObject> pipelinedParts = new ArrayDeque<>(0);
+
+  private @Nullable HttpRequest head;
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private boolean isExchangeRunning;
+  private boolean isRefused;
+  private boolean isInactive;
+
+  HttpConnection(
+      SocketChannel channel, Router router, HttpLimits limits, ConnectionBudgets budgets) {
+    this.channel = channel;
+    this.peerAddress = channel.remoteAddress().getAddress();
+    this.router = router;
+    this.limits = limits;
+    this.budgets = budgets;
+    this.connectionShare = budgets.connections.createShare(this::closeChannel);
+    this.requestShare = budgets.requestBytes.createShare(this::refuseUpload);
+    this.responseShare = budgets.responseBytes.createShare(this::closeChannel);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (budgets.addConnection(peerAddress) > limits.maxConnectionCountPerAddress()
+        || !connectionShare.tryReserve(1)) {
+      refuseRequest(
+          HttpException.createOverloaded(
+              "the limit of %d connections, or of %d from one address, is reached"
+                  .formatted(limits.maxConnectionCount(), limits.maxConnectionCountPerAddress())));
+      // It has no share of the budget, so it must not linger.
+      closeChannel();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (isExchangeRunning) {
+      pipelinedParts.add((HttpObject) message);
+      channel.config().setAutoRead(false);
+    } else {
+      readPart((HttpObject) message);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && connectionShare.isEvictable()) {
+      closeChannel();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the HTTP connection from {}", peerAddress, cause);
+    closeChannel();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isInactive = true;
+    // A running exchange keeps the shares, so that abandoned requests are bounded too.
+    if (!isExchangeRunning) {
+      releaseResources();
+    }
+  }
+
+  boolean isConnected() {
+    return channel.isActive();
+  }
+
+  /** Completes with whether the socket has accepted all of {@code part}. */
+  CompletableFuture<Boolean> submitWrite(HttpObject part, int sizeBytes) {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    if (!submitTask(() -> writePart(part, sizeBytes, written))) {
+      written.complete(false);
+    }
+    return written;
+  }
+
+  /** Writes the last part of a response, then continues with the next request or closes. */
+  void submitLastWrite(HttpObject part, int sizeBytes, boolean keepAlive) {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    var _ = written.thenAccept(isWritten -> finishExchange(isWritten && keepAlive));
+    submitTask(() -> writePart(part, sizeBytes, written));
+  }
+
+  /** Closes the connection, so that the peer sees an incomplete response. */
+  void submitAbort() {
+    submitTask(() -> finishExchange(/* keepAlive= */ false));
+  }
+
+  void submitBodyRelease() {
+    submitTask(requestShare::release);
+  }
+
+  private boolean submitTask(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      // The server is closed, and so is this connection.
+      return false;
+    }
+  }
+
+  private void writePart(HttpObject part, int sizeBytes, CompletableFuture<Boolean> written) {
+    requestShare.release();
+    // No response share is ever pinned, so the reservation succeeds.
+    responseShare.tryReserve(sizeBytes);
+    connectionShare.allowEviction();
+    channel
+        .writeAndFlush(part)
+        .addListener(
+            write -> {
+              responseShare.release();
+              connectionShare.pin();
+              written.complete(write.isSuccess());
+            });
+  }
+
+  private void finishExchange(boolean keepAlive) {
+    isExchangeRunning = false;
+    if (isInactive) {
+      releaseResources();
+    } else if (!keepAlive) {
+      isRefused = true;
+      closeChannel();
+    } else {
+      connectionShare.allowEviction();
+      while (!isExchangeRunning && !pipelinedParts.isEmpty()) {
+        readPart(pipelinedParts.remove());
+      }
+      channel.config().setAutoRead(pipelinedParts.isEmpty());
+    }
+  }
+
+  private void readPart(HttpObject part) {
+    try {
+      if (isRefused) {
+        return;
+      }
+      if (part.decoderResult().isFailure()) {
+        throw new HttpException(
+            HttpResponseStatus.BAD_REQUEST,
+            "MALFORMED_REQUEST",
+            "the request is not valid HTTP/1.1: " + part.decoderResult().cause().getMessage());
+      }
+      connectionShare.allowEviction();
+      if (part instanceof HttpRequest request) {
+        readHead(request);
+      }
+      if (part instanceof HttpContent content && content.content().isReadable()) {
+        readContent(content.content());
+      }
+      if (part instanceof LastHttpContent && !isRefused) {
+        startExchange();
+      }
+    } catch (HttpException e) {
+      refuseRequest(e);
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  private void readHead(HttpRequest request) {
+    long lengthBytes = HttpUtil.getContentLength(request, (long) limits.maxBodyBytes());
+    requireBodySize(lengthBytes);
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    if (!encoding.equalsIgnoreCase("identity")) {
+      throw new HttpException(
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+          "UNSUPPORTED_ENCODING",
+          "Content-Encoding '" + encoding + "' is not supported; send the body uncompressed");
+    }
+    // The decoder maps bytes to characters one to one, which would alter UTF-8 text.
+    if (request.uri().chars().anyMatch(character -> character > '~')) {
+      throw new HttpException(
+          HttpResponseStatus.BAD_REQUEST,
+          "MALFORMED_REQUEST",
+          "the URL has characters that are not ASCII; percent-encode them");
+    }
+    head = request;
+    // Memory is reserved as bytes arrive, so announcing a large body costs the server nothing.
+    body = Unpooled.buffer(0, (int) lengthBytes);
+    if (HttpUtil.is100ContinueExpected(request)) {
+      var _ =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void readContent(ByteBuf content) {
+    requireBodySize((long) body.readableBytes() + content.readableBytes());
+    body.writeBytes(content);
+    if (!requestShare.tryReserve(body.capacity())) {
+      refuseUpload();
+    }
+  }
+
+  private void requireBodySize(long sizeBytes) {
+    if (sizeBytes > limits.maxBodyBytes()) {
+      throw new HttpException(
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          "REQUEST_TOO_LARGE",
+          "the body exceeds the limit of " + limits.maxBodyBytes() + " bytes; send it in parts");
+    }
+  }
+
+  private void startExchange() {
+    Exchange exchange = new Exchange(this, router, Objects.requireNonNull(head), body);
+    head = null;
+    body = Unpooled.EMPTY_BUFFER;
+    isExchangeRunning = true;
+    connectionShare.pin();
+    requestShare.pin();
+    Thread.startVirtualThread(exchange::answerRequest);
+  }
+
+  private void refuseUpload() {
+    refuseRequest(
+        HttpException.createOverloaded(
+            "request bodies fill the limit of " + limits.maxBufferedBytes() + " bytes"));
+  }
+
+  private void refuseRequest(HttpException error) {
+    isRefused = true;
+    head = null;
+    body = Unpooled.EMPTY_BUFFER;
+    requestShare.release();
+    var _ =
+        channel.writeAndFlush(
+            Exchange.encodeResponse(
+                Response.createError(error), HttpVersion.HTTP_1_1, /* keepAlive= */ false));
+    if (connectionShare.isEvictable()) {
+      var timer =
+          channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+  }
+
+  private void closeChannel() {
+    var _ = channel.close();
+  }
+
+  private void releaseResources() {
+    pipelinedParts.forEach(ReferenceCountUtil::release);
+    pipelinedParts.clear();
+    connectionShare.release();
+    requestShare.release();
+    budgets.removeConnection(peerAddress);
+  }
+}

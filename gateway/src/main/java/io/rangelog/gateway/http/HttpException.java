@@ -1,0 +1,36 @@
+package io.rangelog.gateway.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A failure that is answered with a status and the JSON object {@code {"code", "message"}}. */
+public final class HttpException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int statusCode;
+  private final String code;
+
+  public HttpException(HttpResponseStatus status, String code, String message) {
+    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.statusCode = status.code();
+    this.code = code;
+  }
+
+  /** The request had no effect, and may be repeated. */
+  public static HttpException createOverloaded(String message) {
+    return new HttpException(HttpResponseStatus.SERVICE_UNAVAILABLE, "OVERLOADED", message);
+  }
+
+  public HttpResponseStatus getStatus() {
+    return HttpResponseStatus.valueOf(statusCode);
+  }
+
+  public String getCode() {
+    return code;
+  }
+
+  public ObjectNode toJson() {
+    return JsonNodeFactory.instance.objectNode().put("code", code).put("message", getMessage());
+  }
+}

@@ -1,0 +1,106 @@
+package io.rangelog.gateway.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** A listening socket and the one thread that serves its connections. */
+public final class HttpServer implements AutoCloseable {
+  /** Of the request line, and of the headers. Either may hold a cursor. */
+  static final int MAX_HEAD_BYTES = 64 << 10;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("gateway-http", true), NioIoHandler.newFactory());
+  private final HttpLimits limits;
+  private final OriginPolicy originPolicy;
+  private final ConnectionBudgets budgets;
+  private final Channel listener;
+  private volatile Router router;
+
+  /** Binds {@code address}. Connections wait in the backlog until {@link #serveRoutes}. */
+  public HttpServer(InetSocketAddress address, HttpLimits limits, OriginPolicy originPolicy)
+      throws IOException {
+    this.limits = limits;
+    this.originPolicy = originPolicy;
+    this.budgets = new ConnectionBudgets(limits);
+    this.router = new Router(List.of(), originPolicy);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    addHandlers(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    this.listener = binding.channel();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen for HTTP on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause()),
+          binding.cause());
+    }
+  }
+
+  public void serveRoutes(List<Route> routes) {
+    router = new Router(routes, originPolicy);
+    listener.config().setAutoRead(true);
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Returns the server's thread, for timers whose tasks do not block. */
+  public ScheduledExecutorService getScheduler() {
+    return loop;
+  }
+
+  /** Closes all connections. */
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void addHandlers(SocketChannel channel) {
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(MAX_HEAD_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(
+                /* observeOutput= */ true,
+                0,
+                0,
+                limits.idleTimeout().toNanos(),
+                TimeUnit.NANOSECONDS),
+            new HttpServerCodec(decoderConfig),
+            new HttpConnection(channel, router, limits, budgets));
+  }
+}

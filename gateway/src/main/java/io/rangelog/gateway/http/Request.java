@@ -1,0 +1,88 @@
+package io.rangelog.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A complete request that matched a route. Invalid values throw IllegalArgumentException. */
+public final class Request {
+  private final HttpHeaders headers;
+  private final Map<String, String> parameters;
+  private final Source source;
+
+  /** The part of a request that its connection holds. Thread-safe. */
+  interface Source {
+    InputStream openBody();
+
+    void releaseBody();
+
+    boolean isConnected();
+  }
+
+  Request(HttpHeaders headers, Map<String, String> parameters, Source source) {
+    this.headers = headers;
+    this.parameters = parameters;
+    this.source = source;
+  }
+
+  public @Nullable String findHeader(CharSequence name) {
+    return headers.get(name);
+  }
+
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(parameters.get(name), name);
+  }
+
+  public @Nullable String findParameter(String name) {
+    return parameters.get(name);
+  }
+
+  public long getLong(String name, long defaultValue, long minValue, long maxValue) {
+    String text = parameters.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    String problem =
+        "parameter %s must be an integer from %d to %d, but is '%s'"
+            .formatted(name, minValue, maxValue, text);
+    long value;
+    try {
+      value = Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(problem, e);
+    }
+    if (value < minValue || value > maxValue) {
+      throw new IllegalArgumentException(problem);
+    }
+    return value;
+  }
+
+  /** Returns false for an absent parameter, and true for one without a value. */
+  public boolean getBoolean(String name) {
+    String text = parameters.getOrDefault(name, "false");
+    if (!text.isEmpty() && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException(
+          "parameter " + name + " must be true or false, but is '" + text + "'");
+    }
+    return !text.equalsIgnoreCase("false");
+  }
+
+  /** The stream's {@code available()} is the remaining size of the body. */
+  public InputStream openBody() {
+    return source.openBody();
+  }
+
+  /** Returns the body's memory to the server's budget before the handler ends. */
+  public void releaseBody() {
+    source.releaseBody();
+  }
+
+  /**
+   * A handler that waits for long checks this, so that an abandoned request frees its resources.
+   */
+  public boolean isConnected() {
+    return source.isConnected();
+  }
+}

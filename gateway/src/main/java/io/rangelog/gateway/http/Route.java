@@ -1,0 +1,30 @@
+package io.rangelog.gateway.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One operation of the server.
+ *
+ * @param path segments such as {@code {topic}} match any one segment
+ * @param queryParameters any other parameter is refused, so that a misspelled one has no effect
+ */
+public record Route(HttpMethod method, String path, List<String> queryParameters, Handler handler) {
+  /** Runs on a virtual thread of its own, and may block. */
+  public interface Handler {
+    /** An {@link HttpException} or {@link IllegalArgumentException} becomes an error response. */
+    Response handleRequest(Request request) throws IOException, InterruptedException;
+  }
+
+  public static Route create(
+      HttpMethod method, String path, Handler handler, String... queryParameters) {
+    return new Route(method, path, List.of(queryParameters), handler);
+  }
+
+  /** Returns a GET route without parameters, such as a health check. */
+  public static Route createGet(String path, Supplier<Response> responseSupplier) {
+    return create(HttpMethod.GET, path, _ -> responseSupplier.get());
+  }
+}

@@ -1,0 +1,53 @@
+package io.rangelog.gateway.json;
+
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Header;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes each record as one JSON object without line breaks. */
+public final class RecordWriter {
+  private final JsonGenerator generator;
+  private final boolean includeAppendTime;
+
+  public RecordWriter(JsonGenerator generator, boolean includeAppendTime) {
+    this.generator = generator;
+    this.includeAppendTime = includeAppendTime;
+  }
+
+  public void writeRecord(ConsumerRecord record) {
+    byte[] array = record.getArray();
+    generator.writeStartObject();
+    writeBytes(
+        RecordJson.KEY, RecordJson.KEY_BASE64, array, record.getKeyOffset(), record.getKeyLength());
+    writeValue(array, record.getValueOffset(), record.getValueLength());
+    List<Header> headers = record.getHeaders();
+    if (!headers.isEmpty()) {
+      generator.writeArrayPropertyStart(RecordJson.HEADERS);
+      for (Header header : headers) {
+        byte[] value = header.getValue();
+        generator.writeStartObject().writeStringProperty(RecordJson.HEADER_NAME, header.getName());
+        writeValue(value, 0, value.length);
+        generator.writeEndObject();
+      }
+      generator.writeEndArray();
+    }
+    if (includeAppendTime) {
+      generator.writeStringProperty(RecordJson.APPEND_TIME, record.getAppendTime().toString());
+    }
+    generator.writeEndObject();
+  }
+
+  private void writeValue(byte[] array, int offset, int length) {
+    writeBytes(RecordJson.VALUE, RecordJson.VALUE_BASE64, array, offset, length);
+  }
+
+  private void writeBytes(
+      String textName, String base64Name, byte[] array, int offset, int length) {
+    if (RecordJson.isUtf8(array, offset, length)) {
+      generator.writeName(textName).writeUTF8String(array, offset, length);
+    } else {
+      generator.writeName(base64Name).writeBinary(array, offset, length);
+    }
+  }
+}
