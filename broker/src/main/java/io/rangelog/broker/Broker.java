@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DataPlane;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Broker {
   private final BrokerConfig config;
   private final BrokerRuntime runtime;
+  private final Network network;
   private final Storage storage;
   private final DeliveryService delivery;
   private final ClusterNode clusterNode;
@@ -39,14 +41,17 @@ public final class Broker {
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.config = config;
+    PeerTrafficMeter trafficMeter = new PeerTrafficMeter();
     this.runtime = runtime;
+    network = trafficMeter.wrapNetwork(runtime.network());
     this.storage = storage;
     delivery = new DeliveryService(config.dataPlane(), runtime.deliveryLoops(), storage);
     clusterNode =
         new ClusterNode(
             config.cluster(),
             runtime.controlLoop(),
-            runtime.network(),
+            network,
+            trafficMeter,
             storage,
             new DataLoopAdapter(),
             shardFactory);
@@ -70,7 +75,7 @@ public final class Broker {
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     Broker broker = new Broker(config, runtime, storage, shardFactory);
-    runtime.network().listen(config.cluster().listenAddress(), broker::admit);
+    broker.network.listen(config.cluster().listenAddress(), broker::admit);
     broker.clusterNode.start();
     return broker;
   }
@@ -137,7 +142,7 @@ public final class Broker {
           new DataContext(
               config.dataPlane(),
               runtime.dataLoop(),
-              runtime.network(),
+              network,
               storage,
               clusterId,
               identity,

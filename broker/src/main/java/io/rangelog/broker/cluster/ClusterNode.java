@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
@@ -19,6 +20,7 @@ public final class ClusterNode {
   private final ClusterConfig config;
   private final EventLoop loop;
   private final Network network;
+  private final PeerTrafficMeter trafficMeter;
   private final Storage storage;
   private final DataPlane dataPlane;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
@@ -36,12 +38,14 @@ public final class ClusterNode {
       ClusterConfig config,
       EventLoop controlLoop,
       Network network,
+      PeerTrafficMeter trafficMeter,
       Storage storage,
       DataPlane dataPlane,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.config = config;
     this.loop = controlLoop;
     this.network = network;
+    this.trafficMeter = trafficMeter;
     this.storage = storage;
     this.dataPlane = dataPlane;
     this.shardFactory = shardFactory;
@@ -88,7 +92,7 @@ public final class ClusterNode {
   /** Creates the state on first use, since a connection may arrive before {@link #start}. */
   private ControlLoopState getState() {
     if (state == null) {
-      LocalBroker local = new LocalBroker(config, loop, storage);
+      LocalBroker local = new LocalBroker(config, loop, storage, trafficMeter);
       state = new ControlLoopState(local, network, dataPlane, shardFactory);
     }
     return state;

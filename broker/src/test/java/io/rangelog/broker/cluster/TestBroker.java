@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -71,7 +72,13 @@ final class TestBroker implements DataPlane {
     Network network = cluster.network.attach(process);
     node =
         new ClusterNode(
-            config, process.createLoop("control"), network, storage, this, this::createShard);
+            config,
+            process.createLoop("control"),
+            network,
+            new PeerTrafficMeter(),
+            storage,
+            this,
+            this::createShard);
     network.listen(config.listenAddress(), node::admit);
     node.start();
   }

@@ -8,6 +8,7 @@ import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code rangelog cluster}. */
 @Command(name = "cluster", description = "Starts and stops a local cluster, or shows any cluster.")
@@ -83,6 +85,10 @@ public final class ClusterCommand {
               paramLabel = "DIR",
               description = "Take the bootstrap addresses from a local cluster's directory.")
           @Nullable Path directory,
+      @Option(
+              names = "--traffic",
+              description = "Add the bytes that each broker has sent to peers.")
+          boolean includesTraffic,
       @Mixin ClientOptions clientOptions)
       throws IOException {
     ClientConfig.Builder config =
@@ -90,7 +96,13 @@ public final class ClusterCommand {
             ? clientOptions.createConfigBuilder()
             : clientOptions.createConfigBuilder(LocalCluster.open(directory).getBootstrap());
     try (RangelogClient client = RangelogClient.connect(config.build())) {
-      report.printReport(Reports.describeCluster(client.getAdmin().getClusterStatus()), streams);
+      ClusterStatus status = client.getAdmin().getClusterStatus();
+      ObjectNode description = Reports.describeCluster(status);
+      if (includesTraffic) {
+        TrafficReport.addTraffic(
+            description, status, address -> clientOptions.createConfigBuilder(address).build());
+      }
+      report.printReport(description, streams);
     }
   }
 }

@@ -114,6 +114,21 @@ class ThreeBrokerIT {
   }
 
   @Test
+  void clusterStatusReportsElectionsAndEachBrokersTraffic() throws IOException {
+    CLUSTER.runCommand("topic create traffic --ranges 1 --no-autoscale");
+    JsonNode before = CLUSTER.runCommand("cluster status --json --traffic").parseOutput();
+    assertThat(produceRecords("traffic", 0, 1000)).isEqualTo(formatSummary(1000, 0, 0));
+    JsonNode after = CLUSTER.runCommand("cluster status --json --traffic").parseOutput();
+
+    assertThat(after.get("electionCount").asInt()).isGreaterThan(after.get("shards").size());
+    assertThat(after.get("traffic")).hasSize(3);
+    assertThat(after.get("traffic")).allMatch(row -> row.get("controlBytes").asLong() > 0);
+    // A block holds each record's 8-byte key hash, and reaches at least one follower.
+    assertThat(after.get("replicationBytes").asLong())
+        .isGreaterThan(before.get("replicationBytes").asLong() + 1000 * Long.BYTES);
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void joiningBrokerTakesOverARangeWithItsProducerState() throws IOException {
     CLUSTER.runCommand("topic create join --ranges 1 --no-autoscale");

@@ -30,6 +30,7 @@ public final class Reports {
     report.put(
         "aliveBrokerCount",
         status.getBrokersList().stream().filter(ClusterStatus.Broker::getAlive).count());
+    report.put("electionCount", status.getElectionCount());
     ArrayNode brokers = report.putArray("brokers");
     for (ClusterStatus.Broker broker : status.getBrokersList()) {
       brokers

@@ -15,14 +15,17 @@ public final class LocalBroker {
   private final ClusterConfig config;
   private final EventLoop loop;
   private final Storage storage;
+  private final PeerTrafficMeter trafficMeter;
   private Sender sender;
   private long stateVersion;
   private long uptimeNanos;
 
-  public LocalBroker(ClusterConfig config, EventLoop loop, Storage storage) {
+  public LocalBroker(
+      ClusterConfig config, EventLoop loop, Storage storage, PeerTrafficMeter trafficMeter) {
     this.config = config;
     this.loop = loop;
     this.storage = storage;
+    this.trafficMeter = trafficMeter;
     this.sender =
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
@@ -53,6 +56,10 @@ public final class LocalBroker {
 
   public Storage getStorage() {
     return storage;
+  }
+
+  public PeerTrafficMeter getTrafficMeter() {
+    return trafficMeter;
   }
 
   /** Returns the same instance until one of its fields changes. */

@@ -78,6 +78,11 @@ public final class LeaderTable {
     return hint != null ? hint.getVoterBrokerIdsList() : store.getView().getPlacement(group);
   }
 
+  /** Returns the sum of the latest known terms of all groups. */
+  public long countElections() {
+    return leadersByGroup.values().stream().mapToLong(GroupLeader::getTerm).sum();
+  }
+
   /** Returns the hints about this process that no later leader has superseded. */
   public List<GroupLeader> getOwnHints() {
     return leadersByGroup.values().stream()

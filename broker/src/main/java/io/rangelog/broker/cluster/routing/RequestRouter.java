@@ -151,7 +151,11 @@ public final class RequestRouter {
 
   private ClusterStatus createStatus() {
     ClusterView view = store.getView();
-    ClusterStatus.Builder status = ClusterStatus.newBuilder().setClusterId(view.getClusterId());
+    ClusterStatus.Builder status =
+        ClusterStatus.newBuilder()
+            .setClusterId(view.getClusterId())
+            .setElectionCount(leaders.countElections())
+            .setPeerTraffic(local.getTrafficMeter().getTotals());
     for (BrokerInfo broker : directory.getBrokers()) {
       status.addBrokersBuilder().setEndpoint(broker.endpoint()).setAlive(broker.alive());
     }

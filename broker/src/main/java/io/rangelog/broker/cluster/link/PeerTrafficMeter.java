@@ -1,0 +1,94 @@
+package io.rangelog.broker.cluster.link;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** Counts the bytes that one process sends to other brokers. Any thread may call it. */
+public final class PeerTrafficMeter {
+  /** The length and the type that precede each payload. */
+  public static final int FRAME_HEADER_BYTES = 5;
+
+  private final LongAdder controlBytes = new LongAdder();
+  private final LongAdder replicationBytes = new LongAdder();
+  private final LongAdder transferBytes = new LongAdder();
+
+  /** Returns a view of {@code network} whose peer connections count toward this meter. */
+  public Network wrapNetwork(Network network) {
+    return new Network() {
+      @Override
+      public Connection connect(
+          EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
+        return wrapConnection(hello, network.connect(loop, address, hello, handler));
+      }
+
+      @Override
+      public void listen(String address, Function<Hello, Admission> acceptor) {
+        network.listen(address, hello -> wrapAdmission(hello, acceptor.apply(hello)));
+      }
+    };
+  }
+
+  /** Returns the totals since the start of the process. */
+  public ClusterStatus.PeerTraffic getTotals() {
+    return ClusterStatus.PeerTraffic.newBuilder()
+        .setControlBytes(controlBytes.sum())
+        .setReplicationBytes(replicationBytes.sum())
+        .setTransferBytes(transferBytes.sum())
+        .build();
+  }
+
+  private Network.Admission wrapAdmission(Hello hello, Network.Admission admission) {
+    return admission instanceof Network.Accept accept
+        ? new Network.Accept(
+            accept.loop(),
+            connection -> accept.handlerFactory().apply(wrapConnection(hello, connection)))
+        : admission;
+  }
+
+  private Connection wrapConnection(Hello hello, Connection connection) {
+    return switch (hello.getKind()) {
+      case PEER_CONTROL -> new MeteredConnection(connection, controlBytes);
+      case PEER_REPLICATION -> new MeteredConnection(connection, replicationBytes);
+      case PEER_TRANSFER -> new MeteredConnection(connection, transferBytes);
+      default -> connection;
+    };
+  }
+
+  private record MeteredConnection(Connection connection, LongAdder sentBytes)
+      implements Connection {
+    @Override
+    public void send(FrameType type, byte[] array, int offset, int length) {
+      sentBytes.add(FRAME_HEADER_BYTES + (long) length);
+      connection.send(type, array, offset, length);
+    }
+
+    @Override
+    public void sendShared(FrameType type, WireWriter payload) {
+      sentBytes.add(FRAME_HEADER_BYTES + (long) payload.getSize());
+      connection.sendShared(type, payload);
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return connection.getQueuedBytes();
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+      connection.setReadEnabled(enabled);
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+}
