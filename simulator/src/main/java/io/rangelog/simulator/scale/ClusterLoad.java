@@ -1,0 +1,126 @@
+package io.rangelog.simulator.scale;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One client that creates the topics, sends an open-loop load to them and consumes all of it. */
+final class ClusterLoad {
+  static final String CLIENT_HOST = "client";
+  private static final long SEND_INTERVAL_NANOS = 100_000_000;
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private final ClusterShape shape;
+  private final ScaleCluster cluster;
+  private final EventLoop loop;
+  private final RangelogClient client;
+  private final List<TopicLoad> topics = new ArrayList<>();
+  private double peakFraction;
+  private long maxDelayNanos;
+
+  ClusterLoad(ClusterShape shape, ScaleCluster cluster) {
+    this.shape = shape;
+    this.cluster = cluster;
+    SimulatedProcess process = cluster.getScheduler().createProcess(CLIENT_HOST);
+    loop = process.createLoop("io");
+    client =
+        RangelogClient.create(
+            ClientConfig.createBuilder(cluster.getSeedAddresses())
+                .setSendBufferBytes(1L << 30)
+                .build(),
+            loop,
+            cluster.getNetwork().attach(process));
+  }
+
+  /** Creates all topics at once, and returns when none has a pending operation. */
+  void createTopics(Duration retention) {
+    TopicSettings settings =
+        TopicSettings.newBuilder()
+            .setRetentionMillis(retention.toMillis())
+            .setSplitRecordsPerSecond(shape.splitRecordsPerSecond() / shape.rateDivisor())
+            .build();
+    callForTopics(
+        topic -> client.getAdmin().createTopicAsync(topic.name(), topic.rangeCount(), settings));
+    cluster.waitUntil(
+        "all streams are open",
+        () -> cluster.getTopics().stream().allMatch(t -> t.getPendingOperations().isEmpty()),
+        CALL_TIMEOUT_NANOS);
+  }
+
+  /** Connects a producer and a consumer to each topic. The rate is 0 until it is set. */
+  void startLoad() {
+    topics.addAll(
+        callForTopics(
+            topic ->
+                client
+                    .createProducerAsync(topic.name())
+                    .thenCombine(
+                        client.createConsumerAsync(
+                            topic.name(), StartPosition.latest(), ConsumerOptions.createDefault()),
+                        (producer, consumer) ->
+                            new TopicLoad(topic, loop, producer, consumer, this::recordDelivery))));
+    loop.scheduleRepeating(SEND_INTERVAL_NANOS, this::sendRecords);
+  }
+
+  void setPeakFraction(double fraction) {
+    peakFraction = fraction;
+  }
+
+  /** Forces {@code splitCount} splits of the first topic, and returns when they are done. */
+  void forceSplits(int splitCount) {
+    String topic = shape.getTopics().getFirst().name();
+    awaitResult(
+        client.getAdmin().forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, splitCount));
+  }
+
+  /** Stops sending, waits for the delivery of all records, and returns their count. */
+  long finishLoad() {
+    peakFraction = 0;
+    cluster.waitUntil(
+        "all records are delivered",
+        () -> topics.stream().allMatch(TopicLoad::isFullyDelivered),
+        CALL_TIMEOUT_NANOS);
+    return topics.stream().mapToLong(TopicLoad::getSentCount).sum();
+  }
+
+  /** Returns the longest time from send to delivery since the previous call. */
+  long takeMaxDelayNanos() {
+    long delayNanos = maxDelayNanos;
+    maxDelayNanos = 0;
+    return delayNanos;
+  }
+
+  int getMaxCursorBytes() {
+    return topics.stream().mapToInt(TopicLoad::getCursorBytes).max().orElse(0);
+  }
+
+  private void sendRecords() {
+    double recordsPerSecond = peakFraction * shape.peakRecordsPerSecond() / shape.rateDivisor();
+    topics.forEach(topic -> topic.sendRecords(recordsPerSecond * SEND_INTERVAL_NANOS / 1e9));
+  }
+
+  private void recordDelivery(long sendNanos) {
+    maxDelayNanos = Math.max(maxDelayNanos, loop.getMonotonicNanos() - sendNanos);
+  }
+
+  private <T> List<T> callForTopics(Function<ClusterShape.TopicShape, CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> futures = shape.getTopics().stream().map(call).toList();
+    return futures.stream().map(this::awaitResult).toList();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    cluster.waitUntil("a client call completes", future::isDone, CALL_TIMEOUT_NANOS);
+    return future.join();
+  }
+}

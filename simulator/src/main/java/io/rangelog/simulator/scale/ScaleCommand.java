@@ -1,0 +1,131 @@
+package io.rangelog.simulator.scale;
+
+import io.rangelog.simulator.trace.LogCapture;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+/** The {@code bin/simulate-scale} command. */
+@Command(
+    name = "simulate-scale",
+    description = "Measures the costs of a large cluster in virtual time.",
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ScaleCommand {
+  private static final int MIN_OUTAGE_SECONDS = 16;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--seed", scope = ScopeType.INHERIT, description = "Seed of the run.")
+  private long seed = 1;
+
+  @Option(names = "--brokers", scope = ScopeType.INHERIT, description = "Brokers, in 3 racks.")
+  private int brokerCount = 90;
+
+  @Option(names = "--ranges", scope = ScopeType.INHERIT, description = "Ranges at creation.")
+  private int rangeCount = 30_000;
+
+  @Option(names = "--busy-topics", scope = ScopeType.INHERIT, description = "Large topics.")
+  private int busyTopicCount = 1;
+
+  @Option(
+      names = "--quiet-topics",
+      scope = ScopeType.INHERIT,
+      description = "Topics of 16 ranges, which share 5%% of the load.")
+  private int quietTopicCount;
+
+  @Option(names = "--peak", scope = ScopeType.INHERIT, description = "Modelled peak records/s.")
+  private double peakRecordsPerSecond = 1_500_000;
+
+  @Option(names = "--split-rate", scope = ScopeType.INHERIT, description = "Modelled records/s.")
+  private double splitRecordsPerSecond = 75;
+
+  @Option(
+      names = "--rate-divisor",
+      scope = ScopeType.INHERIT,
+      description = "Divides the simulated rate and the policies' rate thresholds.")
+  private int rateDivisor = 10;
+
+  @Option(
+      names = "--message-types",
+      scope = ScopeType.INHERIT,
+      description = "Print the control bytes of each message type.")
+  private boolean printsMessageTypes;
+
+  @Option(names = "--logs", scope = ScopeType.INHERIT, description = "Print the brokers' logs.")
+  private boolean printsLogs;
+
+  @Option(names = "--help", scope = ScopeType.INHERIT, usageHelp = true, description = "Show help.")
+  @SuppressWarnings("UnusedVariable") // picocli reads it.
+  private boolean helpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new ScaleCommand()).execute(arguments));
+  }
+
+  @Command(name = "idle", description = "Measures a cluster without clients.")
+  void measureIdleCluster() {
+    createRun().runIdle();
+  }
+
+  @Command(name = "rack-loss", description = "Runs a surge, the loss of a rack and its return.")
+  void measureRackLoss(
+      @Option(names = "--forced-splits", defaultValue = "0", description = "Splits at the peak.")
+          int forcedSplitCount,
+      @Option(names = "--outage-seconds", defaultValue = "90", description = "Without the rack.")
+          int outageSeconds) {
+    if (outageSeconds < MIN_OUTAGE_SECONDS) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(),
+          "--outage-seconds must be at least %d, but is %d"
+              .formatted(MIN_OUTAGE_SECONDS, outageSeconds));
+    }
+    ScaleRun.RackLossResult result = createRun().runRackLoss(forcedSplitCount, outageSeconds);
+    printLine("Raft leaders in the lost rack: " + result.lostRaftLeaderCount());
+    printLine("Records verified: " + result.recordCount());
+  }
+
+  @Command(name = "churn", description = "Runs compressed days of swings, restarts and outages.")
+  void measureChurn(
+      @Option(names = "--days", defaultValue = "30", description = "Days to run.") int dayCount) {
+    printLine("Records verified: " + createRun().runChurn(dayCount));
+  }
+
+  private ScaleRun createRun() {
+    ClusterShape shape;
+    try {
+      shape =
+          new ClusterShape(
+              seed,
+              brokerCount,
+              rangeCount,
+              busyTopicCount,
+              quietTopicCount,
+              peakRecordsPerSecond,
+              splitRecordsPerSecond,
+              rateDivisor);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    ScaleRun run = new ScaleRun(shape, this::printReport);
+    LogCapture.setSink(printsLogs ? line -> printLine(run.formatContext() + " " + line) : null);
+    printLine(shape.toString());
+    printLine(PeriodReport.HEADER);
+    return run;
+  }
+
+  private void printReport(PeriodReport report) {
+    printLine(report.formatRow());
+    if (printsMessageTypes) {
+      printLine("  " + report.controlBytesByBody());
+    }
+  }
+
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(line);
+  }
+}
