@@ -7,6 +7,9 @@ import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.AdminClient;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.group.GroupAdminClient;
+import io.rangelog.client.group.GroupContext;
+import io.rangelog.client.group.GroupJoiner;
 import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.EventLoop;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +41,13 @@ final class DefaultClient implements RangelogClient {
   private final PendingCalls calls;
   private final Sender sender;
   private final Admin admin;
+  private final GroupJoiner groupJoiner;
+  private final GroupAdmin groupAdmin;
   private final Runnable stopThreads;
   private final Set<ConsumerHandle> consumers = new LinkedHashSet<>();
   private final AtomicBoolean closing = new AtomicBoolean();
   private final CompletableFuture<Void> closeFuture = new CompletableFuture<>();
-  private int nextLoopIndex;
+  private final AtomicInteger consumerCount = new AtomicInteger();
   private boolean stopped;
 
   DefaultClient(ClientConfig config, List<EventLoop> loops, Network network, Runnable stopThreads) {
@@ -58,6 +64,14 @@ final class DefaultClient implements RangelogClient {
     this.admin =
         new AdminClient(
             firstLoop.context(), firstLoop.control(), calls, sender::invalidateTopicName);
+    GroupContext groupContext =
+        new GroupContext(
+            firstLoop.context(),
+            firstLoop.control(),
+            sender.getBarrierRequester(),
+            this::openConsumer);
+    this.groupJoiner = new GroupJoiner(groupContext);
+    this.groupAdmin = new GroupAdminClient(groupContext, calls, admin);
     this.stopThreads = stopThreads;
     loops.get(0).execute(sender::start);
   }
@@ -110,16 +124,33 @@ final class DefaultClient implements RangelogClient {
   }
 
   @Override
+  public CompletableFuture<GroupConsumer> joinGroupAsync(
+      String topic, String group, GroupOptions options) {
+    Objects.requireNonNull(topic, "topic");
+    Objects.requireNonNull(group, "group");
+    Objects.requireNonNull(options, "options");
+    return calls.submitCall(future -> groupJoiner.joinGroup(topic, group, options, future));
+  }
+
+  @Override
   public Admin getAdmin() {
     return admin;
+  }
+
+  @Override
+  public GroupAdmin getGroupAdmin() {
+    return groupAdmin;
   }
 
   @Override
   public CompletableFuture<Void> closeAsync() {
     if (!closing.getAndSet(true)) {
       String detail = "the client is closed";
-      calls.refuseCalls(new RangelogException(ErrorCode.CLOSED, detail));
-      sender.submitDrain(() -> stopStateMachines(ErrorCode.CLOSED, detail));
+      RangelogException reason = new RangelogException(ErrorCode.CLOSED, detail);
+      calls.refuseCalls(reason);
+      sender.submitDrain(
+          () ->
+              groupJoiner.closeWorkers(reason, () -> stopStateMachines(ErrorCode.CLOSED, detail)));
     }
     return closeFuture.copy();
   }
@@ -152,9 +183,16 @@ final class DefaultClient implements RangelogClient {
 
   private void startConsumer(
       ResolvedStart start, ConsumerOptions options, CompletableFuture<Consumer> future) {
+    Consumer consumer = openConsumer(start, options);
+    if (!future.complete(consumer)) {
+      consumer.close();
+    }
+  }
+
+  /** Any thread may call this. */
+  private Consumer openConsumer(ResolvedStart start, ConsumerOptions options) {
     // The first loop comes last, because it also runs the producers.
-    nextLoopIndex = (nextLoopIndex + 1) % ioLoops.size();
-    IoLoop ioLoop = ioLoops.get(nextLoopIndex);
+    IoLoop ioLoop = ioLoops.get(Math.floorMod(consumerCount.incrementAndGet(), ioLoops.size()));
     ConsumerHandle consumer =
         new ConsumerHandle(
             ioLoop.context(), ioLoop.control(), start, options, this::removeConsumer);
@@ -162,9 +200,7 @@ final class DefaultClient implements RangelogClient {
       consumers.add(consumer);
     }
     consumer.startFetching();
-    if (!future.complete(consumer)) {
-      consumer.close();
-    }
+    return consumer;
   }
 
   private void removeConsumer(ConsumerHandle consumer) {
@@ -195,6 +231,7 @@ final class DefaultClient implements RangelogClient {
     }
     try {
       calls.failCalls(reason);
+      groupJoiner.stopWorkers(reason);
       openConsumers.forEach(consumer -> consumer.abort(reason));
       firstLoop.control().close();
       for (IoLoop ioLoop : ioLoops.subList(1, ioLoops.size())) {

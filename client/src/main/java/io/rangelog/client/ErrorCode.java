@@ -18,6 +18,11 @@ public enum ErrorCode {
   MALFORMED_HEADERS,
   TOPIC_NOT_FOUND,
   TOPIC_ALREADY_EXISTS,
+  GROUP_NOT_FOUND,
+  /** A group can be reset or deleted only while it has no workers. */
+  GROUP_NOT_EMPTY,
+  /** There are too many groups or workers, or their cursors are too large. */
+  GROUP_LIMIT_EXCEEDED,
   /** The key or the whole record exceeds its size limit. */
   RECORD_TOO_LARGE,
   /** The send buffer is full, and the send was not allowed to block. */

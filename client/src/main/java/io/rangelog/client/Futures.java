@@ -1,7 +1,9 @@
 package io.rangelog.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** Derives the blocking API from the non-blocking one. */
 public final class Futures {
@@ -16,21 +18,41 @@ public final class Futures {
 
   /** Blocks until a future of this client completes, and throws its failure unwrapped. */
   public static <T> T awaitResult(CompletableFuture<T> future) {
-    if (!future.isDone() && IS_IO_THREAD.get()) {
-      throw new IllegalStateException(
-          "a blocking call on a client I/O thread would deadlock; use its non-blocking form");
-    }
+    checkMayBlock(future);
     try {
       return future.get();
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new RangelogException(
-          ErrorCode.INTERRUPTED, "interrupted while waiting for a result", e);
+      throw restoreInterrupt(e);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {
         throw cause;
       }
       throw new RangelogException(ErrorCode.INTERNAL, "operation failed: " + e.getCause(), e);
     }
+  }
+
+  /** Blocks until {@code signal} completes, but for at most {@code timeoutNanos}. */
+  public static void awaitSignal(CompletableFuture<Void> signal, long timeoutNanos) {
+    checkMayBlock(signal);
+    CountDownLatch latch = new CountDownLatch(1);
+    var unused = signal.thenRun(latch::countDown);
+    try {
+      var unusedResult = latch.await(timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
+  }
+
+  private static void checkMayBlock(CompletableFuture<?> future) {
+    if (!future.isDone() && IS_IO_THREAD.get()) {
+      throw new IllegalStateException(
+          "a blocking call on a client I/O thread would deadlock; use its non-blocking form");
+    }
+  }
+
+  private static RangelogException restoreInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new RangelogException(
+        ErrorCode.INTERRUPTED, "interrupted while waiting for a result", cause);
   }
 }

@@ -74,7 +74,20 @@ public interface RangelogClient extends AutoCloseable {
 
   CompletableFuture<Cursor> resolveCursorAsync(String topic, StartPosition start);
 
+  default GroupConsumer joinGroup(String topic, String group) {
+    return joinGroup(topic, group, GroupOptions.createDefault());
+  }
+
+  /** Adds a worker to a consumer group of {@code topic}, and creates the group if necessary. */
+  default GroupConsumer joinGroup(String topic, String group, GroupOptions options) {
+    return awaitResult(joinGroupAsync(topic, group, options));
+  }
+
+  CompletableFuture<GroupConsumer> joinGroupAsync(String topic, String group, GroupOptions options);
+
   Admin getAdmin();
+
+  GroupAdmin getGroupAdmin();
 
   /**
    * Refuses new calls, waits until all sends have completed (at most the send timeout), then fails

@@ -3,9 +3,9 @@ package io.rangelog.runtime;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread that owns some state. Only {@link #execute} may be called from another thread. An
- * exception that escapes a task is an invariant violation, and goes to the runtime's fatal error
- * handler.
+ * One thread that owns some state. Only {@link #execute} and {@link #getMonotonicNanos} may be
+ * called from another thread. An exception that escapes a task is an invariant violation, and goes
+ * to the runtime's fatal error handler.
  */
 public interface EventLoop {
   /** Returns a time that never decreases. It keeps advancing while the process is paused. */

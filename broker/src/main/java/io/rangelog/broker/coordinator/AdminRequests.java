@@ -55,7 +55,7 @@ final class AdminRequests {
       case FORCE_OPERATIONS -> forceOperations(request, responder);
       case DESCRIBE_TOPIC -> responder.accept(describeTopic(request));
       case LIST_SEALS -> responder.accept(readTopic(request, topic -> listSeals(topic, request)));
-      case GET_ROUTES, LOCATE, GET_CLUSTER_STATUS, BODY_NOT_SET ->
+      case GET_ROUTES, LOCATE, GET_CLUSTER_STATUS, GROUP_REQUEST, BODY_NOT_SET ->
           throw new IllegalStateException(request.getBodyCase() + " is not administrative");
     }
   }

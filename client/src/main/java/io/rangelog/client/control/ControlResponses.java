@@ -30,6 +30,7 @@ final class ControlResponses {
           case LOCATE -> answersLocate(request, response.getLocations());
           case FORCE_OPERATIONS -> response.hasForcedProgress();
           case LIST_SEALS -> response.hasSealList();
+          case GROUP_REQUEST -> response.hasGroupResponse();
           default -> false;
         };
     if (!valid) {

@@ -77,19 +77,11 @@ public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> pos
       throw new IllegalArgumentException(
           String.format("topic IDs %016x and %016x differ", topicId, other.topicId));
     }
-    IntervalMap<Long> merged = new IntervalMap<>(positions);
-    for (IntervalMap.Entry<Long> entry : other.positions.getEntries()) {
-      merged.update(entry.interval(), 0L, position -> Math.max(position, entry.value()));
-    }
-    return withPositions(merged);
+    return withPositions(Lines.mergeLines(positions, other.positions));
   }
 
   private TopicCursor restrictTo(HashInterval interval) {
-    IntervalMap<Long> restricted = new IntervalMap<>();
-    for (IntervalMap.Entry<Long> entry : positions.getEntries(interval)) {
-      restricted.put(entry.interval(), entry.value());
-    }
-    return withPositions(restricted);
+    return withPositions(Lines.restrictLine(positions, IntervalSet.of(interval)));
   }
 
   /** Returns the member of {@code intervals} that has {@code rank} members below it. */

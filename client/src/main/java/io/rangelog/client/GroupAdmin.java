@@ -1,0 +1,48 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.Futures.awaitResult;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Operator calls for consumer groups. Thread-safe. Retries and failures are as in {@link Admin}.
+ */
+public interface GroupAdmin {
+  /**
+   * Returns the topic's groups in name order. To keep the call cheap, a group with workers whose
+   * cursor is less than 3 s old reports that age as an upper bound of its lag.
+   */
+  default List<GroupDescription> listGroups(String topic) {
+    return awaitResult(listGroupsAsync(topic));
+  }
+
+  CompletableFuture<List<GroupDescription>> listGroupsAsync(String topic);
+
+  /** Describes one group, or fails with {@link ErrorCode#GROUP_NOT_FOUND}. */
+  default GroupDescription describeGroup(String topic, String group) {
+    return awaitResult(describeGroupAsync(topic, group));
+  }
+
+  CompletableFuture<GroupDescription> describeGroupAsync(String topic, String group);
+
+  /**
+   * Moves the group's cursor to {@code start}, which must cover all keys. The reset also overrides
+   * a checkpoint store. Fails with {@link ErrorCode#GROUP_NOT_EMPTY} while the group has workers.
+   */
+  default void resetGroup(String topic, String group, StartPosition start) {
+    awaitResult(resetGroupAsync(topic, group, start));
+  }
+
+  CompletableFuture<Void> resetGroupAsync(String topic, String group, StartPosition start);
+
+  /**
+   * Deletes the group and its cursor in the cluster; a checkpoint store keeps its own. Fails with
+   * {@link ErrorCode#GROUP_NOT_EMPTY} while the group has workers.
+   */
+  default void deleteGroup(String topic, String group) {
+    awaitResult(deleteGroupAsync(topic, group));
+  }
+
+  CompletableFuture<Void> deleteGroupAsync(String topic, String group);
+}

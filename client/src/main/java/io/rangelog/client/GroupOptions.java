@@ -1,0 +1,84 @@
+package io.rangelog.client;
+
+import io.rangelog.protocol.GroupLimits;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings of one worker of a consumer group.
+ *
+ * @param start where the group starts if this worker creates it; it must cover all keys
+ * @param workerName identifies the worker in descriptions; it need not be unique
+ * @param sessionTimeout how long the worker may be out of contact before it is replaced, from 1
+ *     second to 5 minutes. An I/O thread sends the heartbeats.
+ * @param processingTimeout how long the application may go without a poll, or delay a move of keys
+ *     by not committing, before the worker is replaced
+ * @param checkpointStore holds the group's cursor instead of the cluster; all workers of a group
+ *     must use the same store, or none
+ */
+public record GroupOptions(
+    StartPosition start,
+    String workerName,
+    Duration sessionTimeout,
+    Duration processingTimeout,
+    ConsumerOptions consumerOptions,
+    @Nullable CheckpointStore checkpointStore) {
+  public GroupOptions {
+    Objects.requireNonNull(start, "start");
+    Objects.requireNonNull(workerName, "workerName");
+    Objects.requireNonNull(consumerOptions, "consumerOptions");
+    if (sessionTimeout.compareTo(GroupLimits.MIN_SESSION_TIMEOUT) < 0
+        || sessionTimeout.compareTo(GroupLimits.MAX_SESSION_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          String.format(
+              "sessionTimeout must be from %s to %s, but is %s",
+              GroupLimits.MIN_SESSION_TIMEOUT, GroupLimits.MAX_SESSION_TIMEOUT, sessionTimeout));
+    }
+    if (processingTimeout.isNegative() || processingTimeout.isZero()) {
+      throw new IllegalArgumentException(
+          "processingTimeout must be positive, but is " + processingTimeout);
+    }
+  }
+
+  /** Returns the earliest start, a session timeout of 3 s and a processing timeout of 60 s. */
+  public static GroupOptions createDefault() {
+    return new GroupOptions(
+        StartPosition.earliest(),
+        "",
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(60),
+        ConsumerOptions.createDefault(),
+        null);
+  }
+
+  public GroupOptions withStart(StartPosition newStart) {
+    return new GroupOptions(
+        newStart, workerName, sessionTimeout, processingTimeout, consumerOptions, checkpointStore);
+  }
+
+  public GroupOptions withWorkerName(String newName) {
+    return new GroupOptions(
+        start, newName, sessionTimeout, processingTimeout, consumerOptions, checkpointStore);
+  }
+
+  public GroupOptions withSessionTimeout(Duration newTimeout) {
+    return new GroupOptions(
+        start, workerName, newTimeout, processingTimeout, consumerOptions, checkpointStore);
+  }
+
+  public GroupOptions withProcessingTimeout(Duration newTimeout) {
+    return new GroupOptions(
+        start, workerName, sessionTimeout, newTimeout, consumerOptions, checkpointStore);
+  }
+
+  public GroupOptions withConsumerOptions(ConsumerOptions newOptions) {
+    return new GroupOptions(
+        start, workerName, sessionTimeout, processingTimeout, newOptions, checkpointStore);
+  }
+
+  public GroupOptions withCheckpointStore(CheckpointStore newStore) {
+    return new GroupOptions(
+        start, workerName, sessionTimeout, processingTimeout, consumerOptions, newStore);
+  }
+}

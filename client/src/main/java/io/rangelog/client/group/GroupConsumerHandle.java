@@ -1,0 +1,177 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.CheckpointStore;
+import io.rangelog.client.CheckpointTransaction;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Futures;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.RangelogException;
+import io.rangelog.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a worker that runs on application threads. Thread-safe. */
+final class GroupConsumerHandle implements GroupConsumer {
+  private final EventLoop loop;
+  private final GroupId group;
+  private final Worker worker;
+  private final GroupSession session;
+  private final @Nullable CheckpointStore store;
+
+  /** Orders this worker's claims, polls and transactions. The session never takes it. */
+  private final Object storeLock = new Object();
+
+  private final AtomicReference<@Nullable Runnable> readinessCallback = new AtomicReference<>();
+
+  GroupConsumerHandle(
+      EventLoop loop,
+      GroupId group,
+      Worker worker,
+      GroupSession session,
+      @Nullable CheckpointStore store) {
+    this.loop = loop;
+    this.group = group;
+    this.worker = worker;
+    this.session = session;
+    this.store = store;
+  }
+
+  @Override
+  public GroupBatch poll(Duration timeout, int maxRecordCount) {
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    long startNanos = loop.getMonotonicNanos();
+    while (true) {
+      GroupBatch batch = pollNow(maxRecordCount);
+      long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+      if (!batch.isEmpty() || elapsedNanos >= timeoutNanos || isAtEnd()) {
+        return batch;
+      }
+      try {
+        Futures.awaitSignal(worker.requestReadiness(), timeoutNanos - elapsedNanos);
+      } finally {
+        if (readinessCallback.get() == null) {
+          worker.cancelReadiness();
+        }
+      }
+    }
+  }
+
+  @Override
+  public GroupBatch pollNow(int maxRecordCount) {
+    if (maxRecordCount < 1) {
+      throw new IllegalArgumentException(
+          "maxRecordCount must be positive, but is " + maxRecordCount);
+    }
+    synchronized (storeLock) {
+      Assignment unclaimed = worker.startPoll();
+      if (store != null && unclaimed != null) {
+        CheckpointClaim claim = new CheckpointClaim(group, unclaimed);
+        store.updateCheckpoints(group.topic(), group.name(), claim);
+        worker.completeClaim(unclaimed, claim.getResult());
+      }
+      return worker.readBatch(maxRecordCount);
+    }
+  }
+
+  @Override
+  public void notifyWhenReady(Runnable callback) {
+    boolean wasWaiting = readinessCallback.getAndSet(callback) != null;
+    CompletableFuture<Void> readiness = worker.requestReadiness();
+    if (!wasWaiting) {
+      var unused = readiness.thenRun(() -> loop.execute(this::runReadinessCallback));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> commitAsync(GroupBatch batch) {
+    if (store != null) {
+      throw new IllegalStateException(
+          "a worker with a checkpoint store must pass a transaction to commit");
+    }
+    WorkerBatch workerBatch = toWorkerBatch(batch);
+    try {
+      if (!worker.markCommitted(workerBatch)) {
+        return CompletableFuture.completedFuture(false);
+      }
+    } catch (RangelogException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    CompletableFuture<Boolean> future = new CompletableFuture<>();
+    loop.execute(() -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
+    return future;
+  }
+
+  @Override
+  public <E extends Exception> boolean commit(
+      GroupBatch batch, CheckpointTransaction<E> transaction) throws E {
+    if (store == null) {
+      throw new IllegalStateException("a worker without a checkpoint store takes no transaction");
+    }
+    WorkerBatch workerBatch = toWorkerBatch(batch);
+    Checkpoint expected = workerBatch.getOrigin().checkpoint();
+    synchronized (storeLock) {
+      if (!worker.isCurrent(workerBatch)) {
+        return false;
+      }
+      if (expected == null) {
+        return true;
+      }
+      Checkpoint next =
+          new Checkpoint(expected.generation(), group.toCursor(workerBatch.computeLine()));
+      if (next.equals(expected)) {
+        return true;
+      }
+      // After an exception the batch stays current, so that the application can commit a prefix.
+      worker.markStoreUncertain(workerBatch);
+      boolean isStored = transaction.commit(group.topic(), group.name(), expected, next);
+      if (isStored) {
+        worker.markStored(workerBatch, expected, next);
+      }
+      loop.execute(session::sendNextRequest);
+      return isStored;
+    }
+  }
+
+  @Override
+  public void rewind() {
+    synchronized (storeLock) {
+      worker.rewind();
+    }
+  }
+
+  @Override
+  public boolean isAtEnd() {
+    return worker.isAtEnd();
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    RangelogException reason = new RangelogException(ErrorCode.CLOSED, "the worker is closed");
+    readinessCallback.set(null);
+    worker.stop(reason);
+    CompletableFuture<Void> stopFuture = session.getStopFuture();
+    if (!stopFuture.isDone()) {
+      loop.execute(() -> session.close(reason));
+    }
+    return stopFuture;
+  }
+
+  private void runReadinessCallback() {
+    Runnable callback = readinessCallback.getAndSet(null);
+    if (callback != null) {
+      callback.run();
+    }
+  }
+
+  private static WorkerBatch toWorkerBatch(GroupBatch batch) {
+    if (batch instanceof WorkerBatch workerBatch) {
+      return workerBatch;
+    }
+    throw new IllegalArgumentException("the batch was not returned by a group consumer");
+  }
+}

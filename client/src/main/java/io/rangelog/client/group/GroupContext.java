@@ -1,0 +1,61 @@
+package io.rangelog.client.group;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.StartPosition;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.client.consume.StartResolver;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.produce.BarrierRequester;
+import io.rangelog.runtime.EventLoop;
+import java.util.function.BiFunction;
+
+/**
+ * The parts of a client that groups use.
+ *
+ * @param consumerFactory starts a plain consumer; any thread may call it
+ */
+public record GroupContext(
+    LoopContext loopContext,
+    ControlClient control,
+    BarrierRequester barriers,
+    BiFunction<ResolvedStart, ConsumerOptions, Consumer> consumerFactory) {
+  EventLoop getLoop() {
+    return loopContext.loop();
+  }
+
+  /** Resolves {@code start} to an encoded cursor of the group's topic. */
+  void resolveCursor(
+      GroupId group,
+      StartPosition start,
+      java.util.function.Consumer<ByteString> onResolved,
+      java.util.function.Consumer<RangelogException> onFailure) {
+    resolveStart(
+        group.topic(),
+        start,
+        resolved -> {
+          if (resolved.cursor().topicId() == group.topicId()) {
+            onResolved.accept(group.encodeLine(resolved.cursor().positions()));
+          } else {
+            onFailure.accept(
+                new RangelogException(
+                    ErrorCode.TOPIC_NOT_FOUND, "topic '" + group.topic() + "' was deleted"));
+          }
+        },
+        onFailure);
+  }
+
+  void resolveStart(
+      String topic,
+      StartPosition start,
+      java.util.function.Consumer<ResolvedStart> onResolved,
+      java.util.function.Consumer<RangelogException> onFailure) {
+    new StartResolver(
+            control, barriers, topic, start, /* stopAtEnd= */ false, onResolved, onFailure)
+        .resolveStart();
+  }
+}

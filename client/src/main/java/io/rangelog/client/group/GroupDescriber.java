@@ -1,0 +1,109 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Cursor;
+import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupDescription.Lag;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.TopicState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the lag to the group summaries of one topic, for one admin call. Used on the loop. */
+final class GroupDescriber {
+  private static final int MAX_CONCURRENT_PROBES = 16;
+
+  private final GroupContext context;
+  private final TopicState topic;
+  private final Duration retention;
+  private final long minProbedAgeNanos;
+
+  /** Each lane runs one probe at a time; this is the completion of its last one. */
+  private final List<CompletableFuture<?>> lanes =
+      new ArrayList<>(
+          Collections.nCopies(MAX_CONCURRENT_PROBES, CompletableFuture.completedFuture(null)));
+
+  private int probeCount;
+  private @Nullable CompletableFuture<Optional<IntervalMap<Long>>> endLine;
+
+  /** A group with workers whose cursor is younger than {@code minProbedAgeNanos} is not probed. */
+  GroupDescriber(GroupContext context, TopicState topic, long minProbedAgeNanos) {
+    this.context = context;
+    this.topic = topic;
+    this.retention = Duration.ofMillis(topic.getSettings().getRetentionMillis());
+    this.minProbedAgeNanos = minProbedAgeNanos;
+  }
+
+  List<CompletableFuture<GroupDescription>> describeGroups(GroupResponse response) {
+    return response.getGroupsList().stream()
+        .map(
+            summary ->
+                measureLag(summary, response.getWallClockNanos())
+                    .thenApply(lag -> createDescription(summary, lag)))
+        .toList();
+  }
+
+  private CompletableFuture<Lag> measureLag(GroupSummary summary, long nowNanos) {
+    IntervalMap<Long> line = GroupId.decodeLine(summary.getCursor());
+    long minPosition = Lines.findMinPosition(line);
+    CompletableFuture<Lag> upperBound =
+        CompletableFuture.completedFuture(
+            LagProbe.createLag(minPosition, nowNanos, retention, /* exact= */ false));
+    if (summary.getWorkersCount() > 0 && Math.max(0, nowNanos - minPosition) < minProbedAgeNanos) {
+      return upperBound;
+    }
+    GroupId group = new GroupId(topic.getName(), topic.getTopicId(), summary.getName());
+    int lane = probeCount++ % MAX_CONCURRENT_PROBES;
+    CompletableFuture<Lag> lag =
+        lanes
+            .get(lane)
+            .thenCombine(resolveEndLine(), (previous, end) -> end)
+            .thenCompose(
+                end ->
+                    end.isEmpty()
+                        ? upperBound
+                        : new LagProbe(context, group, line, end.get(), nowNanos, retention)
+                            .measureLag());
+    lanes.set(lane, lag);
+    return lag;
+  }
+
+  /** The line is empty if some keys are unavailable, which must not hide the groups. */
+  private CompletableFuture<Optional<IntervalMap<Long>>> resolveEndLine() {
+    if (endLine == null) {
+      CompletableFuture<Optional<IntervalMap<Long>>> future = new CompletableFuture<>();
+      endLine = future;
+      context.getLoop().schedule(LagProbe.TIMEOUT_NANOS, () -> future.complete(Optional.empty()));
+      context.resolveStart(
+          topic.getName(),
+          StartPosition.latest(),
+          end -> future.complete(Optional.of(end.cursor().positions())),
+          error -> future.complete(Optional.empty()));
+    }
+    return endLine;
+  }
+
+  private GroupDescription createDescription(GroupSummary summary, Lag lag) {
+    return new GroupDescription(
+        topic.getName(),
+        summary.getName(),
+        Cursor.parse(summary.getCursor().toByteArray()),
+        summary.getUsesCheckpointStore(),
+        summary.getRebalancing(),
+        summary.getWorkersList().stream()
+            .map(
+                worker ->
+                    new GroupDescription.Worker(
+                        worker.getName(), worker.getGeneration(), worker.getKeyShare()))
+            .toList(),
+        lag);
+  }
+}

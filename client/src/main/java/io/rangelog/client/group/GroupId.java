@@ -1,0 +1,63 @@
+package io.rangelog.client.group;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupResponse;
+
+/** Identifies a group, and converts between its lines, cursors and messages. */
+record GroupId(String topic, long topicId, String name) {
+  static IntervalMap<Long> decodeLine(ByteString cursor) {
+    return cursor.isEmpty()
+        ? new IntervalMap<>()
+        : CursorCodec.decode(cursor.toByteArray()).positions();
+  }
+
+  static IntervalMap<Long> toLine(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes()).positions();
+  }
+
+  ByteString encodeLine(IntervalMap<Long> line) {
+    return line.isEmpty()
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(CursorCodec.encode(toTopicCursor(line)));
+  }
+
+  TopicCursor toTopicCursor(IntervalMap<Long> line) {
+    return new TopicCursor(topicId, TopicCursor.hashTopicName(topic), line);
+  }
+
+  Cursor toCursor(IntervalMap<Long> line) {
+    return Cursor.parse(CursorCodec.encode(toTopicCursor(line)));
+  }
+
+  ControlRequest.Builder createRequest(GroupRequest.Builder body) {
+    return ControlRequest.newBuilder()
+        .setTopicName(topic)
+        .setGroupRequest(body.setTopicId(topicId).setGroupName(name));
+  }
+
+  /** Converts a response whose status is not OK. */
+  RangelogException toException(GroupResponse response) {
+    ErrorCode code =
+        switch (response.getStatus()) {
+          case GROUP_STATUS_NOT_FOUND -> ErrorCode.GROUP_NOT_FOUND;
+          case GROUP_STATUS_NOT_EMPTY -> ErrorCode.GROUP_NOT_EMPTY;
+          case GROUP_STATUS_LIMIT_EXCEEDED -> ErrorCode.GROUP_LIMIT_EXCEEDED;
+          case GROUP_STATUS_STORE_MISMATCH -> ErrorCode.INVALID_ARGUMENT;
+          case GROUP_STATUS_OK, GROUP_STATUS_FENCED, UNRECOGNIZED -> ErrorCode.INTERNAL;
+        };
+    return new RangelogException(code, this + ": " + response.getMessage());
+  }
+
+  @Override
+  public String toString() {
+    return "group '" + name + "' of topic '" + topic + "'";
+  }
+}

@@ -1,0 +1,123 @@
+package io.rangelog.client.group;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.StartPosition;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetRoutes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the workers of one client, and ends them with it. Used on the loop. */
+public final class GroupJoiner {
+  private final GroupContext context;
+  private final Set<GroupSession> sessions = new LinkedHashSet<>();
+
+  public GroupJoiner(GroupContext context) {
+    this.context = context;
+  }
+
+  public void joinGroup(
+      String topic, String name, GroupOptions options, CompletableFuture<GroupConsumer> future) {
+    if (options.consumerOptions().stopAtEnd()) {
+      context.resolveStart(
+          topic,
+          StartPosition.latest(),
+          end -> {
+            GroupId group = new GroupId(topic, end.cursor().topicId(), name);
+            startWorker(group, options, end.cursor().positions(), future);
+          },
+          future::completeExceptionally);
+      return;
+    }
+    context
+        .control()
+        .sendRequest(
+            ControlRequest.newBuilder()
+                .setTopicName(topic)
+                .setGetRoutes(GetRoutes.getDefaultInstance()),
+            response -> {
+              GroupId group = new GroupId(topic, response.getRoutes().getTopicId(), name);
+              startWorker(group, options, null, future);
+            },
+            future::completeExceptionally);
+  }
+
+  /** Makes all workers leave their groups, and then runs {@code onClosed}. */
+  public void closeWorkers(RangelogException reason, Runnable onClosed) {
+    List<GroupSession> open = List.copyOf(sessions);
+    open.forEach(session -> session.close(reason));
+    var unused =
+        CompletableFuture.allOf(
+                open.stream().map(GroupSession::getStopFuture).toArray(CompletableFuture<?>[]::new))
+            .thenRun(onClosed);
+  }
+
+  /** Ends all workers without telling their coordinators. */
+  public void stopWorkers(RangelogException reason) {
+    List.copyOf(sessions).forEach(session -> session.stop(reason));
+  }
+
+  private void startWorker(
+      GroupId group,
+      GroupOptions options,
+      @Nullable IntervalMap<Long> endLine,
+      CompletableFuture<GroupConsumer> future) {
+    SliceReader reader =
+        new SliceReader(
+            line -> startConsumer(group, options, line, endLine),
+            options.checkpointStore() != null);
+    Worker worker = new Worker(context.getLoop(), reader, options);
+    GroupSession session = new GroupSession(context, group, options, worker);
+    Runnable onJoined =
+        () -> {
+          sessions.add(session);
+          var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
+          GroupConsumer consumer =
+              new GroupConsumerHandle(
+                  context.getLoop(), group, worker, session, options.checkpointStore());
+          if (!future.complete(consumer)) {
+            var unusedClose = consumer.closeAsync();
+          }
+        };
+    // The start is resolved only for a new group, because "latest" needs a quorum for every key.
+    session.joinGroup(
+        ByteString.EMPTY,
+        onJoined,
+        error -> {
+          if (error.getCode() != ErrorCode.GROUP_NOT_FOUND) {
+            future.completeExceptionally(error);
+            return;
+          }
+          context.resolveCursor(
+              group,
+              options.start(),
+              cursor -> session.joinGroup(cursor, onJoined, future::completeExceptionally),
+              future::completeExceptionally);
+        });
+  }
+
+  private Consumer startConsumer(
+      GroupId group,
+      GroupOptions options,
+      IntervalMap<Long> line,
+      @Nullable IntervalMap<Long> endLine) {
+    ResolvedStart start =
+        new ResolvedStart(
+            group.topic(),
+            group.toTopicCursor(line),
+            endLine == null ? null : Lines.raiseLine(line, endLine),
+            /* earliest= */ false);
+    return context.consumerFactory().apply(start, options.consumerOptions());
+  }
+}

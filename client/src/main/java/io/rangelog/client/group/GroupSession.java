@@ -1,0 +1,252 @@
+package io.rangelog.client.group;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.Ticker;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one worker in its group. Used on the loop. It has one request in flight at a time, and each
+ * carries the worker's whole progress, so commits coalesce and any request may be lost or repeated.
+ */
+final class GroupSession implements Ticker.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupSession.class);
+  private static final long MAX_HEARTBEAT_INTERVAL_NANOS = 1_000_000_000;
+  private static final long AWAITING_HEARTBEAT_INTERVAL_NANOS = 200_000_000;
+
+  /** Completes with whether the cluster has stored the progress of {@code workerId}. */
+  private record Commit(long workerId, CompletableFuture<Boolean> future) {}
+
+  private final GroupContext context;
+  private final EventLoop loop;
+  private final GroupId group;
+  private final GroupOptions options;
+  private final Worker worker;
+  private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
+  private final List<Commit> queuedCommits = new ArrayList<>();
+  private final List<Commit> sentCommits = new ArrayList<>();
+
+  /** What the cluster is known to have stored for the owned keys. */
+  private IntervalMap<Long> storedLine = new IntervalMap<>();
+
+  private long nextRequestNanos;
+  private boolean requesting;
+  private boolean closing;
+
+  GroupSession(GroupContext context, GroupId group, GroupOptions options, Worker worker) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.group = group;
+    this.options = options;
+    this.worker = worker;
+  }
+
+  /** Completes when the session has ended. Any thread may call this. */
+  CompletableFuture<Void> getStopFuture() {
+    return stopFuture.copy();
+  }
+
+  /** Joins the group. A {@code startCursor} that is not empty creates it if necessary. */
+  void joinGroup(ByteString startCursor, Runnable onJoined, Consumer<RangelogException> onFailure) {
+    GroupRequest.Join.Builder join =
+        GroupRequest.Join.newBuilder()
+            .setWorkerName(options.workerName())
+            .setSessionTimeoutMillis((int) options.sessionTimeout().toMillis())
+            .setUsesCheckpointStore(options.checkpointStore() != null)
+            .setStartCursor(startCursor);
+    long sendNanos = loop.getMonotonicNanos();
+    sendRequest(
+        GroupRequest.newBuilder().setJoin(join),
+        response -> {
+          if (response.getStatus() == GroupStatus.GROUP_STATUS_FENCED) {
+            // The session timed out before a retry of this request was answered.
+            joinGroup(startCursor, onJoined, onFailure);
+          } else if (response.getStatus() != GroupStatus.GROUP_STATUS_OK) {
+            onFailure.accept(group.toException(response));
+          } else {
+            context.loopContext().ticker().addListener(this);
+            renewSession(response, sendNanos);
+            onJoined.run();
+          }
+        },
+        onFailure);
+  }
+
+  /** Completes {@code future} once the cluster has the present progress of {@code workerId}. */
+  void commitProgress(long workerId, CompletableFuture<Boolean> future) {
+    if (stopFuture.isDone()) {
+      future.completeExceptionally(
+          new RangelogException(ErrorCode.CLOSED, "the worker of " + group + " has stopped"));
+      return;
+    }
+    queuedCommits.add(new Commit(workerId, future));
+    sendNextRequest();
+  }
+
+  void close(RangelogException reason) {
+    if (!closing && !stopFuture.isDone()) {
+      closing = true;
+      loop.schedule(options.sessionTimeout().toNanos(), () -> stop(reason));
+      sendNextRequest();
+    }
+  }
+
+  /** Ends the session without telling the coordinator. */
+  void stop(RangelogException reason) {
+    context.loopContext().ticker().removeListener(this);
+    worker.stop(reason);
+    stopFuture.complete(null);
+    failCommits(sentCommits, reason);
+    failCommits(queuedCommits, reason);
+  }
+
+  @Override
+  public void onTick() {
+    sendNextRequest();
+  }
+
+  void sendNextRequest() {
+    if (requesting || stopFuture.isDone()) {
+      return;
+    }
+    Worker.Progress progress = worker.getProgress();
+    settleQueuedCommits(progress);
+    boolean isDue = loop.getMonotonicNanos() - nextRequestNanos >= 0;
+    if (!progress.assignment().isJoined()) {
+      if (closing) {
+        stop(new RangelogException(ErrorCode.CLOSED, "the worker is closed"));
+      } else if (isDue && !worker.mustLeave()) {
+        joinGroup(ByteString.EMPTY, () -> {}, this::stopUnlessTimeout);
+      }
+    } else if (closing || worker.mustLeave()) {
+      if (!closing) {
+        LOG.warn(
+            "A worker leaves {}: it exceeded its processing timeout of {} ms, or its checkpoint store has a later generation",
+            group,
+            options.processingTimeout().toMillis());
+      }
+      worker.endSession();
+      sendHeartbeat(progress, /* leave= */ true);
+    } else if (isDue || progress.canRelease() || !queuedCommits.isEmpty()) {
+      sendHeartbeat(progress, /* leave= */ false);
+    }
+  }
+
+  /** Completes the commits that need no request. Their callbacks do not run inline. */
+  private void settleQueuedCommits(Worker.Progress progress) {
+    queuedCommits.removeIf(
+        commit -> {
+          boolean isSameSession = commit.workerId() == progress.assignment().workerId();
+          boolean isSettled = !isSameSession || progress.committedLine().equals(storedLine);
+          if (isSettled) {
+            loop.execute(() -> commit.future().complete(isSameSession));
+          }
+          return isSettled;
+        });
+  }
+
+  private void sendHeartbeat(Worker.Progress progress, boolean leave) {
+    GroupRequest.Heartbeat.Builder heartbeat =
+        GroupRequest.Heartbeat.newBuilder()
+            .setWorkerId(progress.assignment().workerId())
+            .setGeneration(progress.assignment().generation())
+            .setRelease(progress.canRelease())
+            .setLeave(leave);
+    if (!progress.committedLine().equals(storedLine)) {
+      heartbeat.setCursor(group.encodeLine(progress.committedLine()));
+    }
+    sentCommits.addAll(queuedCommits);
+    queuedCommits.clear();
+    long sendNanos = loop.getMonotonicNanos();
+    sendRequest(
+        GroupRequest.newBuilder().setHeartbeat(heartbeat),
+        response -> {
+          boolean isAccepted = response.getStatus() == GroupStatus.GROUP_STATUS_OK;
+          if (!isAccepted && response.getStatus() != GroupStatus.GROUP_STATUS_FENCED) {
+            stop(group.toException(response));
+            return;
+          }
+          storedLine = progress.committedLine();
+          if (isAccepted && !leave) {
+            renewSession(response, sendNanos);
+          } else {
+            if (!leave) {
+              LOG.warn("A worker of {} was replaced after its session timeout", group);
+            }
+            storedLine = new IntervalMap<>();
+            worker.endSession();
+          }
+          takeCommits(sentCommits).forEach(commit -> commit.future().complete(isAccepted));
+        },
+        this::stopUnlessTimeout);
+  }
+
+  private void renewSession(GroupResponse response, long sendNanos) {
+    long generation = worker.getProgress().assignment().generation();
+    if (response.getAssignment().getGeneration() != generation) {
+      storedLine =
+          Lines.raiseLine(GroupId.decodeLine(response.getAssignment().getCursor()), storedLine);
+    }
+    worker.renewSession(response.getAssignment(), sendNanos);
+    nextRequestNanos =
+        sendNanos
+            + (response.getAssignment().getAwaitsKeys()
+                ? AWAITING_HEARTBEAT_INTERVAL_NANOS
+                : Math.min(MAX_HEARTBEAT_INTERVAL_NANOS, options.sessionTimeout().toNanos() / 3));
+  }
+
+  private void sendRequest(
+      GroupRequest.Builder body,
+      Consumer<GroupResponse> onResponse,
+      Consumer<RangelogException> onFailure) {
+    requesting = true;
+    context
+        .control()
+        .sendRequest(
+            group.createRequest(body),
+            response -> finishRequest(() -> onResponse.accept(response.getGroupResponse())),
+            error -> finishRequest(() -> onFailure.accept(error)));
+  }
+
+  private void finishRequest(Runnable handler) {
+    requesting = false;
+    if (!stopFuture.isDone()) {
+      handler.run();
+      if (closing || !queuedCommits.isEmpty()) {
+        sendNextRequest();
+      }
+    }
+  }
+
+  private void stopUnlessTimeout(RangelogException error) {
+    if (error.getCode() == ErrorCode.TIMEOUT) {
+      failCommits(sentCommits, error);
+      failCommits(queuedCommits, error);
+    } else {
+      stop(error);
+    }
+  }
+
+  private static void failCommits(List<Commit> commits, RangelogException error) {
+    takeCommits(commits).forEach(commit -> commit.future().completeExceptionally(error));
+  }
+
+  private static List<Commit> takeCommits(List<Commit> commits) {
+    List<Commit> taken = List.copyOf(commits);
+    commits.clear();
+    return taken;
+  }
+}

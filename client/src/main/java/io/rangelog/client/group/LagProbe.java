@@ -1,0 +1,109 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.GroupDescription.Lag;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the oldest record after a group's cursor by reading from it. The cursor's own age would
+ * overstate the lag on a quiet topic, where a cursor does not advance. Used on the loop.
+ */
+final class LagProbe {
+  static final long TIMEOUT_NANOS = 2_000_000_000;
+  private static final ConsumerOptions OPTIONS =
+      ConsumerOptions.createDefault().withStopAtEnd(true).withPrefetchBytes(64 << 10);
+
+  private final EventLoop loop;
+  private final long nowNanos;
+  private final Duration retention;
+  private final Consumer consumer;
+  private final CompletableFuture<Lag> result = new CompletableFuture<>();
+  private long oldestRecordNanos = Long.MAX_VALUE;
+
+  /** Starts reading between {@code line} and {@code endLine}; {@code nowNanos} is Unix time. */
+  LagProbe(
+      GroupContext context,
+      GroupId group,
+      IntervalMap<Long> line,
+      IntervalMap<Long> endLine,
+      long nowNanos,
+      Duration retention) {
+    this.loop = context.getLoop();
+    this.nowNanos = nowNanos;
+    this.retention = retention;
+    ResolvedStart start =
+        new ResolvedStart(
+            group.topic(),
+            group.toTopicCursor(line),
+            Lines.raiseLine(line, endLine),
+            /* earliest= */ false);
+    this.consumer = context.consumerFactory().apply(start, OPTIONS);
+  }
+
+  /** Returns the lag of a record that was appended at {@code appendNanos}. */
+  static Lag createLag(long appendNanos, long nowNanos, Duration retention, boolean exact) {
+    Duration age = Duration.ofNanos(Math.max(0, nowNanos - appendNanos));
+    Duration remaining = age.compareTo(retention) < 0 ? retention.minus(age) : Duration.ZERO;
+    return new Lag(age, exact, Optional.of(remaining), /* expired= */ false);
+  }
+
+  CompletableFuture<Lag> measureLag() {
+    EventLoop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> result.complete(createUpperBound()));
+    readRecords();
+    return result.whenComplete(
+        (lag, error) -> {
+          timer.cancel();
+          consumer.close();
+        });
+  }
+
+  private void readRecords() {
+    if (result.isDone()) {
+      return;
+    }
+    RecordBatch batch;
+    try {
+      batch = consumer.pollNow();
+    } catch (RangelogException e) {
+      if (e.getCode() == ErrorCode.CURSOR_EXPIRED) {
+        Duration age = createUpperBound().duration();
+        result.complete(
+            new Lag(age, /* exact= */ false, Optional.of(Duration.ZERO), /* expired= */ true));
+      } else {
+        result.completeExceptionally(e);
+      }
+      return;
+    }
+    for (ConsumerRecord record : batch) {
+      oldestRecordNanos = Math.min(oldestRecordNanos, record.getAppendTimeNanos());
+    }
+    if (!consumer.isAtEnd() && findReadPosition() < oldestRecordNanos) {
+      consumer.notifyWhenReady(() -> loop.execute(this::readRecords));
+    } else if (oldestRecordNanos == Long.MAX_VALUE) {
+      result.complete(
+          new Lag(Duration.ZERO, /* exact= */ true, Optional.empty(), /* expired= */ false));
+    } else {
+      result.complete(createLag(oldestRecordNanos, nowNanos, retention, /* exact= */ true));
+    }
+  }
+
+  private Lag createUpperBound() {
+    return createLag(
+        Math.min(oldestRecordNanos, findReadPosition()), nowNanos, retention, /* exact= */ false);
+  }
+
+  private long findReadPosition() {
+    return Lines.findMinPosition(GroupId.toLine(consumer.getCursor()));
+  }
+}

@@ -1,0 +1,177 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.Consumer;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Lines;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the keys of a worker's current assignment, and tracks what was polled and committed. A
+ * change of keys replaces the plain consumer. Not thread-safe.
+ */
+final class SliceReader {
+  private final Function<IntervalMap<Long>, Consumer> consumerFactory;
+  private final boolean usesStore;
+  private Assignment assignment = Assignment.NONE;
+  private Object epoch = new Object();
+  private @Nullable Consumer consumer;
+
+  // Both lines cover exactly the owned keys.
+  private IntervalMap<Long> startLine = new IntervalMap<>();
+  private IntervalMap<Long> committedLine = new IntervalMap<>();
+
+  /** The last batch with records. With a store, null once that batch is committed in full. */
+  private @Nullable WorkerBatch lastBatch;
+
+  /** The store's checkpoint for the current generation; null until it is claimed. */
+  private @Nullable Checkpoint checkpoint;
+
+  SliceReader(Function<IntervalMap<Long>, Consumer> consumerFactory, boolean usesStore) {
+    this.consumerFactory = consumerFactory;
+    this.usesStore = usesStore;
+  }
+
+  Assignment getAssignment() {
+    return assignment;
+  }
+
+  IntervalMap<Long> getCommittedLine() {
+    return committedLine;
+  }
+
+  @Nullable Consumer getConsumer() {
+    return consumer;
+  }
+
+  void setAssignment(Assignment newAssignment) {
+    IntervalMap<Long> polledLine =
+        consumer == null
+            ? startLine
+            : Lines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
+    if (newAssignment.workerId() != assignment.workerId()) {
+      epoch = new Object();
+      lastBatch = null;
+    }
+    assignment = newAssignment;
+    committedLine = Lines.raiseLine(assignment.line(), committedLine);
+    restartAt(Lines.raiseLine(assignment.line(), polledLine));
+  }
+
+  void rewind() {
+    epoch = new Object();
+    lastBatch = null;
+    restartAt(committedLine);
+  }
+
+  /** With a store, a record may be polled only if all earlier ones are committed. */
+  boolean needsRewind() {
+    return usesStore && lastBatch != null;
+  }
+
+  /** While keys are revoked nothing is claimed, because their release changes the generation. */
+  boolean needsClaim() {
+    return usesStore
+        && checkpoint == null
+        && !assignment.line().isEmpty()
+        && assignment.revokedKeys().isEmpty();
+  }
+
+  void startAtCheckpoint(Checkpoint claimed) {
+    checkpoint = claimed;
+    startLine = GroupId.toLine(claimed.cursor());
+    committedLine = Lines.raiseLine(committedLine, startLine);
+    consumer = consumerFactory.apply(startLine);
+  }
+
+  WorkerBatch readBatch(int maxRecordCount) {
+    if (consumer == null) {
+      return createEmptyBatch();
+    }
+    WorkerBatch batch =
+        new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
+    if (!batch.isEmpty()) {
+      lastBatch = batch;
+    }
+    return batch;
+  }
+
+  /** Returns a batch that has no records and says nothing about the consumer's progress. */
+  WorkerBatch createEmptyBatch() {
+    // Its commit must still cover all earlier batches.
+    IntervalMap<Long> line =
+        lastBatch == null ? startLine : Lines.raiseLine(startLine, lastBatch.computeLine());
+    return new WorkerBatch(createOrigin(line, null), null);
+  }
+
+  boolean isCurrent(WorkerBatch batch) {
+    return batch.getOrigin().epoch().equals(epoch);
+  }
+
+  void markCommitted(IntervalMap<Long> line) {
+    committedLine = Lines.raiseLine(committedLine, line);
+  }
+
+  /** Makes the next poll read the store again, unless {@code batch} is committed before it. */
+  void markStoreUncertain(WorkerBatch batch) {
+    if (lastBatch == null) {
+      lastBatch = batch;
+    }
+  }
+
+  /** Records that the store has replaced {@code expected} with {@code next}. */
+  void markStored(Checkpoint expected, Checkpoint next) {
+    IntervalMap<Long> line = GroupId.toLine(next.cursor());
+    markCommitted(line);
+    if (expected.equals(checkpoint)) {
+      checkpoint = next;
+    }
+    if (lastBatch != null && coversLine(line, lastBatch.computeLine())) {
+      lastBatch = null;
+    }
+  }
+
+  /** Returns whether keys are revoked, and every record that was polled for them is committed. */
+  boolean canRelease() {
+    IntervalSet revokedKeys = assignment.revokedKeys();
+    if (revokedKeys.isEmpty() || lastBatch == null) {
+      return !revokedKeys.isEmpty();
+    }
+    // With a store, the next owner's claim would make the open batch fail for all its keys.
+    return !usesStore
+        && coversLine(committedLine, Lines.restrictLine(lastBatch.computeLine(), revokedKeys));
+  }
+
+  boolean isAtEnd() {
+    return consumer != null && consumer.isAtEnd() && assignment.revokedKeys().isEmpty();
+  }
+
+  void closeConsumer() {
+    if (consumer != null) {
+      consumer.close();
+      consumer = null;
+    }
+  }
+
+  private void restartAt(IntervalMap<Long> line) {
+    closeConsumer();
+    checkpoint = null;
+    startLine = line;
+    IntervalMap<Long> activeLine =
+        Lines.restrictLine(line, assignment.revokedKeys().getComplement());
+    if (!usesStore && !activeLine.isEmpty()) {
+      consumer = consumerFactory.apply(activeLine);
+    }
+  }
+
+  private WorkerBatch.Origin createOrigin(IntervalMap<Long> line, @Nullable Checkpoint expected) {
+    return new WorkerBatch.Origin(
+        epoch, assignment.workerId(), assignment.generation(), line, expected);
+  }
+
+  private static boolean coversLine(IntervalMap<Long> line, IntervalMap<Long> other) {
+    return Lines.mergeLines(line, other).equals(line);
+  }
+}

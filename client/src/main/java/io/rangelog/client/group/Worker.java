@@ -1,0 +1,208 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.WorkerAssignment;
+import io.rangelog.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a worker's application threads share with its session on the loop. Thread-safe. No
+ * application code runs under its lock, so a slow application cannot delay heartbeats.
+ */
+final class Worker {
+  /** What a heartbeat has to tell the coordinator. */
+  record Progress(Assignment assignment, IntervalMap<Long> committedLine, boolean canRelease) {}
+
+  private final EventLoop loop;
+  private final SliceReader reader;
+  private final long leaseNanos;
+  private final long processingTimeoutNanos;
+
+  /** Completes when a poll is worth trying. The application is waiting while it is not null. */
+  private @Nullable CompletableFuture<Void> readiness;
+
+  private @Nullable RangelogException failure;
+  private boolean awaitsKeys;
+  private long leaseEndNanos;
+  private long lastPollNanos;
+  private long revocationStartNanos;
+  private boolean claimRefused;
+
+  Worker(EventLoop loop, SliceReader reader, GroupOptions options) {
+    this.loop = loop;
+    this.reader = reader;
+    // The margin allows for a coordinator whose clock runs faster.
+    this.leaseNanos = options.sessionTimeout().toNanos() / 20 * 19;
+    this.processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
+    this.lastPollNanos = loop.getMonotonicNanos();
+    this.leaseEndNanos = lastPollNanos;
+  }
+
+  /** Starts a poll, and returns the assignment that it must first claim in the store, if any. */
+  synchronized @Nullable Assignment startPoll() {
+    checkFailure();
+    lastPollNanos = loop.getMonotonicNanos();
+    if (reader.needsRewind()) {
+      reader.rewind();
+    }
+    return canClaim() ? reader.getAssignment() : null;
+  }
+
+  /** Ends a claim, whose {@code checkpoint} is null if the store holds a later generation. */
+  synchronized void completeClaim(Assignment claimed, @Nullable Checkpoint checkpoint) {
+    if (failure != null || claimed.generation() != reader.getAssignment().generation()) {
+      return;
+    }
+    if (checkpoint == null) {
+      claimRefused = true;
+    } else {
+      reader.startAtCheckpoint(checkpoint);
+    }
+  }
+
+  synchronized WorkerBatch readBatch(int maxRecordCount) {
+    checkFailure();
+    return hasLease() ? reader.readBatch(maxRecordCount) : reader.createEmptyBatch();
+  }
+
+  /** Returns a future that completes, on the loop, when a poll is worth trying. */
+  synchronized CompletableFuture<Void> requestReadiness() {
+    if (readiness == null) {
+      readiness = new CompletableFuture<>();
+    }
+    watchReadiness();
+    return readiness;
+  }
+
+  /** Says that the application has stopped waiting for {@link #requestReadiness}. */
+  synchronized void cancelReadiness() {
+    readiness = null;
+    lastPollNanos = loop.getMonotonicNanos();
+  }
+
+  synchronized boolean isCurrent(WorkerBatch batch) {
+    checkFailure();
+    return reader.isCurrent(batch);
+  }
+
+  /** Adds {@code batch} to the next heartbeat, unless it is outdated. */
+  synchronized boolean markCommitted(WorkerBatch batch) {
+    boolean isCurrent = isCurrent(batch);
+    if (isCurrent) {
+      reader.markCommitted(batch.computeLine());
+    }
+    return isCurrent;
+  }
+
+  synchronized void markStoreUncertain(WorkerBatch batch) {
+    if (reader.isCurrent(batch)) {
+      reader.markStoreUncertain(batch);
+    }
+  }
+
+  synchronized void markStored(WorkerBatch batch, Checkpoint expected, Checkpoint next) {
+    if (reader.isCurrent(batch)) {
+      reader.markStored(expected, next);
+    }
+  }
+
+  synchronized void rewind() {
+    if (failure == null) {
+      reader.rewind();
+      watchReadiness();
+    }
+  }
+
+  synchronized boolean isAtEnd() {
+    return !awaitsKeys && reader.isAtEnd();
+  }
+
+  synchronized Progress getProgress() {
+    return new Progress(reader.getAssignment(), reader.getCommittedLine(), reader.canRelease());
+  }
+
+  /** Returns whether the worker must stay out of the group, so that others get its keys. */
+  synchronized boolean mustLeave() {
+    long nowNanos = loop.getMonotonicNanos();
+    boolean isRevoking = !reader.getAssignment().revokedKeys().isEmpty();
+    return claimRefused
+        || (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
+        || (isRevoking && nowNanos - revocationStartNanos > processingTimeoutNanos);
+  }
+
+  /** Applies the answer to a request that was first sent at {@code sendNanos}. */
+  synchronized void renewSession(WorkerAssignment assignment, long sendNanos) {
+    leaseEndNanos = sendNanos + leaseNanos;
+    awaitsKeys = assignment.getAwaitsKeys();
+    if (failure == null && assignment.getGeneration() != reader.getAssignment().generation()) {
+      if (reader.getAssignment().revokedKeys().isEmpty() || reader.canRelease()) {
+        revocationStartNanos = loop.getMonotonicNanos();
+      }
+      claimRefused = false;
+      reader.setAssignment(Assignment.fromProto(assignment));
+    }
+    watchReadiness();
+  }
+
+  /** Drops all keys. Earlier batches can no longer be committed. */
+  synchronized void endSession() {
+    claimRefused = false;
+    reader.setAssignment(Assignment.NONE);
+  }
+
+  /** Stops reading, and makes later calls throw {@code reason}. Earlier commits are kept. */
+  void stop(RangelogException reason) {
+    synchronized (this) {
+      if (failure == null) {
+        failure = reason;
+      }
+      reader.closeConsumer();
+    }
+    signalReadiness();
+  }
+
+  private void watchReadiness() {
+    if (readiness == null) {
+      return;
+    }
+    Consumer consumer = reader.getConsumer();
+    if (failure != null || canClaim() || reader.needsRewind()) {
+      loop.execute(this::signalReadiness);
+    } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {
+      // A consumer at its end is always ready, which would make a waiting application spin.
+      consumer.notifyWhenReady(this::signalReadiness);
+    }
+  }
+
+  private void signalReadiness() {
+    CompletableFuture<Void> signalled;
+    synchronized (this) {
+      signalled = readiness;
+      if (signalled == null) {
+        return;
+      }
+      cancelReadiness();
+    }
+    signalled.complete(null);
+  }
+
+  private boolean canClaim() {
+    return reader.needsClaim() && hasLease() && !claimRefused;
+  }
+
+  private boolean hasLease() {
+    return loop.getMonotonicNanos() - leaseEndNanos < 0;
+  }
+
+  private void checkFailure() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+}

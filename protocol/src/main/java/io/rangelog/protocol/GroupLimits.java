@@ -1,0 +1,20 @@
+package io.rangelog.protocol;
+
+import java.time.Duration;
+
+/** The limits of consumer groups. Together they bound the group state of one shard. */
+public final class GroupLimits {
+  public static final Duration MIN_SESSION_TIMEOUT = Duration.ofSeconds(1);
+  public static final Duration MAX_SESSION_TIMEOUT = Duration.ofMinutes(5);
+  public static final int MAX_WORKER_NAME_LENGTH = 128;
+  public static final int MAX_WORKERS_PER_GROUP = 1024;
+  public static final int MAX_WORKERS_PER_SHARD = 8192;
+  public static final int MAX_GROUPS_PER_SHARD = 1024;
+
+  /** A step is an interval of keys with one position. A cursor has about one per run and worker. */
+  public static final int MAX_CURSOR_STEPS_PER_GROUP = 1 << 14;
+
+  public static final int MAX_CURSOR_STEPS_PER_SHARD = 1 << 18;
+
+  private GroupLimits() {}
+}
