@@ -32,6 +32,12 @@
       <groupId>io.rangelog</groupId>
       <artifactId>rangelog-simulated-runtime</artifactId>
     </dependency>
+    <!-- BoringSSL. Where it does not load, TLS falls back to the JDK's implementation. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

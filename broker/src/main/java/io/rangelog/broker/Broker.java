@@ -12,6 +12,9 @@ import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.security.AccessControl;
+import io.rangelog.broker.security.TokenTable;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -32,6 +35,9 @@ public final class Broker {
   private final DeliveryService delivery;
   private final ClusterNode clusterNode;
 
+  /** Null if every client may do everything. */
+  private final @Nullable AccessControl accessControl;
+
   // Null until the control plane has confirmed the disk (I8).
   private volatile @Nullable DataNode dataNode;
 
@@ -39,7 +45,8 @@ public final class Broker {
       BrokerConfig config,
       BrokerRuntime runtime,
       Storage storage,
-      IntFunction<ShardStateMachine<?>> shardFactory) {
+      IntFunction<ShardStateMachine<?>> shardFactory,
+      @Nullable TokenTable tokens) {
     this.config = config;
     PeerTrafficMeter trafficMeter = new PeerTrafficMeter();
     this.runtime = runtime;
@@ -55,17 +62,34 @@ public final class Broker {
             storage,
             new DataLoopAdapter(),
             shardFactory);
+    accessControl =
+        tokens == null
+            ? null
+            : new AccessControl(tokens, runtime.controlLoop(), clusterNode::routeRequest);
   }
 
-  /** Recovers the data directory, which blocks, then listens and joins the cluster. */
+  /** Starts a broker on which every client may do everything. */
   public static Broker start(BrokerConfig config, BrokerRuntime runtime) {
+    return start(config, runtime, null);
+  }
+
+  /**
+   * Recovers the data directory, which blocks, then listens and joins the cluster.
+   *
+   * @param tokens null lets every client do everything. Tokens protect nothing unless the network
+   *     uses TLS, because anybody could connect as a peer
+   */
+  public static Broker start(
+      BrokerConfig config, BrokerRuntime runtime, @Nullable TokenTable tokens) {
     Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
     RangeBudget rangeBudget = RangeBudget.createDefault();
-    return start(
-        config,
-        runtime,
-        storage,
-        shard -> new TopicShard(shard, config.coordinator(), rangeBudget));
+    return new Broker(
+            config,
+            runtime,
+            storage,
+            shard -> new TopicShard(shard, config.coordinator(), rangeBudget),
+            tokens)
+        .listenAndJoin();
   }
 
   /** Starts a broker whose storage and shard state machines the caller creates and can inspect. */
@@ -74,10 +98,13 @@ public final class Broker {
       BrokerRuntime runtime,
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory) {
-    Broker broker = new Broker(config, runtime, storage, shardFactory);
-    broker.network.listen(config.cluster().listenAddress(), broker::admit);
-    broker.clusterNode.start();
-    return broker;
+    return new Broker(config, runtime, storage, shardFactory, null).listenAndJoin();
+  }
+
+  /** Replaces the tokens of a broker that was started with some. Any thread may call this. */
+  public void replaceTokens(TokenTable tokens) {
+    Objects.requireNonNull(accessControl, "the broker was started without tokens")
+        .replaceTokens(tokens);
   }
 
   /**
@@ -102,18 +129,30 @@ public final class Broker {
     return clusterNode.getMemberStatus();
   }
 
-  private Network.Admission admit(Hello hello) {
+  private Broker listenAndJoin() {
+    network.listen(
+        config.cluster().listenAddress(),
+        hello ->
+            accessControl == null
+                ? admit(hello, TopicAccess.UNRESTRICTED)
+                : accessControl.admit(hello, this::admit));
+    clusterNode.start();
+    return this;
+  }
+
+  private Network.Admission admit(Hello hello, TopicAccess access) {
     DataNode node = dataNode;
     return switch (hello.getKind()) {
       case CLIENT_CONTROL, PEER_CONTROL -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
-      case CLIENT_PRODUCE -> node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello);
+      case CLIENT_PRODUCE ->
+          node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello, access);
       case PEER_REPLICATION, PEER_TRANSFER -> {
         if (node == null) {
           yield refuseWhileStarting();
         }
         yield hello.getClusterId() == node.getClusterId()
-            ? acceptOnDataLoop(node, hello)
+            ? acceptOnDataLoop(node, hello, access)
             : refuse(StatusCode.WRONG_CLUSTER, "the broker belongs to another cluster");
       }
       case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
@@ -121,9 +160,9 @@ public final class Broker {
     };
   }
 
-  private Network.Admission acceptOnDataLoop(DataNode node, Hello hello) {
+  private Network.Admission acceptOnDataLoop(DataNode node, Hello hello, TopicAccess access) {
     return new Network.Accept(
-        runtime.dataLoop(), connection -> node.acceptConnection(hello, connection));
+        runtime.dataLoop(), connection -> node.acceptConnection(hello, connection, access));
   }
 
   private static Network.Admission refuseWhileStarting() {
@@ -152,6 +191,9 @@ public final class Broker {
           .execute(
               () -> {
                 DataNode node = new DataNode(context, delivery);
+                if (accessControl != null) {
+                  node.setAccessControl(accessControl);
+                }
                 node.start();
                 dataNode = node;
               });

@@ -19,6 +19,8 @@ import io.rangelog.broker.replica.LeaderConnection;
 import io.rangelog.broker.replica.ReplicaStore;
 import io.rangelog.broker.replica.StreamReplica;
 import io.rangelog.broker.replica.TransferServer;
+import io.rangelog.broker.security.AccessControl;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -52,6 +54,11 @@ final class DataNode {
             totals);
     produceService = new ProduceService(context, totals);
     loadSampler = new LoadSampler(context, totals, replicas, delivery);
+  }
+
+  /** Must precede {@link #start}. */
+  void setAccessControl(AccessControl control) {
+    replicas.setAccessControl(control);
   }
 
   void start() {
@@ -94,9 +101,9 @@ final class DataNode {
     leaderServices.links().disconnectBroker(brokerId);
   }
 
-  ConnectionHandler acceptConnection(Hello hello, Connection connection) {
+  ConnectionHandler acceptConnection(Hello hello, Connection connection, TopicAccess access) {
     return switch (hello.getKind()) {
-      case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection);
+      case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection, access);
       case PEER_REPLICATION -> new LeaderConnection(replicas, hello.getSender(), connection);
       case PEER_TRANSFER -> new TransferServer(replicas, connection);
       default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");

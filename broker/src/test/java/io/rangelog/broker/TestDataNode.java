@@ -8,6 +8,7 @@ import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
@@ -71,7 +72,10 @@ final class TestDataNode implements ControlPlane {
         hello ->
             hello.getKind() == ConnectionKind.CLIENT_CONSUME
                 ? delivery.admitConsumer(hello)
-                : new Network.Accept(loop, connection -> node.acceptConnection(hello, connection)));
+                : new Network.Accept(
+                    loop,
+                    connection ->
+                        node.acceptConnection(hello, connection, TopicAccess.UNRESTRICTED)));
   }
 
   void losePower() {

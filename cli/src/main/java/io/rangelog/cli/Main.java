@@ -3,6 +3,7 @@ package io.rangelog.cli;
 import io.rangelog.cli.admin.ClusterCommand;
 import io.rangelog.cli.admin.TopicCommand;
 import io.rangelog.cli.broker.BrokerCommand;
+import io.rangelog.cli.broker.TokenCommand;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.cli.records.ConsumeCommand;
 import io.rangelog.cli.records.CursorCommand;
@@ -42,6 +43,7 @@ public final class Main {
         .addSubcommand(new ConsumeCommand(streams))
         .addSubcommand(new CursorCommand(streams))
         .addSubcommand(new BrokerCommand())
+        .addSubcommand(new TokenCommand(streams))
         .addSubcommand(new BenchCommand(streams))
         .registerConverter(Duration.class, Durations::parseDuration)
         .setExpandAtFiles(false)

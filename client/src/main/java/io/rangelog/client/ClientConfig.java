@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  *     closes the connection (default 750 ms)
  * @param minFlushInterval the minimum time between produce requests to a broker. An idle client
  *     sends at once, and a busy one batches for this long (default 500 microseconds)
+ * @param security TLS trust and the token (default: plaintext, without a token)
  */
 public record ClientConfig(
     List<String> bootstrapAddresses,
@@ -30,7 +31,8 @@ public record ClientConfig(
     Duration sendTimeout,
     Duration requestTimeout,
     Duration silenceTimeout,
-    Duration minFlushInterval) {
+    Duration minFlushInterval,
+    ClientSecurity security) {
   private static final Pattern ADDRESS = Pattern.compile("\\S+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
@@ -92,6 +94,7 @@ public record ClientConfig(
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration silenceTimeout = Duration.ofMillis(750);
     private Duration minFlushInterval = Duration.ofNanos(500_000);
+    private ClientSecurity security = ClientSecurity.PLAINTEXT;
 
     private Builder(List<String> bootstrapAddresses) {
       this.bootstrapAddresses = bootstrapAddresses;
@@ -137,6 +140,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setSecurity(ClientSecurity security) {
+      this.security = security;
+      return this;
+    }
+
     public ClientConfig build() {
       return new ClientConfig(
           bootstrapAddresses,
@@ -147,7 +155,8 @@ public record ClientConfig(
           sendTimeout,
           requestTimeout,
           silenceTimeout,
-          minFlushInterval);
+          minFlushInterval,
+          security);
     }
   }
 }

@@ -14,7 +14,9 @@ import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.TlsContext;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,7 +80,11 @@ final class DefaultClient implements RangelogClient {
 
   static DefaultClient createWithThreads(ClientConfig config) {
     CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-    NettyRuntime runtime = new NettyRuntime("rangelog-client", fatalError::complete);
+    TlsContext tls =
+        config.security().tls() ? TlsContext.createForClient(config.security().caFile()) : null;
+    NettyRuntime runtime =
+        new NettyRuntime(
+            "rangelog-client", fatalError::complete, tls, ClientLimits.createDefault());
     List<EventLoop> loops = new ArrayList<>();
     for (int i = 0; i < config.ioThreadCount(); i++) {
       EventLoop loop = runtime.createLoop("io-" + i);

@@ -34,6 +34,12 @@ public enum ErrorCode {
   INVALID_ARGUMENT,
   /** The broker and the client have no protocol version in common. */
   UNSUPPORTED_VERSION,
+  /** The token is missing, unknown or revoked. */
+  UNAUTHENTICATED,
+  /** The token lacks the right that the operation needs. */
+  PERMISSION_DENIED,
+  /** The broker's certificate is not trusted for its host name, or only one side uses TLS. */
+  TLS_FAILED,
   /** The client, producer or consumer is closed. */
   CLOSED,
   /** The calling thread was interrupted while it was blocked. Its interrupt flag stays set. */

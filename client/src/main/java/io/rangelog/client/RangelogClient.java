@@ -32,7 +32,8 @@ public interface RangelogClient extends AutoCloseable {
 
   /**
    * Builds a client on loops that the caller owns and may share between clients. {@link
-   * ClientConfig#ioThreadCount} is ignored.
+   * ClientConfig#ioThreadCount} is ignored, and {@code network} decides which certificates are
+   * trusted.
    */
   static RangelogClient create(ClientConfig config, List<EventLoop> loops, Network network) {
     return new DefaultClient(config, loops, network, () -> {});

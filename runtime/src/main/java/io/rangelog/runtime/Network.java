@@ -19,12 +19,30 @@ public interface Network {
    */
   void listen(String address, Function<Hello, Admission> acceptor);
 
+  /**
+   * Returns whether all connections use TLS. A listener then admits a peer connection only with a
+   * trusted certificate.
+   */
+  default boolean usesTls() {
+    return false;
+  }
+
   /** The listener's answer to a handshake. */
   sealed interface Admission {}
 
-  /** Serves the connection on {@code loop}, where {@code handlerFactory} is called. */
-  record Accept(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory)
-      implements Admission {}
+  /**
+   * Serves the connection on {@code loop}, where {@code handlerFactory} is called.
+   *
+   * @param tokenName client connections with the same name share their limits; if it is empty,
+   *     those from the same address do
+   */
+  record Accept(
+      EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory, String tokenName)
+      implements Admission {
+    public Accept(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {
+      this(loop, handlerFactory, "");
+    }
+  }
 
   /** Closes the connection, and passes {@code failure} to the peer's handler. */
   record Refuse(Failure failure) implements Admission {}

@@ -2,6 +2,8 @@ package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
@@ -9,6 +11,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,11 @@ public final class ClusterNode {
                   .setMessage("connection kind " + hello.getKind() + " is not a control kind")
                   .build());
     };
+  }
+
+  /** Answers a request without checking rights. Only the control loop's thread may call this. */
+  public void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    getState().routeRequest(request, responder);
   }
 
   /**

@@ -146,7 +146,7 @@ final class ControlLoopState implements PeerLinks.Listener {
     }
   }
 
-  private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+  void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (member != null) {
       member.routeRequest(request, responder);
     } else {

@@ -3,6 +3,7 @@ package io.rangelog.broker.produce;
 import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -25,6 +26,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One client's produce connection: its record serial numbers, attempts and acknowledgements. */
 final class ProduceConnection implements ConnectionHandler, RecordSender {
@@ -36,6 +38,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private final ProduceService service;
   private final Hello hello;
   private final Connection connection;
+  private final TopicAccess access;
   private final ClientHeartbeat heartbeat;
   private final CoalescedTask acknowledgementTask;
   private final Map<ProduceOutcome, SpanSet> unsentSerials = new EnumMap<>(ProduceOutcome.class);
@@ -48,10 +51,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private long nextSerial;
   private boolean closed;
 
-  ProduceConnection(ProduceService service, EventLoop loop, Hello hello, Connection connection) {
+  ProduceConnection(
+      ProduceService service,
+      EventLoop loop,
+      Hello hello,
+      Connection connection,
+      TopicAccess access) {
     this.service = service;
     this.hello = hello;
     this.connection = connection;
+    this.access = access;
     this.heartbeat = new ClientHeartbeat(connection);
     this.acknowledgementTask = new CoalescedTask(loop, this::sendAcknowledgements);
   }
@@ -131,7 +140,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     ProduceRequest request = new ProduceRequest(payload);
     startRequest(request.getAttempt());
     long topicId = request.getTopicId();
-    TopicRouter router = service.findRouter(topicId);
+    TopicRouter router = findRouter(FrameType.PRODUCE, topicId);
     while (request.hasNextSection()) {
       ProducerSummary summary = request.readSection();
       if (!request.hasNextRecord() && router != null) {
@@ -167,7 +176,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   private void onBarrier(BarrierRequest request) {
-    TopicRouter router = service.findRouter(request.getTopicId());
+    TopicRouter router = findRouter(FrameType.BARRIER_REQUEST, request.getTopicId());
     if (router != null) {
       router.appendBarriers(
           (intervals, position) ->
@@ -179,6 +188,12 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
                       .setPosition(position)
                       .build()));
     }
+  }
+
+  /** A forbidden topic looks absent. The client then asks for routes, and learns the cause. */
+  private @Nullable TopicRouter findRouter(FrameType type, long topicId) {
+    TopicRouter router = service.findRouter(topicId);
+    return router != null && access.allowsFrame(type, topicId) ? router : null;
   }
 
   private SpanSet getUnsentSerials(ProduceOutcome outcome) {

@@ -4,6 +4,7 @@ import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.LeaderListener;
 import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -35,8 +36,10 @@ public final class ProduceService {
   }
 
   /** Keeps only a client's newest connection, so that its older attempts are never processed. */
-  public ConnectionHandler acceptConnection(Hello hello, Connection connection) {
-    ProduceConnection accepted = new ProduceConnection(this, context.loop(), hello, connection);
+  public ConnectionHandler acceptConnection(
+      Hello hello, Connection connection, TopicAccess access) {
+    ProduceConnection accepted =
+        new ProduceConnection(this, context.loop(), hello, connection, access);
     ProduceConnection existing = connectionsByClientId.get(hello.getClientId());
     if (existing != null && existing.getConnectionNumber() > hello.getConnectionNumber()) {
       accepted.close();

@@ -9,6 +9,7 @@ import io.rangelog.broker.producerstate.ProducerStates;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.security.AccessControl;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
@@ -48,6 +49,7 @@ public final class ReplicaStore {
   private final Queue<StreamReplica> completeReplicas = new ArrayDeque<>();
   private final Set<StreamReplica> unsyncedReplicas = new LinkedHashSet<>();
   private final CoalescedTask syncTask;
+  private @Nullable AccessControl accessControl;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
   private long repairBudgetBytes;
   private long appendedBytes;
@@ -66,6 +68,11 @@ public final class ReplicaStore {
     this.deletionFloors =
         new DeletionFloors(context.storage().openStateLog(DeletionFloors.LOG_NAME, context.loop()));
     this.syncTask = new CoalescedTask(context.loop(), this::syncReplicas);
+  }
+
+  /** Reports the topic of each stream to {@code control}. Must precede {@link #recoverStreams}. */
+  public void setAccessControl(AccessControl control) {
+    accessControl = control;
   }
 
   /** Loads the streams on disk, and reports the open ones so that their recovery starts. */
@@ -135,6 +142,9 @@ public final class ReplicaStore {
       return;
     }
     replica.delete();
+    if (accessControl != null) {
+      accessControl.removeStream(streamId);
+    }
     incompleteReplicas.remove(replica);
     if (streamCountsByTopicId.merge(replica.getTopicId(), -1, Integer::sum) == 0) {
       streamCountsByTopicId.remove(replica.getTopicId());
@@ -222,6 +232,9 @@ public final class ReplicaStore {
   private StreamReplica register(StreamReplica replica) {
     replicasByStreamId.put(replica.getStreamId(), replica);
     streamCountsByTopicId.merge(replica.getTopicId(), 1, Integer::sum);
+    if (accessControl != null) {
+      accessControl.addStream(replica.getStreamId(), replica.getTopicId());
+    }
     incompleteReplicas.add(replica);
     return replica;
   }

@@ -4,12 +4,14 @@ import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.LoggingConfigurator;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,16 +31,21 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin final BrokerOptions options = new BrokerOptions();
   @Mixin private final HttpOptions httpOptions = new HttpOptions();
+  @Mixin final SecurityOptions security = new SecurityOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     BrokerConfig config = options.createBrokerConfig();
     int deliveryThreadCount = options.getDeliveryThreadCount();
+    security.requireProtection(config.cluster().listenAddress());
+    TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
+    TokenTable tokens = security.loadTokens();
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     try (FileDisk disk =
             new FileDisk(
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
-        NettyRuntime runtime = new NettyRuntime("broker", RunCommand::haltProcess);
+        NettyRuntime runtime =
+            new NettyRuntime("broker", RunCommand::haltProcess, tls, security.getLimits());
         Gateway gateway = httpOptions.openGateway(config.cluster())) {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
@@ -56,7 +63,9 @@ final class RunCommand implements Callable<Integer> {
                       .mapToObj(index -> runtime.createLoop("delivery-" + index))
                       .toList(),
                   runtime.getNetwork(),
-                  disk));
+                  disk),
+              tokens);
+      security.startWatchingTokens(broker);
       LoggerFactory.getLogger(RunCommand.class)
           .info(
               "Broker {} in rack {} listens on {}, with PID {} and data directory {}",

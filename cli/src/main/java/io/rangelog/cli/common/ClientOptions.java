@@ -4,6 +4,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. */
@@ -21,6 +22,8 @@ public final class ClientOptions {
       description = "How long a record (default: 60s) or a request (default: 30s) is retried.")
   private @Nullable Duration timeout;
 
+  @Mixin private final ClientSecurityOptions security = new ClientSecurityOptions();
+
   public RangelogClient connectClient() {
     return RangelogClient.connect(createConfigBuilder().build());
   }
@@ -34,7 +37,8 @@ public final class ClientOptions {
   }
 
   public ClientConfig.Builder createConfigBuilder(String addresses) {
-    ClientConfig.Builder builder = ClientConfig.createBuilder(addresses);
+    ClientConfig.Builder builder =
+        ClientConfig.createBuilder(addresses).setSecurity(security.createSecurity());
     return timeout == null ? builder : builder.setSendTimeout(timeout).setRequestTimeout(timeout);
   }
 }

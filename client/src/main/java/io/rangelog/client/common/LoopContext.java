@@ -8,10 +8,13 @@ import io.rangelog.runtime.Network;
 public record LoopContext(
     ClientConfig config, EventLoop loop, Network network, Ticker ticker, BrokerDirectory brokers) {
   public static LoopContext create(ClientConfig config, EventLoop loop, Network network) {
+    if (config.security().tls() && !network.usesTls()) {
+      throw new IllegalArgumentException("config requires TLS, but network is plaintext");
+    }
     return new LoopContext(
         config,
         loop,
-        network,
+        new TokenNetwork(network, config.security().token()),
         new Ticker(loop),
         new BrokerDirectory(loop, config.bootstrapAddresses()));
   }

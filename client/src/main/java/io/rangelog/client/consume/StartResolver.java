@@ -50,7 +50,7 @@ public final class StartResolver {
     control.sendRequest(
         ControlRequest.newBuilder()
             .setTopicName(topicName)
-            .setGetRoutes(GetRoutes.getDefaultInstance()),
+            .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
         response -> resolveCursor(response.getRoutes()),
         onFailure);
   }

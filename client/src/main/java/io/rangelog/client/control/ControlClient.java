@@ -41,6 +41,13 @@ public final class ControlClient {
 
   private static final int MAX_SLOW_HANDSHAKE_COUNT = 32;
   private static final int UNAVAILABLE_RESPONSES_PER_LINK = 4;
+
+  /** One misconfigured broker must not fail a call that the others would serve. */
+  private static final int FINAL_REFUSAL_COUNT = 3;
+
+  /** TLS adds a round trip, and a cold JVM needs several hundred milliseconds for it. */
+  private static final int TLS_HANDSHAKE_TIMEOUT_FACTOR = 2;
+
   private static final Hello HELLO =
       Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
 
@@ -52,6 +59,10 @@ public final class ControlClient {
   private String previousAddress = "";
   private long nextRequestId = 1;
   private int slowHandshakeCount;
+
+  /** The TLS and token failures since a link last opened. */
+  private int refusalCount;
+
   private boolean closed;
 
   public ControlClient(LoopContext context) {
@@ -108,6 +119,9 @@ public final class ControlClient {
           case TOPIC_ALREADY_EXISTS -> ErrorCode.TOPIC_ALREADY_EXISTS;
           case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
           case UNSUPPORTED_VERSION -> ErrorCode.UNSUPPORTED_VERSION;
+          case UNAUTHENTICATED -> ErrorCode.UNAUTHENTICATED;
+          case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+          case TLS_FAILED -> ErrorCode.TLS_FAILED;
           default -> ErrorCode.INTERNAL;
         };
     return new RangelogException(code, failure.getMessage());
@@ -206,12 +220,16 @@ public final class ControlClient {
       this.address = address;
       this.connection = context.network().connect(loop, address, HELLO, this);
       // The timeout grows, so that an overloaded cluster does not receive ever more connections.
-      loop.schedule(HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4), this::checkHandshake);
+      long timeoutNanos = HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4);
+      loop.schedule(
+          context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos,
+          this::checkHandshake);
     }
 
     @Override
     public void onOpen() {
       open = true;
+      refusalCount = 0;
       suspicionCount = context.brokers().getSuspicionCount();
       if (!retired) {
         slowHandshakeCount = 0;
@@ -234,11 +252,15 @@ public final class ControlClient {
       context.brokers().markSuspected(address);
       links.remove(this);
       stopNewAttempts();
-      // Only a version mismatch is about the cluster; any other cause may be local to this broker.
+      // Any other cause may be local to this broker.
+      boolean isFinal =
+          switch (failure.getCode()) {
+            case UNSUPPORTED_VERSION -> true;
+            case UNAUTHENTICATED, TLS_FAILED -> ++refusalCount >= FINAL_REFUSAL_COUNT;
+            default -> false;
+          };
       Failure callFailure =
-          failure.getCode() == StatusCode.UNSUPPORTED_VERSION
-              ? failure
-              : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
+          isFinal ? failure : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
       for (Call call : List.copyOf(calls.values())) {
         if (call.link == this) {
           call.handleFailure(address, callFailure);

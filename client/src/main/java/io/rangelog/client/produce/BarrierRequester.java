@@ -134,7 +134,7 @@ public final class BarrierRequester {
       control.sendRequest(
           ControlRequest.newBuilder()
               .setTopicId(request.getTopicId())
-              .setGetRoutes(GetRoutes.getDefaultInstance()),
+              .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
           response -> sendRequests(response.getRoutes()),
           this::failBarrier);
     }

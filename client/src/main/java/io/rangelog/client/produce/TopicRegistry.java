@@ -91,7 +91,7 @@ final class TopicRegistry {
       control.sendRequest(
           ControlRequest.newBuilder()
               .setTopicName(name)
-              .setGetRoutes(GetRoutes.getDefaultInstance()),
+              .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE)),
           response -> completeWaiters(getOrCreateTopic(response.getRoutes())),
           this::failWaiters);
       if (previous != null) {

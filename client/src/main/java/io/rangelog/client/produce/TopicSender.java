@@ -246,7 +246,7 @@ final class TopicSender {
     ControlRequest.Builder request =
         ControlRequest.newBuilder()
             .setTopicId(topicId)
-            .setGetRoutes(GetRoutes.getDefaultInstance());
+            .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE));
     loop.schedule(
         refreshBackoff.computeNextDelayNanos(),
         () ->
@@ -262,10 +262,21 @@ final class TopicSender {
     resumeTask.request();
   }
 
+  private static boolean isAccessRefusal(ErrorCode code) {
+    return code == ErrorCode.UNAUTHENTICATED
+        || code == ErrorCode.PERMISSION_DENIED
+        || code == ErrorCode.TLS_FAILED;
+  }
+
   private void handleRefreshFailure(RangelogException error) {
     refreshing = false;
     if (error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
       terminate(SendFailure.create(ErrorCode.TOPIC_NOT_FOUND, "topic '" + name + "' was deleted"));
+    } else if (isAccessRefusal(error.getCode())) {
+      // Later records try again, because the brokers' files can change.
+      SendFailure failure = SendFailure.create(error.getCode(), error.getDetail());
+      waitingRecords.forEach(record -> unresolvedRecords.failRecord(record, failure));
+      removeFailedRecords();
     } else {
       routes.retryLastLeaders();
       resumeTask.request();

@@ -21,6 +21,7 @@ final class FrameDecoder {
 
   private int magicByteCount;
   private int maxPayloadBytes = Handshake.MAX_PAYLOAD_BYTES;
+  private int maxLaterPayloadBytes = Limits.MAX_FRAME_BYTES;
   private long header;
   private int headerByteCount;
   private @Nullable FrameType type;
@@ -53,13 +54,24 @@ final class FrameDecoder {
     return receivedBytes == payloadLength ? type : null;
   }
 
+  /** Lowers the limit on frames after the handshake. */
+  void setMaxPayloadBytes(int sizeBytes) {
+    maxPayloadBytes = sizeBytes;
+    maxLaterPayloadBytes = sizeBytes;
+  }
+
+  /** Returns the memory that the incomplete frame occupies. */
+  int getBufferedBytes() {
+    return payload.length;
+  }
+
   byte[] takePayload() {
     byte[] completedPayload = payload;
     payload = EMPTY;
     payloadByteCount = 0;
     type = null;
     // The first frame is the handshake.
-    maxPayloadBytes = Limits.MAX_FRAME_BYTES;
+    maxPayloadBytes = maxLaterPayloadBytes;
     return completedPayload;
   }
 

@@ -5,6 +5,8 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
@@ -21,12 +23,9 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One side of a TCP connection. The connecting side also runs its half of the handshake here. */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final int MIN_BUFFER_BYTES = 1 << 10;
   private static final int MAX_SPARE_BUFFER_BYTES = 256 << 10;
 
@@ -36,6 +35,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final NettyLoop loop;
   private final String peerAddress;
   private final FrameDecoder decoder;
+  private final ThrottledLog log;
   private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>(2);
 
   /** Null until the host name is resolved. */
@@ -43,6 +43,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Null once the connection is closed. */
   private @Nullable ConnectionHandler handler;
+
+  /** Null unless a listener accepted the connection from a client. */
+  private ClientAccounts.@Nullable Lease lease;
 
   private EventLoop.@Nullable Timer handshakeTimer;
   private boolean handshakeComplete;
@@ -52,11 +55,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long unflushedBytes;
   private long previousFlushBytes;
   private long queuedBytes;
+  private long reportedBytes;
 
-  NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder) {
+  NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder, ThrottledLog log) {
     this.loop = loop;
     this.peerAddress = peerAddress;
     this.decoder = decoder;
+    this.log = log;
+  }
+
+  /** Must precede {@link #startAccepted}. */
+  void applyClientLimits(ClientAccounts.Lease clientLease) {
+    lease = clientLease;
+    decoder.setMaxPayloadBytes(ClientLimits.MAX_REQUEST_BYTES);
+  }
+
+  void evict(String reason) {
+    log.logWarning("Closing the connection to " + peerAddress + ": " + reason);
+    fail(reason);
   }
 
   /** Starts the connecting side, which {@link #attachChannel} and {@link #sendHello} continue. */
@@ -155,7 +171,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     unflushedBuffers.clear();
     cancelHandshakeTimer();
     if (channel != null) {
-      var unused = channel.close();
+      TlsContext.closeChannel(channel);
     }
   }
 
@@ -181,11 +197,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 queuedBytes -= sizeBytes;
                 if (!write.isSuccess()) {
                   // The peer must receive a prefix, so no later buffer may follow a failed one.
-                  var unused = openChannel.close();
+                  TlsContext.closeChannel(openChannel);
+                } else if (reportedBytes > 0) {
+                  reportBufferedBytes();
                 }
               });
     }
     openChannel.flush();
+    reportBufferedBytes();
   }
 
   void fail(String reason) {
@@ -213,9 +232,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       while (handler != null && (type = decoder.readFrame(input)) != null) {
         dispatchFrame(handler, type, decoder.takePayload());
       }
+      reportBufferedBytes();
     } catch (MalformedDataException e) {
-      LOGGER.warn("Closing the connection to {}: {}", peerAddress, e.getMessage());
-      fail("malformed frame: " + e.getMessage());
+      evict("malformed frame: " + e.getMessage());
     } catch (Throwable error) {
       close();
       loop.reportFatalError(error);
@@ -231,10 +250,27 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof DecoderException) {
+      fail(
+          handshakeComplete ? StatusCode.UNAVAILABLE : StatusCode.TLS_FAILED,
+          error.getCause() instanceof NotSslRecordException
+              ? "the broker does not use TLS"
+              : TlsContext.describeError(error));
+      return;
+    }
     if (!(error instanceof IOException)) {
       loop.reportFatalError(error);
     }
     fail(String.valueOf(error.getMessage()));
+  }
+
+  /** Takes no lock while frames arrive whole and the socket accepts every write. */
+  private void reportBufferedBytes() {
+    long bufferedBytes = decoder.getBufferedBytes() + queuedBytes;
+    if (lease != null && bufferedBytes != reportedBytes) {
+      reportedBytes = bufferedBytes;
+      lease.setBufferedBytes(bufferedBytes);
+    }
   }
 
   private void dispatchFrame(ConnectionHandler receiver, FrameType type, byte[] payload) {

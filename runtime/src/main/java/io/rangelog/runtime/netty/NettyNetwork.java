@@ -29,6 +29,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Creates TCP channels. Host names are resolved on separate threads, because that may block. */
 final class NettyNetwork implements Network {
@@ -43,12 +44,19 @@ final class NettyNetwork implements Network {
   private final long handshakeTimeoutNanos;
   private final Supplier<NettyLoop> acceptorLoopFactory;
   private final ExecutorService resolver;
+  private final @Nullable TlsContext tls;
+  private final ClientLimits limits;
+  private final ThrottledLog log = new ThrottledLog();
 
   NettyNetwork(
       Transport transport,
       long handshakeTimeoutNanos,
       Supplier<NettyLoop> acceptorLoopFactory,
-      ThreadFactory resolverThreadFactory) {
+      ThreadFactory resolverThreadFactory,
+      @Nullable TlsContext tls,
+      ClientLimits limits) {
+    this.tls = tls;
+    this.limits = limits;
     this.transport = transport;
     this.handshakeTimeoutNanos = handshakeTimeoutNanos;
     this.acceptorLoopFactory = acceptorLoopFactory;
@@ -66,7 +74,7 @@ final class NettyNetwork implements Network {
   public Connection connect(
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
     NettyLoop nettyLoop = (NettyLoop) loop;
-    NettyConnection connection = new NettyConnection(nettyLoop, address, new FrameDecoder());
+    NettyConnection connection = new NettyConnection(nettyLoop, address, new FrameDecoder(), log);
     connection.startConnecting(handler, handshakeTimeoutNanos);
     // Deferred, because an immediate failure must not call the handler inline.
     loop.execute(() -> resolveAndConnect(nettyLoop, connection, address, hello));
@@ -77,6 +85,16 @@ final class NettyNetwork implements Network {
   public void listen(String address, Function<Hello, Admission> acceptor) {
     InetSocketAddress socketAddress = resolveAddress(HostAndPort.parse(address));
     NettyLoop acceptorLoop = acceptorLoopFactory.get();
+    AcceptedChannelHandler.Listener listener =
+        new AcceptedChannelHandler.Listener(
+            acceptorLoop,
+            acceptor,
+            handshakeTimeoutNanos,
+            tls,
+            limits,
+            new PendingHandshakes(limits.maxHandshakeCount()),
+            new ClientAccounts(limits),
+            log);
     ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -88,11 +106,7 @@ final class NettyNetwork implements Network {
                   @Override
                   protected void initChannel(Channel channel) {
                     configureChannel(channel);
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new AcceptedChannelHandler(
-                                acceptorLoop, channel, acceptor, handshakeTimeoutNanos));
+                    AcceptedChannelHandler.startHandshake(listener, channel);
                   }
                 })
             .bind(socketAddress)
@@ -103,6 +117,11 @@ final class NettyNetwork implements Network {
       throw new UncheckedIOException(
           "cannot listen on " + address + ": " + reason, new IOException(cause));
     }
+  }
+
+  @Override
+  public boolean usesTls() {
+    return tls != null;
   }
 
   void stopResolver() {
@@ -119,14 +138,14 @@ final class NettyNetwork implements Network {
       return;
     }
     if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
-      openChannel(loop, connection, resolveAddress(target), hello);
+      openChannel(loop, connection, target, resolveAddress(target), hello);
       return;
     }
     try {
       resolver.execute(
           () -> {
             InetSocketAddress socketAddress = resolveAddress(target);
-            loop.execute(() -> openChannel(loop, connection, socketAddress, hello));
+            loop.execute(() -> openChannel(loop, connection, target, socketAddress, hello));
           });
     } catch (RejectedExecutionException e) {
       connection.fail(MAX_CONCURRENT_RESOLUTIONS + " name resolutions are already in progress");
@@ -134,7 +153,11 @@ final class NettyNetwork implements Network {
   }
 
   private void openChannel(
-      NettyLoop loop, NettyConnection connection, InetSocketAddress target, Hello hello) {
+      NettyLoop loop,
+      NettyConnection connection,
+      HostAndPort address,
+      InetSocketAddress target,
+      Hello hello) {
     if (connection.isClosed()) {
       return;
     }
@@ -153,6 +176,9 @@ final class NettyNetwork implements Network {
     configureChannel(channel);
     // Registration completes inline on the channel's own loop; if it fails, so does the connect.
     var unused = loop.getExecutor().register(channel);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createConnectingHandler(channel.alloc(), address));
+    }
     connection.attachChannel(channel);
     channel
         .connect(target)

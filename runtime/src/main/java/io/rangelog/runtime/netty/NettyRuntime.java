@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Owns the threads and sockets of one broker or client. All of its threads are daemon threads. */
 public final class NettyRuntime implements AutoCloseable {
@@ -27,13 +28,28 @@ public final class NettyRuntime implements AutoCloseable {
   private boolean closed;
 
   /**
-   * Creates a runtime without threads.
+   * Creates a plaintext runtime without threads.
    *
    * @param fatalErrorHandler receives, on the failing loop, each exception that escapes a task or a
    *     connection handler
    */
   public NettyRuntime(String threadNamePrefix, Consumer<Throwable> fatalErrorHandler) {
-    this(threadNamePrefix, fatalErrorHandler, Transport.selectBest(), HANDSHAKE_TIMEOUT);
+    this(threadNamePrefix, fatalErrorHandler, null, ClientLimits.createDefault());
+  }
+
+  /** Creates a runtime whose connections all use {@code tls}, unless that is null. */
+  public NettyRuntime(
+      String threadNamePrefix,
+      Consumer<Throwable> fatalErrorHandler,
+      @Nullable TlsContext tls,
+      ClientLimits limits) {
+    this(
+        threadNamePrefix,
+        fatalErrorHandler,
+        Transport.selectBest(),
+        HANDSHAKE_TIMEOUT,
+        tls,
+        limits);
   }
 
   NettyRuntime(
@@ -41,6 +57,22 @@ public final class NettyRuntime implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler,
       Transport transport,
       Duration handshakeTimeout) {
+    this(
+        threadNamePrefix,
+        fatalErrorHandler,
+        transport,
+        handshakeTimeout,
+        null,
+        ClientLimits.createDefault());
+  }
+
+  private NettyRuntime(
+      String threadNamePrefix,
+      Consumer<Throwable> fatalErrorHandler,
+      Transport transport,
+      Duration handshakeTimeout,
+      @Nullable TlsContext tls,
+      ClientLimits limits) {
     this.threadNamePrefix = threadNamePrefix;
     this.fatalErrorHandler = fatalErrorHandler;
     this.transport = transport;
@@ -49,7 +81,9 @@ public final class NettyRuntime implements AutoCloseable {
             transport,
             handshakeTimeout.toNanos(),
             () -> createNettyLoop("acceptor"),
-            new DefaultThreadFactory(threadNamePrefix + "-resolver", true));
+            new DefaultThreadFactory(threadNamePrefix + "-resolver", true),
+            tls,
+            limits);
   }
 
   /** Creates a loop whose thread is named {@code <threadNamePrefix>-<name>}. */

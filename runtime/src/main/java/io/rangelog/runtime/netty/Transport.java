@@ -23,7 +23,7 @@ enum Transport {
   }
 
   /** Loading a native library without {@code --enable-native-access} would print a warning. */
-  private static boolean isNativeAccessEnabled() {
+  static boolean isNativeAccessEnabled() {
     if (Runtime.version().feature() < FIRST_JDK_WITH_JNI_WARNING) {
       return true;
     }

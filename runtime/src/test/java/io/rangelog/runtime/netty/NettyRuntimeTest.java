@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NettyRuntimeTest {
   private static final Hello HELLO =
-      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+      Hello.newBuilder().setKind(ConnectionKind.PEER_TRANSFER).build();
   private static final Failure REFUSAL =
       Failure.newBuilder().setCode(StatusCode.WRONG_CLUSTER).setMessage("refused").build();
 
@@ -77,7 +77,7 @@ class NettyRuntimeTest {
         .listen(
             "127.0.0.1:" + port,
             hello ->
-                hello.getKind() == ConnectionKind.CLIENT_CONTROL
+                hello.getKind() == ConnectionKind.PEER_TRANSFER
                     ? new Network.Accept(serverLoop, EchoHandler::new)
                     : new Network.Refuse(REFUSAL));
   }

@@ -49,7 +49,8 @@ public final class PeerTrafficMeter {
     return admission instanceof Network.Accept accept
         ? new Network.Accept(
             accept.loop(),
-            connection -> accept.handlerFactory().apply(wrapConnection(hello, connection)))
+            connection -> accept.handlerFactory().apply(wrapConnection(hello, connection)),
+            accept.tokenName())
         : admission;
   }
 

@@ -1,0 +1,148 @@
+package io.rangelog.broker.security;
+
+import io.rangelog.broker.cluster.routing.ClientSession;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** The entry point of every connection to a broker that has tokens. Thread-safe. */
+public final class AccessControl {
+  private final EventLoop controlLoop;
+  private final BiConsumer<ControlRequest, Consumer<ControlResponse>> router;
+  private final TopicNames names;
+  private final PendingBytes pendingBytes = new PendingBytes();
+  private final Set<GuardedConnection> connections = new LinkedHashSet<>();
+  private volatile TokenTable tokens;
+
+  /**
+   * Creates the access control of one broker.
+   *
+   * @param router answers each request exactly once, and is called on {@code controlLoop}
+   */
+  public AccessControl(
+      TokenTable tokens,
+      EventLoop controlLoop,
+      BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
+    this.tokens = tokens;
+    this.controlLoop = controlLoop;
+    this.router = router;
+    this.names = new TopicNames(controlLoop, router);
+  }
+
+  /** Closes the connections of each token that was removed or whose rights differ. */
+  public synchronized void replaceTokens(TokenTable newTokens) {
+    tokens = newTokens;
+    connections.forEach(connection -> connection.closeIfGrantChanged(newTokens));
+  }
+
+  public void addStream(long streamId, long topicId) {
+    names.addStream(streamId, topicId);
+  }
+
+  public void removeStream(long streamId) {
+    names.removeStream(streamId);
+  }
+
+  /** Answers a handshake. {@code acceptor} admits the peer and data connections that pass. */
+  public Network.Admission admit(
+      Hello hello, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
+    return switch (hello.getKind()) {
+      // The network has verified the certificate.
+      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER ->
+          acceptor.apply(hello, TopicAccess.UNRESTRICTED);
+      case CLIENT_CONTROL -> admitClient(hello, (_, grant) -> acceptControlConnection(grant));
+      case CLIENT_PRODUCE, CLIENT_CONSUME ->
+          admitClient(
+              hello,
+              (scopedHello, grant) ->
+                  acceptor.apply(scopedHello, (type, id) -> allowsFrame(grant, type, id)));
+      case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          createRefusal("connection kind " + hello.getKindValue() + " has no rule");
+    };
+  }
+
+  TopicNames getNames() {
+    return names;
+  }
+
+  PendingBytes getPendingBytes() {
+    return pendingBytes;
+  }
+
+  synchronized void removeConnection(GuardedConnection connection) {
+    connections.remove(connection);
+  }
+
+  private Network.Admission admitClient(
+      Hello hello, BiFunction<Hello, Grant, Network.Admission> acceptor) {
+    if (hello.getToken().isEmpty()) {
+      return createRefusal("the broker requires a token, but the client sent none");
+    }
+    String tokenHash = Tokens.hashToken(hello.getToken());
+    Grant grant = tokens.findGrant(tokenHash);
+    if (grant == null) {
+      return createRefusal("the token is not in the broker's tokens file");
+    }
+    // A produce connection supersedes others of its client ID, so IDs must differ between tokens.
+    long clientId = ProducerId.fromName(hello.getClientId() + tokenHash).low();
+    Network.Admission admission =
+        acceptor.apply(hello.toBuilder().clearToken().setClientId(clientId).build(), grant);
+    if (!(admission instanceof Network.Accept accept)) {
+      return admission;
+    }
+    return new Network.Accept(
+        accept.loop(),
+        connection -> guardConnection(tokenHash, grant, accept, connection),
+        grant.name());
+  }
+
+  private Network.Admission acceptControlConnection(Grant grant) {
+    RequestGuard guard = new RequestGuard(grant, names, pendingBytes, router);
+    return new Network.Accept(
+        controlLoop, connection -> new ClientSession(connection, guard::routeRequest));
+  }
+
+  private ConnectionHandler guardConnection(
+      String tokenHash, Grant grant, Network.Accept accept, Connection connection) {
+    GuardedConnection guarded =
+        new GuardedConnection(this, tokenHash, grant, accept.loop(), connection);
+    synchronized (this) {
+      connections.add(guarded);
+      // The table may have been replaced since the handshake.
+      guarded.closeIfGrantChanged(tokens);
+    }
+    guarded.startHandler(accept.handlerFactory());
+    return guarded;
+  }
+
+  private boolean allowsFrame(Grant grant, FrameType type, long topicId) {
+    Right right = AccessRules.findTopicRight(type);
+    if (right == null) {
+      return false;
+    }
+    if (grant.allowsAllTopics(right)) {
+      return true;
+    }
+    String topicName = names.findOrFetchName(topicId);
+    return topicName != null && grant.allowsTopic(right, topicName);
+  }
+
+  private static Network.Admission createRefusal(String message) {
+    return new Network.Refuse(
+        Failure.newBuilder().setCode(StatusCode.UNAUTHENTICATED).setMessage(message).build());
+  }
+}

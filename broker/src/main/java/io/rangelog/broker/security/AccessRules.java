@@ -1,0 +1,102 @@
+package io.rangelog.broker.security;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.TopicList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The right that each request and frame needs, and what each response may show. The switches have
+ * no default, so that a new request, response or frame type does not compile without a rule.
+ */
+final class AccessRules {
+  private AccessRules() {}
+
+  static Requirement getRequirement(ControlRequest request) {
+    return switch (request.getBodyCase()) {
+      case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
+      case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, FORCE_OPERATIONS ->
+          requireOnTarget(request, Right.ADMIN);
+      case DESCRIBE_TOPIC, LIST_SEALS -> requireOnTarget(request, Right.values());
+      case LOCATE -> requireOnTarget(request, Right.CONSUME);
+      case GET_ROUTES ->
+          switch (request.getGetRoutes().getPurpose()) {
+            case PRODUCE -> requireOnTarget(request, Right.PRODUCE);
+            case CONSUME -> requireOnTarget(request, Right.CONSUME);
+            case PURPOSE_UNSPECIFIED, UNRECOGNIZED -> requireOnTarget(request, Right.values());
+          };
+      case BODY_NOT_SET -> new Requirement.NoRule();
+    };
+  }
+
+  /** Removes what {@code grant} must not see: everything about topics on which it has no right. */
+  static ControlResponse filterResponse(Grant grant, ControlResponse response) {
+    return switch (response.getBodyCase()) {
+      case TOPIC_LIST ->
+          response.toBuilder()
+              .setTopicList(
+                  TopicList.newBuilder()
+                      .addAllNames(
+                          response.getTopicList().getNamesList().stream()
+                              .filter(name -> isVisible(grant, name))
+                              .toList()))
+              .build();
+      // These name no topic, or only the one that the request was checked for.
+      case FAILURE,
+          CLUSTER_STATUS,
+          TOPIC_STATE,
+          ROUTES,
+          LOCATIONS,
+          FORCED_PROGRESS,
+          SEAL_LIST,
+          BODY_NOT_SET ->
+          response;
+    };
+  }
+
+  /** Returns the right on its topic that a client's frame needs, or null if it names no topic. */
+  static @Nullable Right findTopicRight(FrameType type) {
+    return switch (type) {
+      case PRODUCE -> Right.PRODUCE;
+      case BARRIER_REQUEST, SUBSCRIBE -> Right.CONSUME;
+      // The handler of each connection kind closes the connection on a type that is not its own.
+      case HELLO,
+          HELLO_RESPONSE,
+          HEARTBEAT,
+          CONTROL_REQUEST,
+          CONTROL_RESPONSE,
+          PRODUCE_ACKNOWLEDGEMENT,
+          PRODUCE_REJECTION,
+          BARRIER_RESPONSE,
+          CREDIT,
+          DELIVERY,
+          REDIRECT,
+          COMPRESSED_DELIVERY,
+          PEER_CONTROL,
+          STREAM_START,
+          STREAM_APPEND,
+          STREAM_COMMIT,
+          STREAM_ACKNOWLEDGEMENT,
+          STREAM_NOTICE,
+          TRANSFER_REQUEST,
+          TRANSFER_RESPONSE ->
+          null;
+    };
+  }
+
+  private static boolean isVisible(Grant grant, String topicName) {
+    return Stream.of(Right.values()).anyMatch(right -> grant.allowsTopic(right, topicName));
+  }
+
+  private static Requirement requireOnTarget(ControlRequest request, Right... rights) {
+    if (request.hasTopicName()) {
+      return new Requirement.OnTopic(request.getTopicName(), List.of(rights));
+    }
+    return request.hasTopicId()
+        ? new Requirement.OnTopicId(request.getTopicId(), List.of(rights))
+        : new Requirement.NoRule();
+  }
+}

@@ -1,0 +1,88 @@
+package io.rangelog.broker.security;
+
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Checks the control requests of one token, and passes the allowed ones to the router. */
+record RequestGuard(
+    Grant grant,
+    TopicNames names,
+    PendingBytes pendingBytes,
+    BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
+  private static final int MAX_QUOTED_NAME_LENGTH = 256;
+
+  /** Calls {@code responder} exactly once, possibly inline. */
+  void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    int sizeBytes = request.getSerializedSize();
+    if (!pendingBytes.reserveBytes(grant.name(), sizeBytes)) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.UNAVAILABLE,
+              "token '%s' has reached the limit of %d bytes of pending requests"
+                  .formatted(grant.name(), PendingBytes.MAX_BYTES)));
+      return;
+    }
+    checkRequirement(
+        AccessRules.getRequirement(request),
+        request,
+        response -> {
+          pendingBytes.releaseBytes(grant.name(), sizeBytes);
+          responder.accept(AccessRules.filterResponse(grant, response));
+        });
+  }
+
+  private void checkRequirement(
+      Requirement requirement, ControlRequest request, Consumer<ControlResponse> responder) {
+    switch (requirement) {
+      case Requirement.AnyToken _ -> router.accept(request, responder);
+      case Requirement.ClusterAdmin _ -> {
+        if (grant.clusterAdmin()) {
+          router.accept(request, responder);
+        } else {
+          responder.accept(createDenial("lacks the cluster-admin right"));
+        }
+      }
+      case Requirement.OnTopic(String topicName, List<Right> rights) -> {
+        if (rights.stream().anyMatch(right -> grant.allowsTopic(right, topicName))) {
+          router.accept(request, responder);
+        } else {
+          responder.accept(createTopicDenial(topicName, rights));
+        }
+      }
+      case Requirement.OnTopicId(long topicId, List<Right> rights) -> {
+        if (rights.stream().anyMatch(grant::allowsAllTopics)) {
+          router.accept(request, responder);
+        } else {
+          names.resolveName(
+              topicId,
+              name -> checkRequirement(new Requirement.OnTopic(name, rights), request, responder),
+              responder);
+        }
+      }
+      case Requirement.NoRule _ ->
+          responder.accept(
+              createDenial(
+                  "may not send body %s with target %s, for which no rule exists"
+                      .formatted(request.getBodyCase(), request.getTargetCase())));
+    }
+  }
+
+  private ControlResponse createTopicDenial(String topicName, List<Right> rights) {
+    return createDenial(
+        "lacks the %s right on topic '%s'"
+            .formatted(
+                rights.stream().map(Right::getKeyword).collect(Collectors.joining(" or ")),
+                topicName.substring(0, Math.min(topicName.length(), MAX_QUOTED_NAME_LENGTH))));
+  }
+
+  private ControlResponse createDenial(String reason) {
+    return Failures.createResponse(
+        StatusCode.PERMISSION_DENIED, "token '" + grant.name() + "' " + reason);
+  }
+}

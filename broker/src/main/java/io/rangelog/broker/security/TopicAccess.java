@@ -1,0 +1,14 @@
+package io.rangelog.broker.security;
+
+import io.rangelog.protocol.FrameType;
+
+/** The rights of one data connection. */
+public interface TopicAccess {
+  TopicAccess UNRESTRICTED = (_, _) -> true;
+
+  /**
+   * Returns whether the client may send {@code type} for a topic that has a stream on this broker.
+   * The answer is false, for a moment, while the topic's name is being looked up.
+   */
+  boolean allowsFrame(FrameType type, long topicId);
+}

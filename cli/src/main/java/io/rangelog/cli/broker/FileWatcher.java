@@ -1,0 +1,60 @@
+package io.rangelog.cli.broker;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reloads small files when their contents change. It polls, because file events miss a replaced
+ * symbolic link and changes on network file systems.
+ */
+final class FileWatcher {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Loads the files, or throws and leaves the previous version in use. */
+  interface Loader {
+    void loadFiles() throws IOException;
+  }
+
+  private FileWatcher() {}
+
+  /** The first poll always loads, since the files may have changed after the caller read them. */
+  static void startWatching(List<Path> files, Loader loader) {
+    Thread.ofPlatform().name("file-watcher").daemon().start(() -> pollFiles(files, loader));
+  }
+
+  private static void pollFiles(List<Path> files, Loader loader) {
+    List<Optional<ByteBuffer>> loadedContents = List.of();
+    List<Optional<ByteBuffer>> previousContents = List.of();
+    while (true) {
+      List<Optional<ByteBuffer>> contents = files.stream().map(FileWatcher::readFile).toList();
+      // Two equal reads in a row keep a partly written file from revoking tokens.
+      if (contents.equals(previousContents) && !contents.equals(loadedContents)) {
+        loadedContents = contents;
+        try {
+          loader.loadFiles();
+        } catch (IOException | IllegalArgumentException e) {
+          LoggerFactory.getLogger(FileWatcher.class)
+              .error("The previous contents of {} stay in use: {}", files, e.toString());
+        }
+      }
+      previousContents = contents;
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private static Optional<ByteBuffer> readFile(Path file) {
+    try {
+      return Optional.of(ByteBuffer.wrap(Files.readAllBytes(file)));
+    } catch (IOException _) {
+      // The loader reports the cause.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.broker.Broker;
+import io.rangelog.broker.security.TokenTable;
+import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.netty.ClientLimits;
+import io.rangelog.runtime.netty.TlsContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** The TLS, token and client limit options of {@code broker run}. */
+final class SecurityOptions {
+  private static final ClientLimits DEFAULT_LIMITS = ClientLimits.createDefault();
+
+  @Option(
+      names = "--tls-cert",
+      paramLabel = "FILE",
+      description = "PEM certificate chain for the advertised host. Turns on TLS.")
+  private @Nullable Path certificateFile;
+
+  @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM key, in PKCS #8.")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "FILE",
+      description = "PEM certificates. Whoever has a certificate from them counts as a broker.")
+  private @Nullable Path caFile;
+
+  @Option(
+      names = "--tokens-file",
+      paramLabel = "FILE",
+      description = "Hashes and rights of the client tokens. Requires TLS.")
+  private @Nullable Path tokensFile;
+
+  // Without a fallback value, the flag would invert "insecure = true" of the --config file.
+  @Option(
+      names = "--insecure",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Allow listening beyond loopback without TLS or without tokens.")
+  private boolean insecure;
+
+  @Option(
+      names = "--max-client-handshakes",
+      paramLabel = "N",
+      description = "Unauthenticated connections from one address (default: 1024).")
+  private int maxHandshakeCount = DEFAULT_LIMITS.maxHandshakeCount();
+
+  @Option(
+      names = "--max-client-connections",
+      paramLabel = "N",
+      description = "Connections of one token name or, without tokens, address (default: 16384).")
+  private int maxConnectionCount = DEFAULT_LIMITS.maxConnectionCount();
+
+  @Option(
+      names = "--max-client-buffered-bytes",
+      paramLabel = "N",
+      description =
+          "Incomplete requests and unread responses of one client (default: 1/4 of the heap).")
+  private long maxBufferedBytes = DEFAULT_LIMITS.maxBufferedBytes();
+
+  /** Throws unless {@code listenAddress} is loopback, secured, or allowed by {@code --insecure}. */
+  void requireProtection(String listenAddress) {
+    HostAndPort address = HostAndPort.parse(listenAddress);
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException("cannot listen on " + address + ": unknown host");
+    }
+    if (!(requiresTokens() || insecure || resolved.getAddress().isLoopbackAddress())) {
+      throw new IllegalArgumentException(
+          "listening on "
+              + address
+              + ", beyond loopback, requires --tls-cert, --tls-key, --tls-ca and --tokens-file."
+              + " On a trusted network, pass --insecure instead");
+    }
+  }
+
+  boolean requiresTokens() {
+    return tokensFile != null;
+  }
+
+  /** Returns the CA file, or null without TLS. */
+  @Nullable Path getCaFile() {
+    return caFile;
+  }
+
+  ClientLimits getLimits() {
+    return new ClientLimits(maxHandshakeCount, maxConnectionCount, maxBufferedBytes);
+  }
+
+  /** Returns null without TLS. The context follows later changes of its files. */
+  @Nullable TlsContext loadTls(String advertisedAddress) {
+    if (Stream.of(certificateFile, keyFile, caFile, tokensFile).allMatch(Objects::isNull)) {
+      return null;
+    }
+    Path certificate = requireTlsOption("--tls-cert", certificateFile);
+    Path key = requireTlsOption("--tls-key", keyFile);
+    Path ca = requireTlsOption("--tls-ca", caFile);
+    HostAndPort address = HostAndPort.parse(advertisedAddress);
+    TlsContext tls = TlsContext.createForBroker(certificate, key, ca, address);
+    FileWatcher.startWatching(
+        List.of(certificate, key, ca),
+        () -> tls.replaceCertificates(TlsContext.createForBroker(certificate, key, ca, address)));
+    return tls;
+  }
+
+  /** Returns null without a tokens file. */
+  @Nullable TokenTable loadTokens() throws IOException {
+    return tokensFile == null ? null : readTokens(tokensFile);
+  }
+
+  /** Passes each later version of the tokens file, if there is one, to {@code broker}. */
+  void startWatchingTokens(Broker broker) {
+    Path file = tokensFile;
+    if (file != null) {
+      FileWatcher.startWatching(
+          List.of(file),
+          () -> {
+            TokenTable tokens = readTokens(file);
+            broker.replaceTokens(tokens);
+            LoggerFactory.getLogger(SecurityOptions.class)
+                .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
+          });
+    }
+  }
+
+  static TokenTable readTokens(Path file) throws IOException {
+    try {
+      return TokenTable.parse(Files.readString(file));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("tokens file " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Path requireTlsOption(String name, @Nullable Path file) {
+    if (file == null) {
+      throw new IllegalArgumentException(
+          name + " is missing: TLS and --tokens-file require --tls-cert, --tls-key and --tls-ca");
+    }
+    return file;
+  }
+}

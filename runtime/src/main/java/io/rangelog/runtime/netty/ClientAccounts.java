@@ -1,0 +1,127 @@
+package io.rangelog.runtime.netty;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the connections and buffered bytes of each client, across loops. Above a byte limit, the
+ * client loses the connection whose buffers have been unchanged for longest, which is a stalled one
+ * if there is any. Thread-safe.
+ */
+final class ClientAccounts {
+  private static final int TOTAL_LIMIT_FACTOR = 2;
+
+  private static final class Account {
+    final String clientName;
+
+    /** The leases with buffered bytes, least recently changed first. */
+    final Set<Lease> bufferingLeases = new LinkedHashSet<>();
+
+    int connectionCount;
+    long bufferedBytes;
+
+    Account(String clientName) {
+      this.clientName = clientName;
+    }
+  }
+
+  private final ClientLimits limits;
+  private final Map<String, Account> accountsByName = new HashMap<>();
+  private long totalBufferedBytes;
+
+  ClientAccounts(ClientLimits limits) {
+    this.limits = limits;
+  }
+
+  /**
+   * Returns null if the client is at its connection limit.
+   *
+   * @param evictor receives the reason to close the connection, on any thread; must not block
+   */
+  synchronized @Nullable Lease acquireLease(String clientName, Consumer<String> evictor) {
+    Account account = accountsByName.computeIfAbsent(clientName, Account::new);
+    if (account.connectionCount >= limits.maxConnectionCount()) {
+      return null;
+    }
+    account.connectionCount++;
+    return new Lease(account, evictor);
+  }
+
+  private void evictWhileOverLimit(Account changedAccount) {
+    while (changedAccount.bufferedBytes > limits.maxBufferedBytes()) {
+      evictOldestLease(changedAccount);
+    }
+    while (totalBufferedBytes / TOTAL_LIMIT_FACTOR > limits.maxBufferedBytes()) {
+      evictOldestLease(
+          Collections.max(
+              accountsByName.values(), Comparator.comparingLong(account -> account.bufferedBytes)));
+    }
+  }
+
+  private void evictOldestLease(Account account) {
+    String reason =
+        String.format(
+            "%s has %d bytes of incomplete requests and unread responses, and all clients have %d;"
+                + " the limit is %d per client, and %d times that in total",
+            account.clientName,
+            account.bufferedBytes,
+            totalBufferedBytes,
+            limits.maxBufferedBytes(),
+            TOTAL_LIMIT_FACTOR);
+    Lease lease = account.bufferingLeases.iterator().next();
+    lease.release();
+    lease.evictor.accept(reason);
+  }
+
+  /** One connection's part of its client's account. */
+  final class Lease {
+    private final Account account;
+    private final Consumer<String> evictor;
+    private long bufferedBytes;
+    private boolean released;
+
+    private Lease(Account account, Consumer<String> evictor) {
+      this.account = account;
+      this.evictor = evictor;
+    }
+
+    void setBufferedBytes(long sizeBytes) {
+      synchronized (ClientAccounts.this) {
+        if (released) {
+          return;
+        }
+        account.bufferedBytes += sizeBytes - bufferedBytes;
+        totalBufferedBytes += sizeBytes - bufferedBytes;
+        boolean grew = sizeBytes > bufferedBytes;
+        bufferedBytes = sizeBytes;
+        account.bufferingLeases.remove(this);
+        if (sizeBytes > 0) {
+          account.bufferingLeases.add(this);
+        }
+        if (grew) {
+          evictWhileOverLimit(account);
+        }
+      }
+    }
+
+    /** May be called repeatedly. */
+    void release() {
+      synchronized (ClientAccounts.this) {
+        if (released) {
+          return;
+        }
+        setBufferedBytes(0);
+        released = true;
+        if (--account.connectionCount == 0) {
+          accountsByName.remove(account.clientName);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.rangelog.runtime.netty;
+
+/**
+ * What clients may occupy on a listener. A client is a token name or, without tokens, an address.
+ *
+ * @param maxHandshakeCount unauthenticated connections from one address; all addresses together get
+ *     four times as many
+ * @param maxConnectionCount authenticated connections of one client
+ * @param maxBufferedBytes incomplete requests and unsent responses of one client; all clients
+ *     together get twice as much
+ */
+public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long maxBufferedBytes) {
+  /** Bounds the payload of a frame from a client. */
+  static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  public ClientLimits {
+    if (maxHandshakeCount < 1 || maxConnectionCount < 1) {
+      throw new IllegalArgumentException(
+          String.format(
+              "the handshake limit %d and the connection limit %d must be positive",
+              maxHandshakeCount, maxConnectionCount));
+    }
+    if (maxBufferedBytes < MAX_REQUEST_BYTES) {
+      throw new IllegalArgumentException(
+          String.format(
+              "the buffer limit of %d bytes is below the largest request, %d bytes",
+              maxBufferedBytes, MAX_REQUEST_BYTES));
+    }
+  }
+
+  /** The JVM's limit on direct memory, which holds the responses, equals that of its heap. */
+  public static ClientLimits createDefault() {
+    return new ClientLimits(
+        1024, 16_384, Math.max(MAX_REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  }
+}

@@ -1,0 +1,167 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.rangelog.runtime.HostAndPort;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS 1.3 identity and trust of one process, from PEM files. The connecting side always
+ * verifies the host name. It uses BoringSSL if netty-tcnative is on the class path. Thread-safe.
+ */
+public final class TlsContext {
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final int HANDSHAKE_ROUND_TRIP_COUNT = 3;
+
+  private record Contexts(SslContext connecting, @Nullable SslContext listening) {}
+
+  private volatile Contexts contexts;
+
+  private TlsContext(Contexts contexts) {
+    this.contexts = contexts;
+  }
+
+  /**
+   * Creates a context that only connects.
+   *
+   * @param caFile the trusted certificates, or null for those of the JDK
+   * @throws IllegalArgumentException if the file is unreadable or invalid
+   */
+  public static TlsContext createForClient(@Nullable Path caFile) {
+    return new TlsContext(new Contexts(buildContext(SslContextBuilder.forClient(), caFile), null));
+  }
+
+  /**
+   * Creates a context that presents the certificate both when it listens and when it connects.
+   *
+   * @throws IllegalArgumentException if a file is unreadable or invalid, or if another broker with
+   *     {@code caFile} would refuse the certificate at {@code advertisedAddress}
+   */
+  public static TlsContext createForBroker(
+      Path certificateFile, Path keyFile, Path caFile, HostAndPort advertisedAddress) {
+    requireReadable(certificateFile);
+    requireReadable(keyFile);
+    SslContextBuilder connecting =
+        SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile());
+    SslContextBuilder listening =
+        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            .clientAuth(ClientAuth.OPTIONAL);
+    TlsContext context =
+        new TlsContext(
+            new Contexts(buildContext(connecting, caFile), buildContext(listening, caFile)));
+    try {
+      context.runHandshakeInMemory(advertisedAddress);
+    } catch (DecoderException e) {
+      throw new IllegalArgumentException(
+          String.format(
+              "certificate %s with key %s and CA %s is not valid for %s: %s",
+              certificateFile, keyFile, caFile, advertisedAddress.host(), describeError(e)),
+          e);
+    }
+    return context;
+  }
+
+  /** Makes new connections use the certificates of {@code source}. Open ones continue. */
+  public void replaceCertificates(TlsContext source) {
+    contexts = source.contexts;
+  }
+
+  /** Creates the first handler of an accepted channel, which asks for no certificate. */
+  public SslHandler createServerHandler(ByteBufAllocator allocator) {
+    SslHandler handler = getListeningContext().newHandler(allocator);
+    handler.engine().setWantClientAuth(false);
+    return handler;
+  }
+
+  SslContext getListeningContext() {
+    return Objects.requireNonNull(contexts.listening(), "a client's TLS context cannot listen");
+  }
+
+  SslHandler createConnectingHandler(ByteBufAllocator allocator, HostAndPort target) {
+    return contexts.connecting().newHandler(allocator, target.host(), target.port());
+  }
+
+  /** A handshake with an untrusted certificate fails, so any certificate here is trusted. */
+  static boolean hasPeerCertificate(SslHandler handler) {
+    try {
+      return handler.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  /** Closes without close_notify, whose write would keep the buffers of a stalled peer alive. */
+  static void closeChannel(Channel channel) {
+    var tlsHandlerContext = channel.pipeline().context(SslHandler.class);
+    var unused = tlsHandlerContext == null ? channel.close() : tlsHandlerContext.close();
+  }
+
+  /** Returns the most specific message: BoringSSL's own says only that the handshake failed. */
+  static String describeError(Throwable error) {
+    Throwable cause = error;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return String.valueOf(cause.getMessage());
+  }
+
+  private void runHandshakeInMemory(HostAndPort address) {
+    ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
+    EmbeddedChannel server = new EmbeddedChannel(getListeningContext().newHandler(allocator));
+    EmbeddedChannel client = new EmbeddedChannel(createConnectingHandler(allocator, address));
+    try {
+      for (int i = 0; i < HANDSHAKE_ROUND_TRIP_COUNT; i++) {
+        transferOutput(client, server);
+        transferOutput(server, client);
+      }
+    } finally {
+      for (EmbeddedChannel channel : new EmbeddedChannel[] {client, server}) {
+        closeChannel(channel);
+        channel.releaseOutbound();
+      }
+    }
+  }
+
+  private static void transferOutput(EmbeddedChannel source, EmbeddedChannel target) {
+    Object message;
+    while ((message = source.readOutbound()) != null) {
+      target.writeInbound(message);
+    }
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder, @Nullable Path caFile) {
+    if (caFile != null) {
+      requireReadable(caFile);
+      builder.trustManager(caFile.toFile());
+    }
+    boolean hasBoringSsl = Transport.isNativeAccessEnabled() && OpenSsl.isAvailable();
+    try {
+      return builder
+          .sslProvider(hasBoringSsl ? SslProvider.OPENSSL : SslProvider.JDK)
+          .protocols(PROTOCOL)
+          .endpointIdentificationAlgorithm("HTTPS")
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot set up TLS: " + describeError(e), e);
+    }
+  }
+
+  private static void requireReadable(Path file) {
+    if (!Files.isReadable(file)) {
+      throw new IllegalArgumentException("TLS file " + file + " is missing or not readable");
+    }
+  }
+}
