@@ -1,5 +1,6 @@
 package io.rangelog.bench.load;
 
+import java.util.stream.IntStream;
 import io.rangelog.bench.check.TopicLedger;
 import io.rangelog.bench.check.Violations;
 import io.rangelog.bench.driver.Driver;
@@ -125,13 +126,13 @@ public final class LoadGenerator {
   private List<TopicSender.Sender> createProducers(
       Driver.Topic topic, int threadIndex, List<SendTracker> trackers) {
     LoadSpec load = scenario.load();
-    List<TopicSender.Sender> senders = new ArrayList<>();
-    for (int i = threadIndex; i < load.producerIdCount(); i += load.threadCount()) {
-      int clientIndex = i % load.clientCount();
-      senders.add(
-          new TopicSender.Sender(topic.createProducer(clientIndex), trackers.get(clientIndex)));
-    }
-    return senders;
+    // Each creation waits for its client's thread, so 500,000 in sequence take minutes.
+    return IntStream.range(0, load.producerIdCount())
+        .parallel()
+        .filter(id -> id % load.threadCount() == threadIndex)
+        .map(id -> id % load.clientCount())
+        .mapToObj(index -> new TopicSender.Sender(topic.createProducer(index), trackers.get(index)))
+        .toList();
   }
 
   private List<KeySource> createKeySources(TopicSpec topic, int threadIndex) {

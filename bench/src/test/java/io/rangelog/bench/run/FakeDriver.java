@@ -106,7 +106,7 @@ final class FakeDriver implements Driver {
     private boolean hasSwapped;
 
     @Override
-    public DriverProducer createProducer(int clientIndex) {
+    public synchronized DriverProducer createProducer(int clientIndex) {
       int producerId = producerCount++;
       return (key, value, callback) -> {
         synchronized (this) {
