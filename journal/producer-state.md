@@ -59,5 +59,19 @@ Only leaders checked the limit, against their own table. A follower now states i
 heartbeat, and a leader admits an ID only if all replicas have room. A producer that reports
 acknowledged sequences is not new to the cluster, and passes up to twice the limit. Imports cannot be
 refused one ID at a time without losing deduplication, so they stop altogether at four times the
-limit: the range stays closed on that broker, which keeps its heap. A cluster-wide count of distinct
-IDs would prevent that state, and is not implemented.
+limit: the range stays closed on that broker, which keeps its heap.
+
+That state was reachable. IDs that each write to one replica set, such as one ID per batch, fill every
+broker to the limit with different IDs, and a few handoffs then form a union of many times the limit.
+
+| Option | Verdict |
+|---|---|
+| Drop the rows that do not fit, and give unknown IDs a stale floor | Rejected on paper. Unions spread the floor to all brokers, and it would refuse honest producers for a week. |
+| Give each of N brokers 1/N of the limit | Rejected on paper. A topic on one of 90 brokers would get 11,000 IDs. |
+| Sum the IDs that each leader has admitted first | Rejected on paper. A producer whose first batch reaches 90 leaders counts 90 times. |
+| Gossip a distinct-count sketch per broker | Built. It adds 64 bytes to the gossip of a broker with over 1,024 IDs. |
+
+Every broker merges the sketches and refuses new IDs at 1.5 times its limit, so the union of all
+tables stays under twice the limit. A Prepare also fails at three times the limit, where a dropped
+handoff costs nothing, and leaves the rest for Opens. `producerIdsOnDisjointBrokersFitOnOneReplicaSet`
+fills four disjoint replica sets and then moves everything to one.

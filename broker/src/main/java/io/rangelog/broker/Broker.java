@@ -22,6 +22,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -220,6 +221,11 @@ public final class Broker {
                 }
                 runtime.controlLoop().execute(onDone);
               });
+    }
+
+    @Override
+    public void onClusterLoads(List<BrokerLoad> loads) {
+      runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onClusterLoads(loads));
     }
 
     @Override

@@ -24,6 +24,7 @@ import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import java.util.List;
 
 /** Wires the parts that run on the data loop, and dispatches commands and connections to them. */
 final class DataNode {
@@ -53,7 +54,7 @@ final class DataNode {
             reportSender,
             totals);
     produceService = new ProduceService(context, totals);
-    loadSampler = new LoadSampler(context, totals, replicas, delivery);
+    loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());
   }
 
   /** Must precede {@link #start}. */
@@ -95,6 +96,12 @@ final class DataNode {
             DataPlaneConfig.TICK_NANOS,
             () ->
                 checkDrained(onDrained, Math.min(roleCount, lowestRoleCount), nextUnchangedNanos));
+  }
+
+  void onClusterLoads(List<BrokerLoad> loads) {
+    producerStates
+        .getBudget()
+        .setClusterSketches(loads.stream().map(BrokerLoad::producerIdSketch).toList());
   }
 
   void discardAcknowledgements(int brokerId) {

@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.broker.producerstate.ProducerBudget;
 import io.rangelog.broker.replica.ReplicaStore;
 
 /** Turns the data plane's counters into the load that the broker gossips. */
@@ -17,13 +18,19 @@ final class LoadSampler {
   private final LeaderTotals totals;
   private final ReplicaStore replicas;
   private final DeliveryService delivery;
+  private final ProducerBudget producerBudget;
   private Sample previous;
   private long writeDelaySumNanos;
   private int tickCount;
   private volatile BrokerLoad load = BrokerLoad.NONE;
 
   LoadSampler(
-      DataContext context, LeaderTotals totals, ReplicaStore replicas, DeliveryService delivery) {
+      DataContext context,
+      LeaderTotals totals,
+      ReplicaStore replicas,
+      DeliveryService delivery,
+      ProducerBudget producerBudget) {
+    this.producerBudget = producerBudget;
     this.context = context;
     this.totals = totals;
     this.replicas = replicas;
@@ -59,7 +66,8 @@ final class LoadSampler {
             Math.round((current.deliveredBytes() - previous.deliveredBytes()) / seconds),
             totals.getLeaderCount(),
             writeDelaySumNanos / tickCount,
-            /* draining= */ false);
+            /* draining= */ false,
+            producerBudget.encodeSketch());
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -215,6 +215,32 @@ class DeduplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void handoffDoesNotStartAtThreeTimesTheIdLimit() {
+    TestStream target = new TestStream(d, e, f);
+    target.complete(createOpen(UPPER, source.complete(createEnd(UPPER, target)), a, b, c));
+    TestClient other = TestClient.createProducer(this, d);
+    producer.acknowledgedSequences.add(0);
+    other.acknowledgedSequences.add(0);
+    for (int i = 0; i < createConfig().maxProducerCount() * 7 / 4; i++) {
+      producer.producerName = "lower-" + i;
+      producer.sendAndWait(LOWER_KEY, 1);
+      other.producerName = "upper-" + i;
+      other.sendAndWait(UPPER_KEY, 1);
+    }
+
+    Operation prepare =
+        createOperation(LOWER)
+            .setPrepare(Operation.Prepare.newBuilder().addSources(a.getEndpoint()))
+            .build();
+    target.assign(prepare);
+    runForMillis(10_000);
+
+    assertThat(target.findCompletion(prepare)).isEmpty();
+    assertThat(producer.sendAndWait(LOWER_KEY, 1)).isEqualTo(DUPLICATE);
+    assertThat(producer.sendAndWait(LOWER_KEY, 2)).isEqualTo(APPENDED);
+  }
+
+  @Test
   void reportWithoutRecordsReachesFollowersBeforeTheyDropSpans() {
     for (long sequence = 0; sequence < 20; sequence += 2) {
       producer.sendAndWait(LOWER_KEY, sequence);

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -7,6 +8,7 @@ import java.util.List;
  *
  * @param writeDelayNanos the recent time for a write to become durable
  * @param draining whether the broker is about to stop, and should lead and follow nothing
+ * @param producerIdSketch summarizes the producer IDs that the broker holds; empty if they are few
  */
 public record BrokerLoad(
     long ledRecordsPerSecond,
@@ -14,8 +16,9 @@ public record BrokerLoad(
     long deliveredBytesPerSecond,
     int ledStreamCount,
     long writeDelayNanos,
-    boolean draining) {
-  public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false);
+    boolean draining,
+    ByteString producerIdSketch) {
+  public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
   public static final long MIN_SLOW_WRITE_DELAY_NANOS = 40_000_000;
@@ -42,6 +45,7 @@ public record BrokerLoad(
         deliveredBytesPerSecond,
         ledStreamCount,
         writeDelayNanos,
-        true);
+        true,
+        producerIdSketch);
   }
 }

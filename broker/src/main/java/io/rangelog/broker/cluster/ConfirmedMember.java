@@ -170,6 +170,11 @@ final class ConfirmedMember implements ControlPlane {
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
         load = dataPlane.getLoad();
         publishState();
+        dataPlane.onClusterLoads(
+            environment.directory().getBrokers().stream()
+                .filter(BrokerInfo::alive)
+                .map(BrokerInfo::load)
+                .toList());
       }
     }
     if (draining || load.draining() || local.getUptimeNanos() < diskHealthyNanos) {

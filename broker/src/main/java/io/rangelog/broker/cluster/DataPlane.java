@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import java.util.List;
 
 /** The broker's data plane as the control plane sees it. Called on the control loop. */
 public interface DataPlane {
@@ -21,4 +22,7 @@ public interface DataPlane {
   void discardAcknowledgements(int brokerId, Runnable onDone);
 
   BrokerLoad getLoad();
+
+  /** Receives the gossiped loads of the live brokers. Called only after {@link #start}. */
+  void onClusterLoads(List<BrokerLoad> loads);
 }

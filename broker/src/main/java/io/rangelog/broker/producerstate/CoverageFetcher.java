@@ -48,7 +48,8 @@ public final class CoverageFetcher {
     this.transferClient = transferClient;
     this.topicId = topicId;
     this.checkTask = new CoalescedTask(context.loop(), this::completeRequests);
-    this.state = new ProducerState(context.config(), budget, context.loop(), checkTask::request);
+    this.state =
+        new ProducerState(context.config(), budget, topicId, context.loop(), checkTask::request);
     this.writer = new ProducerStateWriter(state, log, context.loop());
   }
 
@@ -122,7 +123,9 @@ public final class CoverageFetcher {
         HashInterval interval = HashInterval.fromProto(operation.getInterval());
         return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition();
       }
-      return isLocalSource || sources.isEmpty() || countCopies() > initialCopyCount;
+      return isLocalSource
+          || sources.isEmpty()
+          || (countCopies() > initialCopyCount && budget.canAcceptHandoff());
     }
 
     void pullFromNextSource() {

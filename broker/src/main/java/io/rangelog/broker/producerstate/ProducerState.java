@@ -26,11 +26,15 @@ public final class ProducerState {
   private long retentionMillis;
 
   ProducerState(
-      DataPlaneConfig config, ProducerBudget budget, EventLoop loop, Runnable onCoverageAdded) {
+      DataPlaneConfig config,
+      ProducerBudget budget,
+      long topicId,
+      EventLoop loop,
+      Runnable onCoverageAdded) {
     this.loop = loop;
     this.pageBytes = config.producerPageBytes();
     this.tableId = loop.getRandom().nextLong();
-    this.table = new ProducerTable(budget, tableId);
+    this.table = new ProducerTable(budget, topicId, tableId);
     this.onCoverageAdded = onCoverageAdded;
   }
 

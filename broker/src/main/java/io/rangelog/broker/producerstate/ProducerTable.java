@@ -10,6 +10,8 @@ import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_SEQU
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.VERSION;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
@@ -40,6 +42,7 @@ public final class ProducerTable {
   }
 
   private final ProducerBudget budget;
+  private final Hasher64 idHasher;
   // The change list is circular: the row after NO_ROW is the one that changed longest ago.
   private final ProducerRows rows;
   // The last row of recent pages by version, from which the next page continues without a search.
@@ -50,7 +53,8 @@ public final class ProducerTable {
   private long sparseSpanCount;
   private long version;
 
-  ProducerTable(ProducerBudget budget, long hashSeed) {
+  ProducerTable(ProducerBudget budget, long topicId, long hashSeed) {
+    this.idHasher = Hashing.komihash5_0(topicId);
     this.budget = budget;
     this.rows = new ProducerRows(hashSeed);
   }
@@ -130,14 +134,18 @@ public final class ProducerTable {
       detachSparseSequences(row);
       unlinkRow(row);
       rows.setLong(row, VERSION, 0);
+      countProducer(row, -1);
       rows.removeRow(row);
-      budget.addProducers(-1);
     }
   }
 
   /** Returns the table's memory to the budget. The table must not be used afterwards. */
   void releaseBudget() {
-    budget.addProducers(-getProducerCount());
+    for (int row = rows.getLink(NO_ROW, NEXT_CHANGED);
+        row != NO_ROW;
+        row = rows.getLink(row, NEXT_CHANGED)) {
+      countProducer(row, -1);
+    }
     countSparseProducers(-sparseProducerCount, -sparseSpanCount);
   }
 
@@ -169,7 +177,7 @@ public final class ProducerTable {
     rows.setLong(row, LAST_SEQUENCE, -1);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     linkRows(row, row);
-    budget.addProducers(1);
+    countProducer(row, 1);
     return row;
   }
 
@@ -208,6 +216,12 @@ public final class ProducerTable {
       rows.setSparseSequences(row, null);
       countSparseProducers(-1, -sequences.spans.getSpanCount());
     }
+  }
+
+  private void countProducer(int row, int deltaCount) {
+    budget.addProducer(
+        idHasher.hashLongLongToLong(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)),
+        deltaCount);
   }
 
   private void countSparseProducers(long deltaProducerCount, long deltaSpanCount) {

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.util.List;
@@ -127,7 +128,7 @@ class FailoverTest {
   @Test
   void loadReachesCoordinators() {
     TestCluster cluster = TestCluster.startFounders(12);
-    BrokerLoad load = new BrokerLoad(1, 2, 3, 4, 5, false);
+    BrokerLoad load = new BrokerLoad(1, 2, 3, 4, 5, false, ByteString.copyFromUtf8("6"));
     cluster.brokers.forEach(broker -> broker.load = load);
     cluster.runFor(3_000);
     assertThat(IntStream.range(0, 12).mapToObj(cluster::getBrokerInfo))

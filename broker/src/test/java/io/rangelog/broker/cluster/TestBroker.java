@@ -13,6 +13,7 @@ import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -120,6 +121,9 @@ final class TestBroker implements DataPlane {
   public void discardAcknowledgements(int brokerId, Runnable onDone) {
     onDone.run();
   }
+
+  @Override
+  public void onClusterLoads(List<BrokerLoad> loads) {}
 
   @Override
   public BrokerLoad getLoad() {

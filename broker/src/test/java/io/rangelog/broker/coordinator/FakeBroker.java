@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.metadata.OpenStream;
@@ -83,7 +84,8 @@ final class FakeBroker {
             .setAddress("broker-" + brokerId)
             .setRack("rack-" + brokerId % 3)
             .build();
-    BrokerLoad load = new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining);
+    BrokerLoad load =
+        new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY);
     return new BrokerInfo(endpoint, diskId, incarnation, aliveInGossip, /* downNanos= */ 0, load);
   }
 

@@ -85,7 +85,7 @@ class ReplicaSelectorTest {
   /** Fills the third replica with the preferred broker 2 or with broker 3, which is avoided. */
   private static List<Integer> selectWithBroker2Draining(boolean alive) {
     PlacementConfig config = PlacementConfig.createDefault();
-    BrokerLoad drainingLoad = new BrokerLoad(0, 0, 0, 0, 0, /* draining= */ true);
+    BrokerLoad drainingLoad = BrokerLoad.NONE.withDraining();
     List<BrokerState> brokers =
         List.of(
             new BrokerState(0, "rack-0", true, false, BrokerLoad.NONE),

@@ -94,7 +94,7 @@ class ProducerStateTest {
 
   private ProducerState createState() {
     DataPlaneConfig config = DataPlaneConfig.createDefault();
-    return new ProducerState(config, new ProducerBudget(config), loop, () -> {});
+    return new ProducerState(config, new ProducerBudget(config), 1, loop, () -> {});
   }
 
   private static void addSequence(ProducerState state, int producerIndex, long sequence) {

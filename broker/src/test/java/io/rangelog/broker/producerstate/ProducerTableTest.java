@@ -18,7 +18,7 @@ class ProducerTableTest {
   private static final DataPlaneConfig CONFIG = DataPlaneConfig.createDefault();
 
   private final ProducerBudget budget = new ProducerBudget(CONFIG);
-  private final ProducerTable table = new ProducerTable(budget, 1);
+  private final ProducerTable table = new ProducerTable(budget, 1, 1);
 
   @Test
   void matchesModelUnderInsertionsRemovalsAndExport() {
@@ -40,7 +40,7 @@ class ProducerTableTest {
     }
     WireWriter entries = new WireWriter();
     table.writeEntries(0, entries, Integer.MAX_VALUE, 50_000);
-    ProducerTable copy = new ProducerTable(budget, 2);
+    ProducerTable copy = new ProducerTable(budget, 1, 2);
     copy.readEntries(new WireReader(entries.toByteArray()), 0);
 
     assertThat(table.getProducerCount()).isEqualTo(model.size());
@@ -81,7 +81,7 @@ class ProducerTableTest {
 
   @Test
   void deletedTableReturnsItsBudget() {
-    budget.addProducers(CONFIG.maxProducerCount() - 1);
+    budget.addProducer(/* idHash= */ 0, CONFIG.maxProducerCount() - 1);
     addSequence(0, 0, 0);
     assertThat(budget.getAdmission()).isEqualTo(ProducerAdmission.ESTABLISHED);
 

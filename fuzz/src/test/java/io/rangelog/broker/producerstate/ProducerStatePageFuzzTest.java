@@ -52,7 +52,7 @@ class ProducerStatePageFuzzTest {
 
   private static ProducerState createState() {
     DataPlaneConfig config = DataPlaneConfig.createDefault();
-    ProducerState state = new ProducerState(config, new ProducerBudget(config), LOOP, () -> {});
+    ProducerState state = new ProducerState(config, new ProducerBudget(config), 1, LOOP, () -> {});
     SpanSet sequences = new SpanSet();
     sequences.add(0, 5);
     sequences.add(100, 200);

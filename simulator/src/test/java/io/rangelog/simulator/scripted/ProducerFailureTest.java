@@ -248,6 +248,42 @@ class ProducerFailureTest {
   }
 
   @SeededTest
+  void producerIdsOnDisjointBrokersFitOnOneReplicaSet(long seed) {
+    int maxProducerCount = 20;
+    ScriptedRun run =
+        new RunBuilder(seed).setBrokerCount(12).setMaxProducerCount(maxProducerCount).start();
+    List<String> keys = Keys.ALL;
+    for (int count = 1; count < keys.size(); count++) {
+      run.forceOperation(ForceOperations.Kind.SPLIT);
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      run.handOff(keys.get(index), List.of(3 * index, 3 * index + 1, 3 * index + 2));
+    }
+    run.startProducer("final").sendBacklog(1);
+    ClientHost host = run.createClient(config -> config);
+    List<TestProducer> accepted = new ArrayList<>();
+    // Each of the four replica sets has room for a quarter of these IDs, and none for all.
+    for (int index = 0; index < keys.size() * maxProducerCount; index++) {
+      TestProducer producer = run.startProducer(host, "producer" + index);
+      producer.send(keys.get(index % keys.size()));
+      producer.waitForSends();
+      if (producer.getRecords().getFirst().isAcknowledged()) {
+        accepted.add(producer);
+      }
+      run.runFor(Duration.ofMillis(200));
+    }
+
+    keys.subList(1, keys.size()).forEach(key -> run.handOff(key, List.of(0, 1, 2)));
+
+    assertThat(accepted).hasSizeBetween(maxProducerCount, 3 * maxProducerCount);
+    for (TestProducer producer : accepted) {
+      assertThat(producer.resendAndWait(producer.getRecords().getFirst()))
+          .isEqualTo(SentRecord.Outcome.DUPLICATE);
+    }
+    run.finishWithErrors();
+  }
+
+  @SeededTest
   void requestDelayedPastReconnectIsStoredOnce(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
     TestProducer producer = run.startProducer("producer");

@@ -94,7 +94,8 @@ public final class SwimDriver implements SwimHost {
             load.getDeliveredBytesPerSecond(),
             load.getLedStreamCount(),
             load.getWriteDelayNanos(),
-            load.getDraining()));
+            load.getDraining(),
+            load.getProducerIdSketch()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -109,7 +110,8 @@ public final class SwimDriver implements SwimHost {
                 .setDeliveredBytesPerSecond(load.deliveredBytesPerSecond())
                 .setLedStreamCount(load.ledStreamCount())
                 .setWriteDelayNanos(load.writeDelayNanos())
-                .setDraining(load.draining()))
+                .setDraining(load.draining())
+                .setProducerIdSketch(load.producerIdSketch()))
         .addAllLedGroups(ledGroups)
         .build();
   }
