@@ -28,6 +28,13 @@ final class AccessRules {
             case CONSUME -> requireOnTarget(request, Right.CONSUME);
             case PURPOSE_UNSPECIFIED, UNRECOGNIZED -> requireOnTarget(request, Right.values());
           };
+      case GROUP_REQUEST ->
+          switch (request.getGroupRequest().getBodyCase()) {
+            case JOIN, HEARTBEAT -> requireOnTarget(request, Right.CONSUME);
+            case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
+            case RESET, DELETE -> requireOnTarget(request, Right.ADMIN);
+            case BODY_NOT_SET -> new Requirement.NoRule();
+          };
       case BODY_NOT_SET -> new Requirement.NoRule();
     };
   }
@@ -52,6 +59,7 @@ final class AccessRules {
           LOCATIONS,
           FORCED_PROGRESS,
           SEAL_LIST,
+          GROUP_RESPONSE,
           BODY_NOT_SET ->
           response;
     };
