@@ -29,6 +29,7 @@ final class BenchCommand {
   void runScenario(
       @Parameters(paramLabel = "SCENARIO.json") Path scenarioFile,
       @Mixin ScenarioOptions options,
+      @Mixin BenchWorkerOptions workerOptions,
       @Option(
               names = "--report",
               paramLabel = "FILE",
@@ -45,6 +46,7 @@ final class BenchCommand {
             scenarioFile,
             options.getOverrides(),
             bootstrap,
+            workerOptions.getGroupOptions(),
             reportFile,
             streams.createOutputPrinter(),
             streams.error()));

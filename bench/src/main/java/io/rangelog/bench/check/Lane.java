@@ -6,10 +6,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The sends of one generator thread into one cell, and their outcomes. Thread-safe. */
 public final class Lane {
+  /** A lane's sends, for another process. Those in neither set were acknowledged. */
+  public record Outcomes(
+      int laneId, long sentCount, SequenceRuns notStored, SequenceRuns unknown) {}
+
   private final int id;
   private final HashInterval cell;
   private final AtomicLong sentCount = new AtomicLong();
-  private final SequenceSet resolved = new SequenceSet();
+  private SequenceSet resolved = new SequenceSet();
   private final SequenceSet notStored = new SequenceSet();
   private final SequenceSet unknown = new SequenceSet();
   private long resolvedCount;
@@ -55,6 +59,27 @@ public final class Lane {
       } while (resolved.contains(length));
       resolvedPrefixLength = length;
     }
+  }
+
+  /** Returns the outcomes so far, in which a pending send is unknown. */
+  synchronized Outcomes exportOutcomes() {
+    long count = sentCount.get();
+    return new Outcomes(
+        id,
+        count,
+        SequenceRuns.collectRuns(count, notStored::getWord),
+        SequenceRuns.collectRuns(count, word -> unknown.getWord(word) | ~resolved.getWord(word)));
+  }
+
+  /** Fills in a lane that another process has sent. */
+  synchronized void importOutcomes(Outcomes outcomes) {
+    if (!sentCount.compareAndSet(0, outcomes.sentCount())) {
+      throw new IllegalStateException("two generator processes sent into " + this);
+    }
+    resolved = SequenceSet.createBelow(outcomes.sentCount());
+    resolvedCount = outcomes.sentCount();
+    resolvedPrefixLength = outcomes.sentCount();
+    failedCount = outcomes.notStored().addToSet(notStored) + outcomes.unknown().addToSet(unknown);
   }
 
   HashInterval getCell() {

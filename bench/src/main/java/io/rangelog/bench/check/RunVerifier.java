@@ -15,9 +15,17 @@ import java.util.function.LongUnaryOperator;
 public final class RunVerifier {
   private static final int MAX_EXAMPLE_COUNT = 5;
 
+  /** The lanes that one generator process has sent into. */
+  public record SendOutcomes(List<Lane.Outcomes> lanes) {}
+
+  /** The records with an unknown outcome that one generator process has received. */
+  public record StoredUnknowns(Map<Integer, SequenceRuns> sequencesByLaneId) {}
+
   private record Matches(long count, List<Long> firstSequences) {}
 
+  // Indexed by lane ID.
   private final List<Lane> lanes;
+  private final List<StoredUnknowns> importedUnknowns = new ArrayList<>();
   private final Violations violations;
   private final Queue<DeliveryChecker> checkers = new ConcurrentLinkedQueue<>();
 
@@ -28,6 +36,31 @@ public final class RunVerifier {
 
   public void addChecker(DeliveryChecker checker) {
     checkers.add(checker);
+  }
+
+  /** Must precede {@link #importOutcomes}, after which all counts include the other processes. */
+  public SendOutcomes exportOutcomes() {
+    return new SendOutcomes(
+        lanes.stream().filter(lane -> lane.getSentCount() > 0).map(Lane::exportOutcomes).toList());
+  }
+
+  public void importOutcomes(SendOutcomes outcomes) {
+    outcomes.lanes().forEach(lane -> lanes.get(lane.laneId()).importOutcomes(lane));
+  }
+
+  public StoredUnknowns exportStoredUnknowns() {
+    Map<Integer, SequenceRuns> runs = new HashMap<>();
+    collectStoredUnknowns()
+        .forEach(
+            (lane, stored) ->
+                runs.put(
+                    lane.getId(), SequenceRuns.collectRuns(lane.getSentCount(), stored::getWord)));
+    return new StoredUnknowns(runs);
+  }
+
+  /** Makes this process's workers need those records too. */
+  public void importStoredUnknowns(StoredUnknowns unknowns) {
+    importedUnknowns.add(unknowns);
   }
 
   public long getSentCount() {
@@ -130,6 +163,14 @@ public final class RunVerifier {
   /** Runs before a comparison, so that a delivery during it cannot look like a difference. */
   private Map<Lane, SequenceSet> collectStoredUnknowns() {
     Map<Lane, SequenceSet> storedByLane = new HashMap<>();
+    for (StoredUnknowns imported : importedUnknowns) {
+      imported
+          .sequencesByLaneId()
+          .forEach(
+              (laneId, runs) ->
+                  runs.addToSet(
+                      storedByLane.computeIfAbsent(lanes.get(laneId), _ -> new SequenceSet())));
+    }
     for (DeliveryChecker checker : checkers) {
       for (LaneProgress progress : checker.getOwnLanes()) {
         Lane lane = progress.lane;

@@ -29,6 +29,9 @@ public final class Violations {
     FAULT_NOT_INJECTED
   }
 
+  /** The violations of one generator process. Each description starts with its kind. */
+  public record Snapshot(Map<Kind, Long> counts, List<String> descriptions) {}
+
   private final Consumer<String> listener;
   private final Map<Kind, Long> counts = new TreeMap<>();
   private final Map<Kind, Integer> descriptionCounts = new TreeMap<>();
@@ -52,10 +55,19 @@ public final class Violations {
 
   public synchronized void add(Kind kind, long count, Supplier<String> description) {
     counts.merge(kind, count, Long::sum);
-    if (descriptionCounts.getOrDefault(kind, 0) < MAX_DESCRIPTIONS_PER_KIND) {
-      descriptionCounts.merge(kind, 1, Integer::sum);
-      descriptions.add(kind + ": " + description.get());
-      listener.accept(descriptions.getLast());
+    addDescription(kind, description);
+  }
+
+  public synchronized Snapshot takeSnapshot() {
+    return new Snapshot(getCounts(), getDescriptions());
+  }
+
+  /** Adds the violations of another process, which {@code source} names. */
+  public synchronized void addSnapshot(String source, Snapshot snapshot) {
+    snapshot.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
+    for (String description : snapshot.descriptions()) {
+      String[] parts = description.split(": ", 2);
+      addDescription(Kind.valueOf(parts[0]), () -> source + ": " + parts[1]);
     }
   }
 
@@ -69,5 +81,13 @@ public final class Violations {
 
   public synchronized List<String> getDescriptions() {
     return List.copyOf(descriptions);
+  }
+
+  private void addDescription(Kind kind, Supplier<String> description) {
+    if (descriptionCounts.getOrDefault(kind, 0) < MAX_DESCRIPTIONS_PER_KIND) {
+      descriptionCounts.merge(kind, 1, Integer::sum);
+      descriptions.add(kind + ": " + description.get());
+      listener.accept(descriptions.getLast());
+    }
   }
 }

@@ -11,10 +11,10 @@ import io.rangelog.bench.driver.Driver.StartPoint;
 import io.rangelog.bench.driver.DriverConsumer;
 import io.rangelog.bench.measure.BoundaryLatency;
 import io.rangelog.bench.measure.LatencySeries;
-import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,11 +30,22 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Starts every worker at its join time, and owns their threads. */
 public final class ConsumerPool implements AutoCloseable {
   /** The largest difference between this clock and a broker's that a start by time tolerates. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(250);
+
+  /** The consumers of one class in one generator process, and their restarts. */
+  public record ClassCounts(int consumerCount, long restartCount, long midBatchRestartCount) {
+    public ClassCounts addCounts(ClassCounts other) {
+      return new ClassCounts(
+          consumerCount + other.consumerCount,
+          restartCount + other.restartCount,
+          midBatchRestartCount + other.midBatchRestartCount);
+    }
+  }
 
   private record ConsumerThread(
       ExecutorService executor,
@@ -42,6 +53,7 @@ public final class ConsumerPool implements AutoCloseable {
       Map<ConsumerClass, LatencySeries.Recorder> recorders) {}
 
   private final Scenario scenario;
+  private final GeneratorShare share;
   private final List<Driver.Topic> topics;
   private final List<TopicLedger> ledgers;
   private final RunVerifier verifier;
@@ -55,6 +67,7 @@ public final class ConsumerPool implements AutoCloseable {
   /** Creates the threads. {@code topics} and {@code ledgers} follow the scenario's order. */
   public ConsumerPool(
       Scenario scenario,
+      GeneratorShare share,
       List<Driver.Topic> topics,
       List<TopicLedger> ledgers,
       RunVerifier verifier,
@@ -63,6 +76,7 @@ public final class ConsumerPool implements AutoCloseable {
       BoundaryLatency boundaryLatency,
       Violations violations) {
     this.scenario = scenario;
+    this.share = share;
     this.topics = topics;
     this.ledgers = ledgers;
     this.verifier = verifier;
@@ -85,8 +99,16 @@ public final class ConsumerPool implements AutoCloseable {
     }
   }
 
-  /** Returns when the workers that join at time 0 have consumers. None polls before start. */
-  public void openWorkers(List<WorkerPlan> plans) throws InterruptedException {
+  /**
+   * Returns when this process's workers that join at time 0 have consumers. None polls before
+   * start.
+   */
+  public void openWorkers(List<WorkerPlan> allPlans) throws InterruptedException {
+    List<WorkerPlan> plans =
+        IntStream.range(0, allPlans.size())
+            .filter(share::ownsItem)
+            .mapToObj(allPlans::get)
+            .toList();
     CountDownLatch initialWorkers =
         new CountDownLatch((int) plans.stream().filter(ConsumerPool::isInitial).count());
     context.absentWorkerCount.set(plans.size());
@@ -137,16 +159,13 @@ public final class ConsumerPool implements AutoCloseable {
     return context.cursorMaxBytes.intValue();
   }
 
-  public Report.ClassResult summarizeClass(ConsumerClass spec) {
+  public ClassCounts countClassMembers(ConsumerClass spec) {
     List<Worker> members =
         workers.stream().filter(worker -> worker.getConsumerClass().equals(spec)).toList();
-    return new Report.ClassResult(
-        spec.isHeadline(),
+    return new ClassCounts(
         members.size(),
         members.stream().mapToLong(Worker::getRestartCount).sum(),
-        members.stream().mapToLong(Worker::getMidBatchRestartCount).sum(),
-        timeline.getDelivery(spec).summarizeTotal(),
-        timeline.getReplay(spec).summarizeReplay());
+        members.stream().mapToLong(Worker::getMidBatchRestartCount).sum());
   }
 
   /** Returns when no worker is running. The consumers close with the driver. */
@@ -168,7 +187,7 @@ public final class ConsumerPool implements AutoCloseable {
   private Worker joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
     ConsumerClass spec = plan.consumerClass();
     TopicLedger ledger = ledgers.get(plan.topicIndex());
-    int clientIndex = workerIndex % scenario.consumers().clientCount();
+    int clientIndex = workerIndex % share.divideCount(scenario.consumers().clientCount());
     Function<StartPoint, DriverConsumer> opener =
         start ->
             topics
@@ -211,7 +230,8 @@ public final class ConsumerPool implements AutoCloseable {
         opened.consumer(),
         opener,
         createProcessor(plan, opened.bounds(), thread),
-        new SplittableRandom(scenario.seed() + 1 + workerIndex));
+        new SplittableRandom(
+            scenario.seed() + 1 + (long) workerIndex * share.count() + share.index()));
   }
 
   private BatchProcessor createProcessor(

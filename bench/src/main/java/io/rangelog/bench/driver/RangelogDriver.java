@@ -1,5 +1,6 @@
 package io.rangelog.bench.driver;
 
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.client.ClientConfig;
@@ -24,15 +25,16 @@ public final class RangelogDriver implements Driver {
   private final List<String> topicNames = new CopyOnWriteArrayList<>();
 
   /** Creates the clients. {@code topicSuffix} keeps runs on a shared cluster apart. */
-  public RangelogDriver(String bootstrap, Scenario scenario, String topicSuffix) {
+  public RangelogDriver(
+      String bootstrap, Scenario scenario, GeneratorShare share, String topicSuffix) {
     ClientConfig config =
         ClientConfig.createBuilder(bootstrap).setSendTimeout(scenario.load().sendTimeout()).build();
     this.topicSuffix = topicSuffix;
     consumerOptions =
         ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());
     adminClient = RangelogClient.connect(config);
-    producerClients = connectClients(config, scenario.load().clientCount());
-    consumerClients = connectClients(config, scenario.consumers().clientCount());
+    producerClients = connectClients(config, share.divideCount(scenario.load().clientCount()));
+    consumerClients = connectClients(config, share.divideCount(scenario.consumers().clientCount()));
   }
 
   @Override
@@ -48,7 +50,13 @@ public final class RangelogDriver implements Driver {
     int rangeCount = spec.rangeCount() == null ? 0 : spec.rangeCount();
     adminClient.getAdmin().createTopic(name, rangeCount, settings.build());
     topicNames.add(name);
-    return new RangelogTopic(name, adminClient, producerClients, consumerClients, consumerOptions);
+    return openTopic(spec);
+  }
+
+  /** Opens a topic that exists, such as one that another generator process has created. */
+  public Topic openTopic(TopicSpec spec) {
+    return new RangelogTopic(
+        spec.name() + topicSuffix, adminClient, producerClients, consumerClients, consumerOptions);
   }
 
   @Override

@@ -10,6 +10,7 @@ final class ArrivalSchedule {
   private static final long STEP_NANOS = 1_000_000;
 
   private final LoadSpec load;
+  private final int threadCount;
   private final long durationNanos;
   private final RandomGenerator random;
   private long stepStartNanos;
@@ -17,8 +18,10 @@ final class ArrivalSchedule {
   // The last send time, in expected records since stepStartNanos.
   private double offsetRecords;
 
-  ArrivalSchedule(LoadSpec load, long durationNanos, RandomGenerator random) {
+  /** Creates the schedule of one of {@code threadCount} threads, counted over all processes. */
+  ArrivalSchedule(LoadSpec load, int threadCount, long durationNanos, RandomGenerator random) {
     this.load = load;
+    this.threadCount = threadCount;
     this.durationNanos = durationNanos;
     this.random = random;
     recordsPerStep = computeRecordsPerStep();
@@ -43,6 +46,6 @@ final class ArrivalSchedule {
 
   private double computeRecordsPerStep() {
     double recordsPerSecond = load.getRecordsPerSecond(stepStartNanos + STEP_NANOS / 2);
-    return recordsPerSecond / load.threadCount() * STEP_NANOS / 1e9;
+    return recordsPerSecond / threadCount * STEP_NANOS / 1e9;
   }
 }

@@ -30,6 +30,14 @@ abstract sealed class KeySource {
 
   abstract long drawKeyNumber(RandomGenerator random);
 
+  /**
+   * Returns whether all generator processes draw the same keys, which keeps a hot key's rate. Keys
+   * with few records belong to one process instead, so that their order can be checked.
+   */
+  final boolean isSharedByProcesses() {
+    return this instanceof Ranked;
+  }
+
   final long getState(long keyNumber) {
     return states[(int) (keyNumber % states.length)];
   }

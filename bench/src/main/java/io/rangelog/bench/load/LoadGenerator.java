@@ -7,8 +7,8 @@ import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.measure.LatencySeries;
 import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.KeySpec;
-import io.rangelog.bench.scenario.LoadSpec;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ public final class LoadGenerator {
   private static final long MAX_PARK_NANOS = 50_000_000;
 
   private final Scenario scenario;
+  private final GeneratorShare share;
   private final RunClock clock;
   private final WeightedChoice topicChoice;
   private final Map<KeySpec.Zipf, WeightedChoice> zipfDistributions = new HashMap<>();
@@ -36,6 +37,7 @@ public final class LoadGenerator {
   /** Creates every producer. {@code topics} and {@code ledgers} follow the scenario's order. */
   public LoadGenerator(
       Scenario scenario,
+      GeneratorShare share,
       Driver driver,
       List<Driver.Topic> topics,
       List<TopicLedger> ledgers,
@@ -43,18 +45,18 @@ public final class LoadGenerator {
       Timeline timeline,
       Violations violations) {
     this.scenario = scenario;
+    this.share = share;
     this.clock = clock;
     endNanos = scenario.duration().toNanos();
     topicChoice = new WeightedChoice(topics.size(), index -> scenario.topics().get(index).weight());
     List<SendTracker> trackers =
         Stream.generate(timeline.getAcknowledgement()::createRecorder)
-            .limit(scenario.load().clientCount())
+            .limit(share.divideCount(scenario.load().clientCount()))
             .map(
                 recorder ->
-                    new SendTracker(
-                        clock, recorder, violations, scenario.schedule().injectsQuorumLoss()))
+                    new SendTracker(clock, recorder, violations, scenario.allowsFailedSends()))
             .toList();
-    SplittableRandom seeds = new SplittableRandom(scenario.seed());
+    SplittableRandom seeds = new SplittableRandom(scenario.seed() + ((long) share.index() << 32));
     for (int threadIndex = 0; threadIndex < scenario.load().threadCount(); threadIndex++) {
       List<TopicSender> senders = new ArrayList<>();
       for (int i = 0; i < topics.size(); i++) {
@@ -62,10 +64,11 @@ public final class LoadGenerator {
         senders.add(
             new TopicSender(
                 spec,
-                threadIndex,
+                share,
+                share.index() * scenario.load().threadCount() + threadIndex,
                 ledgers.get(i),
                 driver::hashKey,
-                createProducers(topics.get(i), threadIndex, trackers),
+                createProducers(topics.get(i), i, threadIndex, trackers),
                 createKeySources(spec, threadIndex)));
       }
       SplittableRandom random = seeds.split();
@@ -106,7 +109,11 @@ public final class LoadGenerator {
   private void sendRecords(
       List<TopicSender> senders, SplittableRandom random, LatencySeries.Recorder delays) {
     ArrivalSchedule schedule =
-        new ArrivalSchedule(scenario.load(), scenario.duration().toNanos(), random.split());
+        new ArrivalSchedule(
+            scenario.load(),
+            scenario.load().threadCount() * share.count(),
+            scenario.duration().toNanos(),
+            random.split());
     long sizeBytes = 0;
     long scheduledNanos = schedule.drawNextNanos();
     while (scheduledNanos != ArrivalSchedule.END && !isStopped) {
@@ -122,15 +129,19 @@ public final class LoadGenerator {
     sentBytes.add(sizeBytes);
   }
 
-  /** Gives producer ID p to thread p mod threadCount and to client p mod clientCount. */
+  /** Deals this process's producer IDs, at least one per thread, to its threads and clients. */
   private List<TopicSender.Sender> createProducers(
-      Driver.Topic topic, int threadIndex, List<SendTracker> trackers) {
-    LoadSpec load = scenario.load();
+      Driver.Topic topic, int topicIndex, int threadIndex, List<SendTracker> trackers) {
+    int threadCount = scenario.load().threadCount();
+    int totalCount = scenario.getProducerIdCount(scenario.topics().get(topicIndex));
+    int producerCount = Math.max(threadCount, share.divideCount(totalCount));
+    // Topics with few producers would otherwise all use the first clients.
+    int firstClientIndex = producerCount < trackers.size() ? topicIndex * producerCount : 0;
     // Each creation waits for its client's thread, so 500,000 in sequence take minutes.
-    return IntStream.range(0, load.producerIdCount())
+    return IntStream.range(0, producerCount)
         .parallel()
-        .filter(id -> id % load.threadCount() == threadIndex)
-        .map(id -> id % load.clientCount())
+        .filter(id -> id % threadCount == threadIndex)
+        .map(id -> (firstClientIndex + id) % trackers.size())
         .mapToObj(index -> new TopicSender.Sender(topic.createProducer(index), trackers.get(index)))
         .toList();
   }
@@ -138,8 +149,15 @@ public final class LoadGenerator {
   private List<KeySource> createKeySources(TopicSpec topic, int threadIndex) {
     int threadCount = scenario.load().threadCount();
     return topic.keys().stream()
+        .map(this::divideKeys)
         .map(spec -> KeySource.create(spec, threadIndex, threadCount, this::getZipfDistribution))
         .toList();
+  }
+
+  private KeySpec divideKeys(KeySpec spec) {
+    return spec instanceof KeySpec.SlidingWindow(double weight, int keyCount, int recordsPerKey)
+        ? new KeySpec.SlidingWindow(weight, share.divideCount(keyCount), recordsPerKey)
+        : spec;
   }
 
   private WeightedChoice getZipfDistribution(KeySpec.Zipf spec) {

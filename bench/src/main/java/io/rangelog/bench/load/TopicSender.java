@@ -4,6 +4,7 @@ import io.rangelog.bench.check.Lane;
 import io.rangelog.bench.check.Stamp;
 import io.rangelog.bench.check.TopicLedger;
 import io.rangelog.bench.driver.DriverProducer;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.LoadSpec;
 import io.rangelog.bench.scenario.TopicSpec;
 import java.util.List;
@@ -17,6 +18,8 @@ final class TopicSender {
 
   private static final int SENDER_COUNT_LIMIT = LoadSpec.MAX_PRODUCER_ID_COUNT;
 
+  private final GeneratorShare share;
+  // Counted over all generator processes.
   private final int threadIndex;
   private final TopicLedger ledger;
   private final ToLongFunction<byte[]> keyHasher;
@@ -29,11 +32,13 @@ final class TopicSender {
 
   TopicSender(
       TopicSpec topic,
+      GeneratorShare share,
       int threadIndex,
       TopicLedger ledger,
       ToLongFunction<byte[]> keyHasher,
       List<Sender> senders,
       List<KeySource> keySources) {
+    this.share = share;
     this.threadIndex = threadIndex;
     this.ledger = ledger;
     this.keyHasher = keyHasher;
@@ -50,7 +55,9 @@ final class TopicSender {
     int sourceIndex = keySourceChoice.drawIndex(random);
     KeySource source = keySources.get(sourceIndex);
     long keyNumber = source.drawKeyNumber(random);
-    byte[] key = payloads.buildKey(sourceIndex, keyNumber);
+    long globalKeyNumber =
+        source.isSharedByProcesses() ? keyNumber : keyNumber * share.count() + share.index();
+    byte[] key = payloads.buildKey(sourceIndex, globalKeyNumber);
     byte[] value = payloads.buildValue(scheduledNanos, random);
     long keyHash = keyHasher.applyAsLong(key);
     Lane lane = ledger.findLane(threadIndex, keyHash);

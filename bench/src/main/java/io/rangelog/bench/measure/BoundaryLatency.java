@@ -41,8 +41,12 @@ public final class BoundaryLatency {
   private long evaluatedUntilMicros = Long.MIN_VALUE;
   private long lateSealCount;
   private @Nullable EventLatency eventLatency;
+  private final @Nullable StallMeter stalls;
 
-  public BoundaryLatency(int topicCount, long warmUpNanos, long maxLogBytes) {
+  /** Creates an empty log, which also passes its deliveries to {@code stalls}. */
+  public BoundaryLatency(
+      int topicCount, long warmUpNanos, long maxLogBytes, @Nullable StallMeter stalls) {
+    this.stalls = stalls;
     warmUpMicros = warmUpNanos / 1000;
     maxChunkCount = maxLogBytes / ((long) CHUNK_ENTRY_COUNT * Long.BYTES);
     sealsByTopic = Stream.generate(SealIndex::new).limit(topicCount).toList();
@@ -83,10 +87,10 @@ public final class BoundaryLatency {
   }
 
   /** Evaluates all remaining deliveries. The threads that write the logs must have ended. */
-  public synchronized LatencySummary finishEvaluation() {
+  public synchronized Histogram finishEvaluation() {
     evaluateOldDeliveries(Long.MAX_VALUE);
     logs.forEach(log -> evaluateChunk(log.chunk));
-    return LatencySummary.summarizeHistogram(histogram);
+    return histogram;
   }
 
   /**
@@ -98,12 +102,14 @@ public final class BoundaryLatency {
 
   private void evaluateChunk(Chunk chunk) {
     long batchMicros = 0;
+    int topicIndex = 0;
     SealIndex seals = sealsByTopic.getFirst();
     for (int i = 0; i < chunk.entryCount; i++) {
       long entry = chunk.entries[i];
       if (entry < 0) {
         batchMicros = (entry & Long.MAX_VALUE) >>> TOPIC_BIT_COUNT;
-        seals = sealsByTopic.get((int) entry & ((1 << TOPIC_BIT_COUNT) - 1));
+        topicIndex = (int) entry & ((1 << TOPIC_BIT_COUNT) - 1);
+        seals = sealsByTopic.get(topicIndex);
         continue;
       }
       long latencyMicros = entry >>> 32;
@@ -113,6 +119,9 @@ public final class BoundaryLatency {
       }
       if (seals.isAtBoundary((int) entry, scheduledMicros)) {
         histogram.recordValue(latencyMicros);
+      }
+      if (stalls != null) {
+        stalls.addDelivery(topicIndex, (int) entry, scheduledMicros, latencyMicros);
       }
       if (eventLatency != null) {
         eventLatency.addDelivery(scheduledMicros, latencyMicros);
@@ -135,6 +144,9 @@ public final class BoundaryLatency {
         filledChunks.add(chunk);
         Chunk free = freeChunks.poll();
         chunk = free == null ? new Chunk() : free;
+      }
+      if (stalls != null) {
+        stalls.markSlowDeliveries(topicIndex, nowNanos, scheduledNanos, keyHashPrefixes, count);
       }
       long[] entries = chunk.entries;
       int start = chunk.entryCount + 1;

@@ -2,13 +2,20 @@ package io.rangelog.bench.measure;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** One latency, per time window and in total. The total leaves out the warm-up's records. */
 public final class LatencySeries {
+  /**
+   * What one generator process recorded in one window; {@code lastNanos} is the last completion.
+   */
+  public record Sample(Histogram warmUp, Histogram measured, long lastNanos) {}
+
   private final long warmUpNanos;
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
   private final Histogram total = LatencySummary.createHistogram();
+  private long lastCompletionNanos;
 
   public LatencySeries(long warmUpNanos) {
     this.warmUpNanos = warmUpNanos;
@@ -21,18 +28,33 @@ public final class LatencySeries {
     return recorder;
   }
 
-  /** Returns what was recorded since the previous call, and adds it to the total. */
-  Histogram closeWindow() {
-    Histogram window = LatencySummary.createHistogram();
+  /** Returns what was recorded since the previous call. */
+  Sample takeSample() {
+    Histogram warmUp = LatencySummary.createHistogram();
+    Histogram measured = LatencySummary.createHistogram();
+    long lastNanos = 0;
     for (Recorder recorder : recorders) {
       synchronized (recorder) {
-        window.add(recorder.warmUp);
-        window.add(recorder.measured);
-        total.add(recorder.measured);
+        warmUp.add(recorder.warmUp);
+        measured.add(recorder.measured);
+        lastNanos = Math.max(lastNanos, recorder.lastNanos);
         recorder.warmUp.reset();
         recorder.measured.reset();
       }
     }
+    return new Sample(warmUp, measured, lastNanos);
+  }
+
+  /** Adds the samples of one window to the total, and returns their sum. */
+  Histogram addSamples(Stream<Sample> samples) {
+    Histogram window = LatencySummary.createHistogram();
+    samples.forEach(
+        sample -> {
+          window.add(sample.warmUp());
+          window.add(sample.measured());
+          total.add(sample.measured());
+          lastCompletionNanos = Math.max(lastCompletionNanos, sample.lastNanos());
+        });
     return window;
   }
 
@@ -46,7 +68,7 @@ public final class LatencySeries {
 
   /** Returns the time of the last recorded completion. */
   long getLastNanos() {
-    return recorders.stream().mapToLong(Recorder::getLastNanos).max().orElse(0);
+    return lastCompletionNanos;
   }
 
   /** Collects the latencies of one thread. */
@@ -67,10 +89,6 @@ public final class LatencySeries {
         lastNanos = nowNanos;
         addLatency(nowNanos, scheduledNanos[i]);
       }
-    }
-
-    private synchronized long getLastNanos() {
-      return lastNanos;
     }
 
     private void addLatency(long nowNanos, long scheduledNanos) {

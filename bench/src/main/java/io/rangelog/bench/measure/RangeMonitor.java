@@ -8,16 +8,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Follows the topics' counters and seal logs. One thread polls; any thread reads. */
 public final class RangeMonitor {
   private static final long SPLIT_WINDOW_NANOS = 120_000_000_000L;
 
+  /** A seal at a time of the run's clock. */
+  public record TimedSeal(int topicIndex, long firstHash, long lastHash, long timeNanos) {}
+
   private record Sample(long startNanos, long splitCount) {}
 
   private final List<Driver.Topic> topics;
   private final RunClock clock;
-  private final BoundaryLatency boundaryLatency;
+  private final Consumer<TimedSeal> sealListener;
   private final List<TopicCounts> countsByTopic;
   private final long[] lastSealNumbers;
   // The counters are 0 when the topics are created, just before time 0.
@@ -27,10 +31,10 @@ public final class RangeMonitor {
   private long maxSplitsIn120Seconds;
   private long missedSealCount;
 
-  public RangeMonitor(List<Driver.Topic> topics, RunClock clock, BoundaryLatency boundaryLatency) {
+  public RangeMonitor(List<Driver.Topic> topics, RunClock clock, Consumer<TimedSeal> sealListener) {
     this.topics = topics;
     this.clock = clock;
-    this.boundaryLatency = boundaryLatency;
+    this.sealListener = sealListener;
     countsByTopic = new ArrayList<>(Collections.nCopies(topics.size(), TopicCounts.ZERO));
     lastSealNumbers = new long[topics.size()];
   }
@@ -85,8 +89,12 @@ public final class RangeMonitor {
         missedSealCount += seal.number() - lastSealNumbers[topicIndex] - 1;
       }
       lastSealNumbers[topicIndex] = seal.number();
-      boundaryLatency.addSeal(
-          topicIndex, seal.interval(), clock.convertEpochNanos(seal.epochNanos()));
+      sealListener.accept(
+          new TimedSeal(
+              topicIndex,
+              seal.interval().first(),
+              seal.interval().last(),
+              clock.convertEpochNanos(seal.epochNanos())));
     }
   }
 }

@@ -21,14 +21,25 @@ public final class ReplayMeter {
       LatencySummary headlineBefore,
       LatencySummary headlineDuring) {}
 
+  /** The backlog that one generator process read in one window. */
+  public record Sample(long recordCount, long sizeBytes, long lastNanos) {
+    static final Sample EMPTY = new Sample(0, 0, 0);
+
+    Sample addSample(Sample other) {
+      return new Sample(
+          recordCount + other.recordCount,
+          sizeBytes + other.sizeBytes,
+          Math.max(lastNanos, other.lastNanos));
+    }
+  }
+
   private final long joinNanos;
   private final Histogram before = LatencySummary.createHistogram();
   private final Histogram during = LatencySummary.createHistogram();
   // The windows since the last backlog delivery. They overlap the replay only if it continues.
   private final Histogram undecided = LatencySummary.createHistogram();
-  private long recordCount;
-  private long sizeBytes;
-  private long lastDeliveryNanos;
+  private Sample current = Sample.EMPTY;
+  private Sample total = Sample.EMPTY;
   private long lastWindowEndNanos;
 
   ReplayMeter(ConsumerClass spec) {
@@ -42,29 +53,37 @@ public final class ReplayMeter {
   }
 
   public synchronized void addBatch(long nowNanos, int batchRecordCount, long batchBytes) {
-    recordCount += batchRecordCount;
-    sizeBytes += batchBytes;
-    lastDeliveryNanos = Math.max(lastDeliveryNanos, nowNanos);
+    current = current.addSample(new Sample(batchRecordCount, batchBytes, nowNanos));
   }
 
   /** Returns null if the class had no backlog. */
   public synchronized @Nullable Result summarizeReplay() {
-    long lengthNanos = lastDeliveryNanos - joinNanos;
-    return recordCount == 0
+    long lengthNanos = total.lastNanos() - joinNanos;
+    return total.recordCount() == 0
         ? null
         : new Result(
-            recordCount,
+            total.recordCount(),
             Timeline.convertToSeconds(lengthNanos),
-            Timeline.computeRate(sizeBytes, lengthNanos),
+            Timeline.computeRate(total.sizeBytes(), lengthNanos),
             LatencySummary.summarizeHistogram(before),
             LatencySummary.summarizeHistogram(during));
   }
 
+  synchronized Sample takeSample() {
+    Sample sample = current;
+    current = Sample.EMPTY;
+    return sample;
+  }
+
+  synchronized void addSample(Sample sample) {
+    total = total.addSample(sample);
+  }
+
   synchronized void addWindow(long endNanos, Histogram headline) {
     // A window closes slightly after its nominal end, so its midpoint decides.
-    boolean isBefore = (lastWindowEndNanos + endNanos) / 2 < joinNanos && recordCount == 0;
+    boolean isBefore = (lastWindowEndNanos + endNanos) / 2 < joinNanos && total.recordCount() == 0;
     (isBefore ? before : undecided).add(headline);
-    if (lastDeliveryNanos > lastWindowEndNanos) {
+    if (total.lastNanos() > lastWindowEndNanos) {
       during.add(undecided);
       undecided.reset();
     }

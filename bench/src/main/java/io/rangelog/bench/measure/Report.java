@@ -14,6 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record Report(
     String scenario,
+    String startTime,
     long violationCount,
     long recordsPerSecond,
     long deliveriesPerSecond,
@@ -34,10 +35,13 @@ public record Report(
     double generatorCpuSeconds,
     double measuredSeconds,
     @Nullable Long maxRecordsPerSecondWithinP99Limit,
+    double clockErrorMillis,
     Verification verification,
     Latencies latency,
     Map<String, ClassResult> consumerClasses,
     Conditions conditions,
+    List<Generator> generators,
+    StallMeter.@Nullable Result stalls,
     List<EventResult> events,
     List<Window> windows) {
 
@@ -75,11 +79,20 @@ public record Report(
       double fanOut,
       int topicCount,
       int producerIdCount,
+      int producerClientCount,
       int brokerCount,
       @Nullable Integer coresPerBroker,
       @Nullable Double fsyncDelayMillis,
       @Nullable String fileSystem,
       Hardware hardware) {}
+
+  /** One generator process. */
+  public record Generator(
+      int index,
+      int coreCount,
+      double cpuSeconds,
+      double clockErrorMillis,
+      LatencySummary schedulingDelay) {}
 
   /** An event of the scenario, as it ran. Forced operations have no latencies of their own. */
   public record EventResult(

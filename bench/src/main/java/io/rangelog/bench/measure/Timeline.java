@@ -13,6 +13,16 @@ import org.HdrHistogram.Histogram;
 
 /** All latency series of a run. One thread closes the windows and reads the totals. */
 public final class Timeline {
+  /**
+   * What one generator process recorded up to {@code endNanos}. The lists are per consumer class.
+   */
+  public record Sample(
+      long endNanos,
+      LatencySeries.Sample schedulingDelay,
+      LatencySeries.Sample acknowledgement,
+      List<LatencySeries.Sample> deliveries,
+      List<ReplayMeter.Sample> replays) {}
+
   private final LatencySeries schedulingDelay;
   private final LatencySeries acknowledgement;
   private final Map<ConsumerClass, LatencySeries> deliveryByClass = new LinkedHashMap<>();
@@ -46,12 +56,29 @@ public final class Timeline {
     return Objects.requireNonNull(replayByClass.get(consumerClass));
   }
 
-  public Window closeWindow(long nowNanos, Phase phase, TopicCounts ranges) {
+  /** Returns what was recorded since the previous call. */
+  public Sample takeSample(long nowNanos) {
+    return new Sample(
+        nowNanos,
+        schedulingDelay.takeSample(),
+        acknowledgement.takeSample(),
+        deliveryByClass.values().stream().map(LatencySeries::takeSample).toList(),
+        replayByClass.values().stream().map(ReplayMeter::takeSample).toList());
+  }
+
+  /** Appends a window of {@code samples}, which also count toward the totals. */
+  public Window addWindow(long nowNanos, Phase phase, TopicCounts ranges, List<Sample> samples) {
     Histogram headline = LatencySummary.createHistogram();
     Map<String, LatencySummary> summaries = new LinkedHashMap<>();
     long windowDeliveryCount = 0;
     for (Map.Entry<ConsumerClass, LatencySeries> entry : deliveryByClass.entrySet()) {
-      Histogram histogram = entry.getValue().closeWindow();
+      int classIndex = summaries.size();
+      samples.forEach(
+          sample -> getReplay(entry.getKey()).addSample(sample.replays().get(classIndex)));
+      Histogram histogram =
+          entry
+              .getValue()
+              .addSamples(samples.stream().map(sample -> sample.deliveries().get(classIndex)));
       windowDeliveryCount += histogram.getTotalCount();
       summaries.put(entry.getKey().name(), LatencySummary.summarizeHistogram(histogram));
       if (entry.getKey().isHeadline()) {
@@ -61,7 +88,9 @@ public final class Timeline {
     if (windowStartNanos >= warmUpNanos) {
       replayByClass.values().forEach(replay -> replay.addWindow(nowNanos, headline));
     }
-    Histogram acknowledged = acknowledgement.closeWindow();
+    Histogram acknowledged =
+        acknowledgement.addSamples(samples.stream().map(Sample::acknowledgement));
+    Histogram delays = schedulingDelay.addSamples(samples.stream().map(Sample::schedulingDelay));
     long lengthNanos = nowNanos - windowStartNanos;
     windows.add(
         new Window(
@@ -71,7 +100,7 @@ public final class Timeline {
             computeRate(windowDeliveryCount, lengthNanos),
             LatencySummary.summarizeHistogram(headline),
             LatencySummary.summarizeHistogram(acknowledged),
-            LatencySummary.summarizeHistogram(schedulingDelay.closeWindow()),
+            LatencySummary.summarizeHistogram(delays),
             summaries,
             ranges));
     deliveryCount += windowDeliveryCount;

@@ -2,6 +2,7 @@ package io.rangelog.bench.run;
 
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.measure.StallMeter;
 import java.io.PrintStream;
 import java.util.Locale;
 
@@ -50,6 +51,22 @@ public final class ProgressPrinter {
             formatLatency(report.latency().deliver()),
             formatLatency(report.latency().boundary())));
     printEventLatencies(report);
+    printStalls(report);
+    if (report.generators().size() > 1) {
+      stream.println(
+          "Clocks:   "
+              + report.generators().size()
+              + " generator processes; a latency is off by at most "
+              + report.clockErrorMillis()
+              + " ms");
+    }
+    if (report.maxRecordsPerSecondWithinP99Limit() != null) {
+      stream.println(
+          String.format(
+              Locale.ROOT,
+              "Headroom: %,d records/s within p99Limit",
+              report.maxRecordsPerSecondWithinP99Limit()));
+    }
     stream.println(
         report.violationCount() == 0
             ? "PASSED:   no record was lost, duplicated, corrupted or out of key order"
@@ -108,6 +125,24 @@ public final class ProgressPrinter {
                 event.deliverAfter().maxMillis()));
       }
     }
+  }
+
+  private void printStalls(Report report) {
+    StallMeter.Result stalls = report.stalls();
+    if (stalls == null || stalls.periods().isEmpty()) {
+      return;
+    }
+    for (StallMeter.Stall stall : stalls.periods()) {
+      stream.println(
+          String.format(
+              Locale.ROOT,
+              "%7.1fs  stall: longest delay %.0f ms; every key flows after %.1f s, caught up after %.1f s",
+              stall.startSeconds(),
+              stall.longestDelayMillis(),
+              stall.flowingAfterSeconds(),
+              stall.caughtUpAfterSeconds()));
+    }
+    stream.println("Other keys: " + formatLatency(stalls.otherKeys()));
   }
 
   private static String formatLatency(LatencySummary latency) {

@@ -8,32 +8,38 @@ import io.rangelog.bench.consume.WorkerPlan;
 import io.rangelog.bench.driver.BrokerControl;
 import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.driver.Driver.TopicCounts;
+import io.rangelog.bench.group.Coordinator;
+import io.rangelog.bench.group.GeneratorGroup;
 import io.rangelog.bench.load.LoadGenerator;
 import io.rangelog.bench.measure.BoundaryLatency;
 import io.rangelog.bench.measure.EventLatency;
-import io.rangelog.bench.measure.Hardware;
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.RangeMonitor;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.Report.Phase;
 import io.rangelog.bench.measure.RunClock;
+import io.rangelog.bench.measure.StallMeter;
 import io.rangelog.bench.measure.Timeline;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a scenario through a driver. */
+/** One generator process's run of a scenario. Generator 0 also runs the events, and reports. */
 public final class ScenarioRun {
   private static final long TICK_NANOS = 20_000_000;
-  private static final Duration RANGE_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final long MIN_RANGE_POLL_INTERVAL_MILLIS = 250;
+
+  /** Keeps the metadata requests of a run with many topics at 100 a second. */
+  private static final long RANGE_POLL_INTERVAL_MILLIS_PER_TOPIC = 10;
 
   /** How long workers keep polling after they are complete, to expose a trailing duplicate. */
   private static final long SETTLE_NANOS = 300_000_000;
@@ -44,7 +50,8 @@ public final class ScenarioRun {
   private final Scenario scenario;
   private final @Nullable BrokerControl brokers;
   private final ProgressPrinter progress;
-  private final RunClock clock = new RunClock();
+  private final GeneratorGroup group;
+  private final RunClock clock;
   private final int initialBrokerCount;
   private final Violations violations;
   private final Timeline timeline;
@@ -56,58 +63,145 @@ public final class ScenarioRun {
   private final LoadGenerator generator;
   private final ConsumerPool consumers;
   private final EventRunner events;
-  private final @Nullable RateSearch rateSearch;
+  private final @Nullable StallMeter stalls;
+  private final Histogram ownSchedulingDelay = LatencySummary.createHistogram();
+  // Null except in generator 0.
+  private final @Nullable WindowMerger merger;
   private Phase phase;
   private long windowEndNanos;
   private boolean hasBrokerExited;
 
   /**
-   * Creates the topics and the producers.
+   * Creates the topics and the producers of a run in one process.
    *
    * @param brokers null if the cluster is not local
    */
   public ScenarioRun(
       Scenario scenario, Driver driver, @Nullable BrokerControl brokers, ProgressPrinter progress) {
+    this(
+        scenario,
+        driver,
+        scenario.topics().stream().map(driver::createTopic).toList(),
+        GeneratorGroup.createSingleProcess(),
+        brokers,
+        progress);
+  }
+
+  /** Creates this process's producers on {@code topics}, which follow the scenario's order. */
+  public ScenarioRun(
+      Scenario scenario,
+      Driver driver,
+      List<Driver.Topic> topics,
+      GeneratorGroup group,
+      @Nullable BrokerControl brokers,
+      ProgressPrinter progress) {
     this.scenario = scenario;
+    this.group = group;
+    clock = group.getClock();
+    GeneratorShare share = group.getShare();
+    Coordinator coordinator = group.getCoordinator();
     this.brokers = brokers;
     this.progress = progress;
     long warmUpNanos = scenario.warmUp().toNanos();
     initialBrokerCount = driver.getBrokerCount();
     violations = new Violations(description -> progress.printNote("VIOLATION " + description));
     timeline = new Timeline(scenario.consumers().classes(), warmUpNanos);
-    List<Driver.Topic> topics = scenario.topics().stream().map(driver::createTopic).toList();
+    stalls = scenario.stallThreshold().isZero() ? null : new StallMeter(scenario);
     long logBytes = Math.min(MAX_BOUNDARY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 8);
-    boundaryLatency = new BoundaryLatency(topics.size(), warmUpNanos, logBytes);
+    boundaryLatency = new BoundaryLatency(topics.size(), warmUpNanos, logBytes, stalls);
     if (scenario.schedule().needsLocalCluster()) {
       boundaryLatency.forwardDeliveries(eventLatency);
     }
-    ranges = new RangeMonitor(topics, clock, boundaryLatency);
+    ranges =
+        new RangeMonitor(
+            topics, clock, seal -> Objects.requireNonNull(coordinator).publishSeal(seal));
     plans = WorkerPlan.planWorkers(scenario, topics, violations);
-    List<TopicLedger> ledgers = createLedgers(scenario, plans);
+    List<TopicLedger> ledgers = createLedgers(plans);
     verifier = new RunVerifier(ledgers, violations);
-    generator = new LoadGenerator(scenario, driver, topics, ledgers, clock, timeline, violations);
+    generator =
+        new LoadGenerator(scenario, share, driver, topics, ledgers, clock, timeline, violations);
     consumers =
         new ConsumerPool(
-            scenario, topics, ledgers, verifier, clock, timeline, boundaryLatency, violations);
+            scenario,
+            share,
+            topics,
+            ledgers,
+            verifier,
+            clock,
+            timeline,
+            boundaryLatency,
+            violations);
     events = new EventRunner(scenario, topics, brokers, clock, eventLatency, violations, progress);
-    rateSearch = scenario.p99Limit().isZero() ? null : new RateSearch(scenario.p99Limit());
+    merger =
+        coordinator == null ? null : new WindowMerger(scenario, coordinator, timeline, progress);
     phase = warmUpNanos > 0 ? Phase.WARM_UP : Phase.MEASURED;
     windowEndNanos = scenario.window().toNanos();
   }
 
-  /** Runs the load and the drain. It may be called once. */
+  /** Runs the load and the drain in generator 0. It may be called once. */
   public Report run() throws IOException, InterruptedException {
+    ResourceUsage usage = runLoadAndDrain();
+    group.startRound(true);
+    waitUntil(group::isRoundComplete, Long.MAX_VALUE);
+    long endNanos = clock.getNanos();
+    submitSample(endNanos);
+    exchangeStatus();
+    WindowMerger windows = Objects.requireNonNull(merger);
+    windows.mergeLastWindow(endNanos, ranges.getCounts());
+    List<GeneratorResult> results = new ArrayList<>(List.of(collectResult(usage)));
+    for (GeneratorResult result : group.getContributions(GeneratorResult.class)) {
+      results.add(result);
+      violations.addSnapshot("generator " + result.summary().index(), result.violations());
+      if (stalls != null && result.stalls() != null) {
+        stalls.addSample(result.stalls());
+      }
+    }
+    for (String failure : Objects.requireNonNull(group.getCoordinator()).getFailures()) {
+      violations.add(Violations.Kind.OPERATION_FAILED, () -> failure);
+    }
+    return new ReportBuilder(
+            scenario,
+            brokers,
+            initialBrokerCount,
+            clock,
+            timeline,
+            ranges,
+            verifier,
+            violations,
+            results)
+        .buildReport(
+            usage.brokerCpuSeconds(),
+            windows.getHighestRate(),
+            stalls == null ? null : stalls.summarizeStalls(),
+            events.getResults(),
+            eventLatency.summarizeUndisturbed());
+  }
+
+  /**
+   * Runs in any other generator, sends the result to generator 0, and returns the violation count.
+   */
+  public long runAsMember() throws IOException, InterruptedException {
+    ResourceUsage usage = runLoadAndDrain();
+    submitSample(clock.getNanos());
+    group.startRound(collectResult(usage));
+    group.leaveGroup(violations.getTotalCount());
+    return violations.getTotalCount();
+  }
+
+  private ResourceUsage runLoadAndDrain() throws IOException, InterruptedException {
     HeapLimit.applySoftLimit();
     Thread rangePoller = Thread.ofVirtual().unstarted(this::pollRanges);
     ResourceUsage usage;
     try (consumers;
         events) {
       consumers.openWorkers(plans);
-      clock.start();
+      group.startClock();
       consumers.start();
       generator.start();
-      events.start();
-      rangePoller.start();
+      if (merger != null) {
+        events.start();
+        rangePoller.start();
+      }
       usage = runLoad();
       drainRecords();
     } finally {
@@ -117,24 +211,24 @@ public final class ScenarioRun {
     rangePoller.join();
     verifier.resolveSuspicions();
     verifier.reportRefusedDeliveries();
-    closeWindow(clock.getNanos());
-    return buildReport(usage);
+    return usage;
   }
 
   /** Returns the resources used between the end of the warm-up and the end of the load. */
   private ResourceUsage runLoad() throws IOException, InterruptedException {
-    waitUntil(() -> hasBrokerExited, scenario.warmUp().toNanos());
+    BooleanSupplier isAborted = () -> hasBrokerExited || group.isStopped();
+    waitUntil(isAborted, scenario.warmUp().toNanos());
     phase = Phase.MEASURED;
+    group.setMeasuring(true);
     ResourceUsage startUsage = ResourceUsage.measureUsage(brokers);
-    if (waitUntil(
-        () -> hasBrokerExited || (rateSearch != null && rateSearch.isFinished()),
-        scenario.duration().toNanos())) {
+    if (waitUntil(isAborted, scenario.duration().toNanos())) {
       generator.stop();
     }
+    group.setMeasuring(false);
     return ResourceUsage.measureUsage(brokers).subtract(startUsage);
   }
 
-  private void drainRecords() throws InterruptedException {
+  private void drainRecords() throws IOException, InterruptedException {
     phase = Phase.DRAIN;
     consumers.startDrain();
     long deadlineNanos = clock.getNanos() + scenario.drainTimeout().toNanos();
@@ -144,19 +238,24 @@ public final class ScenarioRun {
             generator.isFinished()
                 && verifier.getPendingSendCount() == 0
                 && (wasStopped || events.getPendingCount() == 0);
-    if (waitUntil(isWritten, deadlineNanos) && !wasStopped) {
+    boolean wasWritten = waitUntil(isWritten, deadlineNanos);
+    completeRound(verifier.exportOutcomes(), RunVerifier.SendOutcomes.class)
+        .forEach(verifier::importOutcomes);
+    if (wasWritten && !wasStopped) {
       consumers.startReadBack();
     }
     BooleanSupplier isQuiet =
         () -> isWritten.getAsBoolean() && (wasStopped || consumers.getAbsentWorkerCount() == 0);
     BooleanSupplier isDrained = () -> isQuiet.getAsBoolean() && verifier.isComplete();
-    if (waitUntil(isDrained, deadlineNanos)) {
-      long settledNanos = clock.getNanos() + SETTLE_NANOS;
-      waitUntil(() -> false, settledNanos);
-      // A record with an unknown outcome may have reached only some workers in the meantime.
-      if (waitUntil(isDrained, settledNanos + scenario.drainTimeout().toNanos())) {
-        return;
-      }
+    boolean wasDrained = waitUntil(isDrained, deadlineNanos);
+    if (wasDrained) {
+      waitUntil(() -> false, clock.getNanos() + SETTLE_NANOS);
+    }
+    completeRound(verifier.exportStoredUnknowns(), RunVerifier.StoredUnknowns.class)
+        .forEach(verifier::importStoredUnknowns);
+    // A record with an unknown outcome may have reached only some workers in the meantime.
+    if (wasDrained && waitUntil(isDrained, clock.getNanos() + scenario.drainTimeout().toNanos())) {
+      return;
     }
     if (!isQuiet.getAsBoolean()) {
       violations.add(Violations.Kind.NOT_DRAINED, this::describeDrainState);
@@ -170,8 +269,16 @@ public final class ScenarioRun {
     }
   }
 
+  /** Returns the values of the other processes. Each has its own deadline, or disconnects. */
+  private <T> List<T> completeRound(T contribution, Class<T> type)
+      throws IOException, InterruptedException {
+    group.startRound(Objects.requireNonNull(contribution));
+    waitUntil(group::isRoundComplete, Long.MAX_VALUE);
+    return group.getContributions(type);
+  }
+
   /** Distinguishes an overloaded run, whose missing records may yet arrive, from a loss. */
-  private boolean isStillDelivering() throws InterruptedException {
+  private boolean isStillDelivering() throws IOException, InterruptedException {
     long deliveryCount = verifier.getDeliveryCount();
     long timeoutNanos = Math.min(MAX_DELIVERY_GAP_NANOS, scenario.drainTimeout().toNanos() / 4);
     return waitUntil(
@@ -190,12 +297,13 @@ public final class ScenarioRun {
 
   /** Keeps closing windows until {@code condition} holds; returns false at the deadline. */
   private boolean waitUntil(BooleanSupplier condition, long deadlineNanos)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     while (true) {
       long nowNanos = clock.getNanos();
       if (nowNanos >= windowEndNanos) {
         closeWindow(nowNanos);
       }
+      exchangeStatus();
       if (condition.getAsBoolean()) {
         return true;
       }
@@ -211,9 +319,15 @@ public final class ScenarioRun {
   private void closeWindow(long nowNanos) {
     long windowNanos = scenario.window().toNanos();
     windowEndNanos = (nowNanos / windowNanos + 1) * windowNanos;
-    Report.Window window = timeline.closeWindow(nowNanos, phase, ranges.getCounts());
-    if (rateSearch != null) {
-      rateSearch.addWindow(window);
+    Timeline.Sample sample = submitSample(nowNanos);
+    if (merger == null) {
+      progress.printWindow(
+          timeline.addWindow(nowNanos, phase, TopicCounts.ZERO, List.of(sample)),
+          violations.getTotalCount());
+    } else {
+      // The lateness of this process says nothing about the samples of the others.
+      long endNanos = group.getShare().count() == 1 ? nowNanos : windowEndNanos - windowNanos;
+      merger.expectWindow(endNanos, phase, ranges.getCounts());
     }
     verifier.resolveSuspicions();
     if (brokers != null && !hasBrokerExited) {
@@ -224,7 +338,24 @@ public final class ScenarioRun {
         violations.add(Violations.Kind.BROKER_EXITED, () -> String.valueOf(e.getMessage()));
       }
     }
-    progress.printWindow(window, violations.getTotalCount());
+  }
+
+  private Timeline.Sample submitSample(long nowNanos) {
+    Timeline.Sample sample = timeline.takeSample(nowNanos);
+    ownSchedulingDelay.add(sample.schedulingDelay().measured());
+    group.submitSample(sample);
+    return sample;
+  }
+
+  private void exchangeStatus() throws IOException {
+    group.exchangeStatus(violations.getTotalCount());
+    for (RangeMonitor.TimedSeal seal : group.takeNewSeals()) {
+      HashInterval interval = new HashInterval(seal.firstHash(), seal.lastHash());
+      boundaryLatency.addSeal(seal.topicIndex(), interval, seal.timeNanos());
+    }
+    if (merger != null) {
+      merger.mergeCompleteWindows();
+    }
   }
 
   private void pollRanges() {
@@ -237,93 +368,38 @@ public final class ScenarioRun {
             progress.printNote("range statistics are unavailable: " + e.getMessage());
           }
         }
-        Thread.sleep(RANGE_POLL_INTERVAL);
+        Thread.sleep(
+            Math.max(
+                MIN_RANGE_POLL_INTERVAL_MILLIS,
+                RANGE_POLL_INTERVAL_MILLIS_PER_TOPIC * scenario.topics().size()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private Report buildReport(ResourceUsage usage) throws IOException {
-    LatencySummary deliver = timeline.summarizeHeadline();
-    LatencySummary boundary = boundaryLatency.finishEvaluation();
-    LatencySummary undisturbed = eventLatency.summarizeUndisturbed();
-    List<Report.EventResult> eventResults = events.getResults();
-    LatencySummary acknowledge = timeline.getAcknowledgement().summarizeTotal();
-    long endNanos = Math.max(generator.getEndNanos(), timeline.getLastCompletionNanos());
-    long measuredNanos = Math.max(0, endNanos - scenario.warmUp().toNanos());
-    TopicCounts counts = ranges.getCounts();
-    Map<String, Report.ClassResult> classes = new LinkedHashMap<>();
-    scenario.consumers().classes().forEach(c -> classes.put(c.name(), consumers.summarizeClass(c)));
-    return new Report(
-        scenario.name(),
-        violations.getTotalCount(),
-        Timeline.computeRate(acknowledge.count(), measuredNanos),
-        Timeline.computeRate(timeline.getMeasuredDeliveryCount(), measuredNanos),
-        deliver.count() == 0 ? null : deliver.p99Millis(),
-        deliver.count() == 0 ? null : deliver.maxMillis(),
-        boundary.count() == 0 ? null : boundary.p99Millis(),
-        computeFaultP99Ratio(eventResults, undisturbed),
-        counts.splitCount(),
-        counts.mergeCount(),
-        counts.handoffCount(),
-        counts.recoveryCount(),
-        ranges.getMaxSplitsIn120Seconds(),
-        ranges.getMaxRangeCount(),
-        counts.rangeCount(),
+  private GeneratorResult collectResult(ResourceUsage usage) {
+    Histogram boundaryMicros = boundaryLatency.finishEvaluation();
+    return new GeneratorResult(
+        new Report.Generator(
+            group.getShare().index(),
+            Runtime.getRuntime().availableProcessors(),
+            usage.generatorCpuSeconds(),
+            ResourceUsage.roundToHundredths(group.getClockErrorNanos() / 1e6),
+            LatencySummary.summarizeHistogram(ownSchedulingDelay)),
+        generator.getSentBytes(),
+        generator.getEndNanos(),
         consumers.getCursorMaxBytes(),
-        brokers == null ? null : usage.brokerCpuSeconds(),
-        brokers == null ? null : brokers.getPeakResidentBytes(),
-        usage.generatorCpuSeconds(),
-        Timeline.convertToSeconds(measuredNanos),
-        rateSearch == null ? null : rateSearch.getHighestRate(),
-        new Report.Verification(
-            verifier.getSentCount(),
-            verifier.getFailedSendCount(),
-            timeline.getDeliveryCount(),
-            verifier.getSkippedCheckCount(),
-            violations.getCounts(),
-            violations.getDescriptions()),
-        new Report.Latencies(
-            deliver,
-            boundary,
-            undisturbed.count() == 0 ? null : undisturbed,
-            ranges.getMissedSealCount() + boundaryLatency.getLateSealCount(),
-            acknowledge,
-            timeline.getSchedulingDelay().summarizeTotal()),
-        classes,
-        describeConditions(),
-        eventResults,
-        timeline.getWindows());
+        verifier.getSkippedCheckCount(),
+        boundaryMicros,
+        boundaryLatency.getLateSealCount(),
+        stalls == null ? null : stalls.getSample(),
+        scenario.consumers().classes().stream().map(consumers::countClassMembers).toList(),
+        violations.takeSnapshot());
   }
 
-  private static @Nullable Double computeFaultP99Ratio(
-      List<Report.EventResult> eventResults, LatencySummary undisturbed) {
-    return eventResults.stream()
-        .map(Report.EventResult::deliverDuring)
-        .filter(during -> during != null && undisturbed.p99Millis() > 0)
-        .map(
-            during -> ResourceUsage.roundToHundredths(during.p99Millis() / undisturbed.p99Millis()))
-        .max(Comparator.naturalOrder())
-        .orElse(null);
-  }
-
-  private Report.Conditions describeConditions() throws IOException {
-    double sentCount = Math.max(1, verifier.getSentCount());
-    return new Report.Conditions(
-        scenario.seed(),
-        ResourceUsage.roundToHundredths(generator.getSentBytes() / sentCount),
-        ResourceUsage.roundToHundredths(timeline.getDeliveryCount() / sentCount),
-        scenario.topics().size(),
-        scenario.load().producerIdCount() * scenario.topics().size(),
-        brokers == null ? initialBrokerCount : scenario.schedule().maxBrokerCount(),
-        brokers == null ? null : scenario.cluster().coresPerBroker(),
-        brokers == null ? null : scenario.cluster().fsyncDelay().toNanos() / 1e6,
-        brokers == null ? null : brokers.getFileSystemType(),
-        Hardware.detectHardware());
-  }
-
-  private static List<TopicLedger> createLedgers(Scenario scenario, List<WorkerPlan> plans) {
+  private List<TopicLedger> createLedgers(List<WorkerPlan> plans) {
+    int threadCount = scenario.load().threadCount() * group.getShare().count();
     List<TopicLedger> ledgers = new ArrayList<>();
     int firstLaneId = 0;
     while (ledgers.size() < scenario.topics().size()) {
@@ -332,7 +408,7 @@ public final class ScenarioRun {
               .filter(plan -> plan.topicIndex() == ledgers.size())
               .map(WorkerPlan::keyHashes)
               .toList();
-      ledgers.add(new TopicLedger(firstLaneId, scenario.load().threadCount(), slices));
+      ledgers.add(new TopicLedger(firstLaneId, threadCount, slices));
       firstLaneId += ledgers.getLast().getLaneCount();
     }
     return ledgers;

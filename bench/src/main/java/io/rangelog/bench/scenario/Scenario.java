@@ -2,6 +2,7 @@ package io.rangelog.bench.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +15,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param warmUp records scheduled before this time are checked but left out of the totals
  * @param window the length of the report's time windows
  * @param p99Limit if above zero, the load ends once delivery p99 stays above it
+ * @param stallThreshold if above zero, a slower delivery marks its keys as stalled
+ * @param allowsFailedSends whether a quorum loss, injected or external, excuses failed sends
  */
 public record Scenario(
     String name,
@@ -24,6 +27,8 @@ public record Scenario(
     Duration window,
     Duration drainTimeout,
     Duration p99Limit,
+    Duration stallThreshold,
+    boolean allowsFailedSends,
     ClusterSpec cluster,
     LoadSpec load,
     List<TopicSpec> topics,
@@ -45,6 +50,11 @@ public record Scenario(
 
   public static Scenario parse(JsonNode root, String sourceName) {
     return JsonFields.parseObject(root, sourceName + ": $", Scenario::parse);
+  }
+
+  /** Returns the count of a topic's producer IDs, over all generator processes. */
+  public int getProducerIdCount(TopicSpec topic) {
+    return Objects.requireNonNullElse(topic.producerIdCount(), load.producerIdCount());
   }
 
   static JsonNode readTree(String json, String sourceName) {
@@ -73,6 +83,7 @@ public record Scenario(
         topics.stream().map(TopicSpec::name).distinct().count() == topics.size(),
         "topics",
         "names must be unique");
+    EventSchedule schedule = EventSchedule.parse(fields, topics, cluster, duration);
     return new Scenario(
         fields.readString("name", null),
         fields.readString("description", ""),
@@ -82,10 +93,12 @@ public record Scenario(
         fields.readPositiveDuration("window", Duration.ofSeconds(1)),
         fields.readPositiveDuration("drainTimeout", Duration.ofSeconds(60)),
         fields.readDuration("p99Limit", Duration.ZERO),
+        fields.readDuration("stallThreshold", Duration.ZERO),
+        fields.readBoolean("externalQuorumLoss", false) || schedule.injectsQuorumLoss(),
         cluster,
         fields.readObject("load", LoadSpec::parse),
         topics,
         fields.readObject("consumers", entry -> ConsumersSpec.parse(entry, topics, duration)),
-        EventSchedule.parse(fields, topics, cluster, duration));
+        schedule);
   }
 }

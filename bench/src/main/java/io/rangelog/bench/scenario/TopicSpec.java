@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupName the name in the file, which the copies made by {@code count} share
  * @param weight the topic's share of the load, relative to the other topics
+ * @param producerIdCount replaces the count of {@link LoadSpec} for this topic
  */
 public record TopicSpec(
     String name,
@@ -20,6 +21,7 @@ public record TopicSpec(
     boolean autoscale,
     @Nullable Double splitRecordsPerSecond,
     @Nullable Duration retention,
+    @Nullable Integer producerIdCount,
     List<KeySpec> keys,
     int keyBytes,
     ValueFormat valueFormat,
@@ -62,6 +64,10 @@ public record TopicSpec(
         fields.hasField("splitRate") ? fields.readDouble("splitRate", null, 1e-3, 1e9) : null;
     Duration retention =
         fields.hasField("retention") ? fields.readPositiveDuration("retention", null) : null;
+    Integer producerIdCount =
+        fields.hasField("producerIds")
+            ? fields.readInt("producerIds", null, 1, LoadSpec.MAX_PRODUCER_ID_COUNT)
+            : null;
     List<KeySpec> keys =
         fields.readObjects(
             "keys", List.of(new KeySpec.Zipf(1, 1_000_000, 0.99)), TopicSpec::parseKeys);
@@ -91,6 +97,7 @@ public record TopicSpec(
               autoscale,
               splitRate,
               retention,
+              producerIdCount,
               keys,
               keyBytes,
               format,

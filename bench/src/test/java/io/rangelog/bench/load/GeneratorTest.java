@@ -99,6 +99,7 @@ class GeneratorTest {
                 true,
                 null,
                 null,
+                null,
                 List.of(),
                 16,
                 ValueFormat.PARCEL_JSON,
@@ -112,7 +113,8 @@ class GeneratorTest {
   }
 
   private static long[] drawTimes(LoadSpec load) {
-    ArrivalSchedule schedule = new ArrivalSchedule(load, 7 * SECOND_NANOS, new SplittableRandom(1));
+    ArrivalSchedule schedule =
+        new ArrivalSchedule(load, load.threadCount(), 7 * SECOND_NANOS, new SplittableRandom(1));
     return LongStream.generate(schedule::drawNextNanos)
         .takeWhile(time -> time != ArrivalSchedule.END)
         .toArray();

@@ -29,7 +29,7 @@ class BoundaryLatencyTest {
       long first = random.nextLong() & ~mask;
       seals.add(new Seal(i % 2, new HashInterval(first, first | mask), i * 300_000_000L));
     }
-    BoundaryLatency boundary = new BoundaryLatency(2, 2 * SECOND_NANOS, 1 << 30);
+    BoundaryLatency boundary = new BoundaryLatency(2, 2 * SECOND_NANOS, 1 << 30, null);
     BoundaryLatency.Log log = boundary.createLog();
     Histogram expected = LatencySummary.createHistogram();
     long[] scheduledNanos = new long[50];
@@ -57,13 +57,13 @@ class BoundaryLatencyTest {
     }
 
     assertThat(expected.getTotalCount()).isGreaterThan(1000);
-    assertThat(boundary.finishEvaluation()).isEqualTo(LatencySummary.summarizeHistogram(expected));
+    assertThat(boundary.finishEvaluation()).isEqualTo(expected);
     assertThat(boundary.getLateSealCount()).isZero();
   }
 
   @Test
   void countsSealWhoseDeliveriesLeftFullLog() {
-    BoundaryLatency boundary = new BoundaryLatency(1, 0, 0);
+    BoundaryLatency boundary = new BoundaryLatency(1, 0, 0, null);
     BoundaryLatency.Log log = boundary.createLog();
     for (int i = 0; i < 100; i++) {
       log.appendBatch(0, SECOND_NANOS, new long[1000], new int[1000], 1000);

@@ -30,7 +30,11 @@ class ReplayMeterTest {
       if (second == 5 || second == 7) {
         replay.addBatch(endNanos, 10, 2000);
       }
-      timeline.closeWindow(endNanos + 1000, Report.Phase.MEASURED, TopicCounts.ZERO);
+      timeline.addWindow(
+          endNanos + 1000,
+          Report.Phase.MEASURED,
+          TopicCounts.ZERO,
+          List.of(timeline.takeSample(endNanos)));
     }
 
     ReplayMeter.Result result = replay.summarizeReplay();

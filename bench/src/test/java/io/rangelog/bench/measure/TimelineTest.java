@@ -17,7 +17,11 @@ class TimelineTest {
     recorder.recordLatency(2 * SECOND_NANOS, 2 * SECOND_NANOS - 100_000);
 
     Report.Window window =
-        timeline.closeWindow(2 * SECOND_NANOS, Report.Phase.MEASURED, TopicCounts.ZERO);
+        timeline.addWindow(
+            2 * SECOND_NANOS,
+            Report.Phase.MEASURED,
+            TopicCounts.ZERO,
+            List.of(timeline.takeSample(2 * SECOND_NANOS)));
 
     assertThat(window.recordsPerSecond()).isEqualTo(1);
     assertThat(window.acknowledge().maxMillis()).isBetween(1000.0, 1010.0);
@@ -27,8 +31,7 @@ class TimelineTest {
 
   @Test
   void findsHighestSplitCountOfAny120Seconds() {
-    RangeMonitor monitor =
-        new RangeMonitor(List.of(), new RunClock(), new BoundaryLatency(1, 0, 0));
+    RangeMonitor monitor = new RangeMonitor(List.of(), new RunClock(), _ -> {});
     long splitCount = 0;
     for (long second = 1; second <= 400; second++) {
       splitCount += second > 100 && second <= 200 ? 10 : 1;

@@ -30,8 +30,8 @@ class ScenarioTest {
 
   @Test
   void parsesEveryBundledScenario() throws IOException {
-    try (Stream<Path> listing = Files.list(Path.of("..", "scenarios"))) {
-      List<Path> files = listing.toList();
+    try (Stream<Path> listing = Files.walk(Path.of("..", "scenarios"))) {
+      List<Path> files = listing.filter(Files::isRegularFile).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         Scenario scenario = Scenario.parse(Files.readString(file), file.toString());

@@ -1,0 +1,26 @@
+package io.rangelog.bench.run;
+
+import io.rangelog.bench.check.Violations;
+import io.rangelog.bench.consume.ConsumerPool;
+import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.measure.StallMeter;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one generator process adds to the report, besides its windows.
+ *
+ * @param classCounts in the scenario's order of consumer classes
+ */
+record GeneratorResult(
+    Report.Generator summary,
+    long sentBytes,
+    long loadEndNanos,
+    int cursorMaxBytes,
+    long skippedCheckCount,
+    Histogram boundaryMicros,
+    long lateSealCount,
+    StallMeter.@Nullable Sample stalls,
+    List<ConsumerPool.ClassCounts> classCounts,
+    Violations.Snapshot violations) {}
