@@ -6,10 +6,6 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
-import io.rangelog.broker.policy.ClusterView;
-import io.rangelog.broker.policy.LayoutPolicy;
-import io.rangelog.broker.policy.PlacementConfig;
-import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -20,10 +16,10 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,10 +31,12 @@ final class AdminRequests {
 
   private final Services services;
   private final TopicDescriber describer;
-  private final Set<String> pendingCreateNames = new HashSet<>();
+  private final InitialPlacement placement;
+  private final Map<String, Change.CreateTopic> pendingCreations = new HashMap<>();
 
   AdminRequests(Services services, Planner planner) {
     this.services = services;
+    this.placement = new InitialPlacement(services);
     this.describer = new TopicDescriber(planner);
   }
 
@@ -97,7 +95,7 @@ final class AdminRequests {
     }
     int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
     // A retry must not be refused because of its original's reservation. Only one of them applies.
-    if (!pendingCreateNames.contains(request.getTopicName())
+    if (!pendingCreations.containsKey(request.getTopicName())
         && refuseIfOverBudget(rangeCount, responder)) {
       return;
     }
@@ -114,7 +112,7 @@ final class AdminRequests {
                         services.config().scaling().defaultSplitRecordsPerSecond())
                     .setAutoscale(true)
                     .mergeFrom(request.getCreateTopic().getSettings()));
-    addInitialStreams(change);
+    change.addAllStreams(placement.planStreams(topicId, rangeCount, pendingCreations.values()));
     ControlResponse unavailable =
         createFailure(StatusCode.UNAVAILABLE, "too few brokers are available to host the topic");
     if (change.getStreamsCount() == 0) {
@@ -123,14 +121,14 @@ final class AdminRequests {
     }
     int shard = services.metadata().getShard();
     services.rangeBudget().reserveRanges(shard, rangeCount);
-    pendingCreateNames.add(request.getTopicName());
+    pendingCreations.put(request.getTopicName(), change.build());
     services
         .proposer()
         .propose(
             Change.newBuilder().setCreateTopic(change),
             () -> {
               services.rangeBudget().reserveRanges(shard, -rangeCount);
-              pendingCreateNames.remove(request.getTopicName());
+              pendingCreations.remove(request.getTopicName());
               responder.accept(findCreateOutcome(request, topicId).orElse(unavailable));
             });
   }
@@ -143,25 +141,6 @@ final class AdminRequests {
     responder.accept(
         createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount)));
     return true;
-  }
-
-  private void addInitialStreams(Change.CreateTopic.Builder change) {
-    ClusterView cluster = services.brokers().getView();
-    PlacementConfig placement = services.config().placement();
-    ReplicaSelector selector = services.brokers().createSelector();
-    int leaderCount = LayoutPolicy.getMinLeaderCount(placement, change.getRangeCount());
-    // A dead broker is selected only if too few are alive.
-    List<Integer> fallbackIds = services.brokers().findLastFailedBrokerId().stream().toList();
-    for (int leaderId :
-        cluster.selectLeaders(leaderCount, List.of(), services.loop().getRandom())) {
-      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), fallbackIds, List.of());
-      // Dead brokers may never return with their disks, and only a majority can close a stream.
-      if (brokerIds.stream().filter(cluster::isAlive).count() <= brokerIds.size() / 2) {
-        continue;
-      }
-      selector.addMemberships(brokerIds, 1);
-      change.addStreams(services.brokers().createMembers(brokerIds));
-    }
   }
 
   private Optional<ControlResponse> findCreateOutcome(ControlRequest request, long topicId) {

@@ -178,8 +178,15 @@ final class BrokerDirectory {
 
   /** Returns a selector that knows where the topic's open streams are. */
   ReplicaSelector createSelector(Topic topic) {
-    ReplicaSelector selector = createSelector();
+    ReplicaSelector selector = createSelector(topic.getTopicId());
     topic.getOpenStreams().forEach(stream -> selector.addMemberships(stream.getBrokerIds(), 1));
+    return selector;
+  }
+
+  /** Returns a selector for a topic without streams. */
+  ReplicaSelector createSelector(long topicId) {
+    ReplicaSelector selector = new ReplicaSelector(getView(), config.placement(), loop.getRandom());
+    selector.preferFollowersOfTopic(topicId);
     return selector;
   }
 

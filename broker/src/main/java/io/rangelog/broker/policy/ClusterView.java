@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -116,6 +117,27 @@ public final class ClusterView {
     return candidates.stream()
         .limit(2L * count)
         .sorted(Comparator.comparingDouble(this::getCost))
+        .limit(count)
+        .toList();
+  }
+
+  /**
+   * Returns up to {@code count} leaders for a new topic: those that lead the fewest streams of the
+   * shard. Ties go to the least loaded of the next {@code 2 * count} candidates after an index that
+   * differs between shards.
+   */
+  public List<Integer> selectInitialLeaders(
+      int count, Map<Integer, Integer> shardStreamCounts, int shard) {
+    List<Integer> candidates = new ArrayList<>(leaderCandidateIds);
+    // Reversed bits spread any count of shards evenly over the candidates.
+    long startIndex = (Integer.toUnsignedLong(Integer.reverse(shard)) * candidates.size()) >>> 32;
+    Collections.rotate(candidates, (int) -startIndex);
+    Comparator<Integer> byStreamCount =
+        Comparator.comparingInt(id -> shardStreamCounts.getOrDefault(id, 0));
+    return candidates.stream()
+        .sorted(byStreamCount)
+        .limit(2L * count)
+        .sorted(byStreamCount.thenComparingDouble(this::getCost))
         .limit(count)
         .toList();
   }

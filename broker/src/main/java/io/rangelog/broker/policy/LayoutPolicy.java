@@ -12,7 +12,9 @@ import java.util.random.RandomGenerator;
  * Decides which broker leads which ranges of a topic. The target layout gives each leader exactly
  * one run of equal load and keeps the present leaders in their hash order. A plan is the difference
  * to that layout, so it mostly shifts the boundaries between runs, and churn cannot accumulate
- * fragments. Input ranges are in hash order; the layout skips any gaps between them.
+ * fragments. But one more or one fewer leader shifts every boundary, so a topic with many leaders
+ * uses {@link ExcessShedder} until its runs reach a limit. Input ranges are in hash order; the
+ * layout skips any gaps between them.
  */
 public final class LayoutPolicy {
   /** The hysteresis: a topic gives up leaders only below this fraction of the load per leader. */
@@ -20,6 +22,14 @@ public final class LayoutPolicy {
 
   /** Differences below this fraction of the load per leader are noise. */
   private static final double NOISE_FRACTION = 0.1;
+
+  /** Up to this many leaders, the target layout costs so few handoffs that it is always kept. */
+  private static final int MAX_COMPACT_LEADER_COUNT = 12;
+
+  /** Bounds the cursor. The lower bound of a quiet topic moves the compaction out of the peak. */
+  private static final int MAX_RUNS_PER_LEADER = 4;
+
+  private static final int MAX_QUIET_RUNS_PER_LEADER = 2;
 
   /** One leader's run in the target layout. */
   private record Slot(Move.Target target, double weight) {}
@@ -44,8 +54,7 @@ public final class LayoutPolicy {
   }
 
   /**
-   * Plans the moves to the target layout if the topic has too few or too many leaders, a leader has
-   * several runs, or the load is uneven.
+   * Plans moves if the topic has too few or too many leaders, too many runs, or uneven load.
    *
    * @param mayShrink false while the load estimates are too young to prove that a topic is quiet
    */
@@ -64,11 +73,22 @@ public final class LayoutPolicy {
     int[] slotSizes = divideEvenly(weights, slotCount);
     int[] runSizes = runs.stream().mapToInt(List::size).toArray();
     double[] runWeights = sumGroups(weights, runSizes);
-    if (runs.size() == slotCount
-        && leaderIds.size() == slotCount
-        && !isWorthRebalancing(runWeights, sumGroups(weights, slotSizes))) {
+    double[] targetWeights = sumGroups(weights, slotSizes);
+    boolean isBalanced =
+        leaderIds.size() == slotCount
+            && !isWorthRebalancing(sumByLeader(runs, runWeights), targetWeights);
+    if (isBalanced && runs.size() <= getMaxRunCount(ranges, slotCount)) {
       return Plan.EMPTY;
     }
+    if (!isBalanced && slotCount > MAX_COMPACT_LEADER_COUNT && leaderIds.size() <= slotCount) {
+      ExcessShedder shedder =
+          new ExcessShedder(ranges, weights, addedIds, config.imbalanceTolerance() / 2);
+      if (shedder.countRuns() <= getMaxRunCount(ranges, slotCount)
+          && !isWorthRebalancing(shedder.getLeaderWeights(), targetWeights)) {
+        return Plan.ofMoves(shedder.getMoves());
+      }
+    }
+
     List<Move.Target> targets = orderTargets(runs, runWeights, slotCount, addedIds);
     List<Move> moves = new ArrayList<>();
     int rangeIndex = 0;
@@ -132,6 +152,24 @@ public final class LayoutPolicy {
       }
     }
     return runs;
+  }
+
+  /** Returns the run count above which the topic is moved to the target layout. */
+  private int getMaxRunCount(List<RangeLoad> ranges, int leaderCount) {
+    if (leaderCount <= MAX_COMPACT_LEADER_COUNT) {
+      return leaderCount;
+    }
+    double peakRate = ranges.stream().mapToDouble(RangeLoad::peakRecordsPerSecond).sum();
+    boolean isQuiet = peakRate < leaderCount * config.recordsPerSecondPerLeader() * SHRINK_FRACTION;
+    return leaderCount * (isQuiet ? MAX_QUIET_RUNS_PER_LEADER : MAX_RUNS_PER_LEADER);
+  }
+
+  private static double[] sumByLeader(List<List<RangeLoad>> runs, double[] runWeights) {
+    Map<Integer, Double> weightsByLeader = new LinkedHashMap<>();
+    for (int i = 0; i < runs.size(); i++) {
+      weightsByLeader.merge(runs.get(i).getFirst().leaderId(), runWeights[i], Double::sum);
+    }
+    return weightsByLeader.values().stream().mapToDouble(Double::doubleValue).toArray();
   }
 
   private double getLedRate(int brokerId) {

@@ -5,9 +5,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -18,17 +20,30 @@ import java.util.stream.Stream;
  * rack. So it has few replica sets, and different leaders use different followers.
  */
 public final class ReplicaSelector {
+  /** Another choice wins only with at least two memberships fewer than the preferred one. */
+  private static final double PREFERRED_CHOICE_BONUS = 1.5;
+
   private final ClusterView cluster;
   private final RandomGenerator random;
   private final boolean independent;
   private final int choiceCount;
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
+  private OptionalLong topicId = OptionalLong.empty();
 
   public ReplicaSelector(ClusterView cluster, PlacementConfig config, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
     this.independent = config.followerChoiceCount() == PlacementConfig.INDEPENDENT_CHOICE;
     this.choiceCount = independent ? 1 : config.followerChoiceCount();
+  }
+
+  /**
+   * Makes all leaders prefer the same one of their choices, which {@code newTopicId} selects. With
+   * equal racks, each broker then follows exactly two leaders; the least used choice would leave it
+   * with one to three.
+   */
+  public void preferFollowersOfTopic(long newTopicId) {
+    topicId = OptionalLong.of(newTopicId);
   }
 
   /** Adds {@code delta} to the number of the topic's streams that each broker replicates. */
@@ -68,12 +83,21 @@ public final class ReplicaSelector {
     if (preferred.isPresent()) {
       return preferred;
     }
-    return racks.stream()
-        .limit(choiceCount)
-        .flatMap(rack -> getChoices(selectedIds.getFirst(), rack, isAvailable))
+    Map<Integer, Double> scoresById = new LinkedHashMap<>();
+    for (String rack : racks.subList(0, Math.min(choiceCount, racks.size()))) {
+      List<Integer> choices = getChoices(selectedIds.getFirst(), rack, isAvailable).toList();
+      choices.forEach(id -> scoresById.put(id, (double) membershipCounts.getOrDefault(id, 0)));
+      if (topicId.isPresent()) {
+        int index = Math.floorMod(topicId.getAsLong() >>> (8 * selectedIds.size()), choices.size());
+        scoresById.merge(choices.get(index), -PREFERRED_CHOICE_BONUS, Double::sum);
+      }
+    }
+    return scoresById.entrySet().stream()
         .min(
-            Comparator.<Integer>comparingInt(id -> membershipCounts.getOrDefault(id, 0))
-                .thenComparingLong(id -> cluster.getLoad(id).replicatedBytesPerSecond()));
+            Map.Entry.<Integer, Double>comparingByValue()
+                .thenComparingLong(
+                    entry -> cluster.getLoad(entry.getKey()).replicatedBytesPerSecond()))
+        .map(Map.Entry::getKey);
   }
 
   /** Returns the racks with the fewest selected brokers, in cyclic order after the leader's. */

@@ -1,0 +1,217 @@
+package io.rangelog.broker.policy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Balances a topic's leaders by moving only the load above their share. The handoffs are
+ * proportional to the change, not to the leader count, but each may add a run. An instance plans
+ * once.
+ */
+final class ExcessShedder {
+  /** Bounds the search. A leader that joins or fails takes fewer than ten transfers. */
+  private static final int MAX_TRANSFERS_PER_LEADER = 4;
+
+  private static final class Leader {
+    /** The stream that receives ranges for this leader. */
+    final Move.Target target;
+
+    double weight;
+    boolean exhausted;
+
+    Leader(Move.Target target) {
+      this.target = target;
+    }
+  }
+
+  /** The ranges at indexes [startIndex, endIndex), and the stream that is planned to hold them. */
+  private record Piece(int startIndex, int endIndex, Leader leader, Move.Target target) {}
+
+  private final List<RangeLoad> ranges;
+  private final double[] cumulativeWeights;
+  private final List<Leader> leaders = new ArrayList<>();
+  private final List<Piece> pieces = new ArrayList<>();
+  private final double shareWeight;
+  private final double minWeight;
+  private final double maxWeight;
+
+  /**
+   * Plans the transfers.
+   *
+   * @param weights of each of {@code ranges}
+   * @param addedIds new leaders, which receive their share
+   * @param tolerance the fraction by which a leader may stay above or below its share
+   */
+  ExcessShedder(
+      List<RangeLoad> ranges, double[] weights, List<Integer> addedIds, double tolerance) {
+    this.ranges = ranges;
+    cumulativeWeights = new double[weights.length + 1];
+    for (int index = 0; index < weights.length; index++) {
+      cumulativeWeights[index + 1] = cumulativeWeights[index] + weights[index];
+    }
+    Map<Integer, Leader> leadersById = new LinkedHashMap<>();
+    int startIndex = 0;
+    for (List<RangeLoad> run : LayoutPolicy.groupRuns(ranges)) {
+      Move.Target stream = new Move.ToStream(run.getFirst().streamId());
+      Leader leader =
+          leadersById.computeIfAbsent(run.getFirst().leaderId(), _ -> new Leader(stream));
+      pieces.add(new Piece(startIndex, startIndex + run.size(), leader, stream));
+      leader.weight += getWeight(pieces.getLast());
+      startIndex += run.size();
+    }
+    leaders.addAll(leadersById.values());
+    addedIds.forEach(id -> leaders.add(new Leader(new Move.ToBrokers(List.of(id)))));
+    shareWeight = cumulativeWeights[weights.length] / leaders.size();
+    minWeight = shareWeight * (1 - tolerance);
+    maxWeight = shareWeight * (1 + tolerance);
+    shedExcess();
+  }
+
+  /** Returns the weight of each leader after the moves. */
+  double[] getLeaderWeights() {
+    return leaders.stream().mapToDouble(leader -> leader.weight).toArray();
+  }
+
+  /** Returns the count of runs after the moves. */
+  int countRuns() {
+    return 1
+        + (int)
+            IntStream.range(1, pieces.size())
+                .filter(index -> !pieces.get(index).target.equals(pieces.get(index - 1).target))
+                .count();
+  }
+
+  List<Move> getMoves() {
+    List<Move> moves = new ArrayList<>();
+    for (Piece piece : pieces) {
+      for (RangeLoad range : ranges.subList(piece.startIndex, piece.endIndex)) {
+        if (!piece.target.equals(new Move.ToStream(range.streamId()))) {
+          Move.appendCoalesced(moves, range.interval(), piece.target);
+        }
+      }
+    }
+    return moves;
+  }
+
+  private void shedExcess() {
+    Comparator<Leader> byWeight = Comparator.comparingDouble(leader -> leader.weight);
+    for (int count = 0; count < MAX_TRANSFERS_PER_LEADER * leaders.size(); count++) {
+      Leader donor = leaders.stream().filter(each -> !each.exhausted).max(byWeight).orElse(null);
+      Leader lightest = Collections.min(leaders, byWeight);
+      if (donor == null || (donor.weight <= maxWeight && lightest.weight >= minWeight)) {
+        return;
+      }
+      List<Integer> pieceIndexes =
+          IntStream.range(0, pieces.size())
+              .filter(index -> pieces.get(index).leader.equals(donor))
+              .boxed()
+              .toList();
+      donor.exhausted =
+          !moveWholePiece(pieceIndexes, lightest) && !movePieceEdge(pieceIndexes, lightest);
+    }
+  }
+
+  /** Moves the lightest piece that fits. That adds no run, and removes one if it joins another. */
+  private boolean moveWholePiece(List<Integer> pieceIndexes, Leader lightest) {
+    Comparator<Integer> byWeight = Comparator.comparingDouble(i -> getWeight(pieces.get(i)));
+    for (int index : pieceIndexes.stream().sorted(byWeight).toList()) {
+      Piece piece = pieces.get(index);
+      for (Piece receiver : listReceivers(index, lightest)) {
+        if (piece.leader.weight - getWeight(piece) >= minWeight
+            && receiver.leader.weight + getWeight(piece) <= maxWeight
+            && transferRanges(index, piece.startIndex, piece.endIndex, receiver)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Cuts the newest stream first: after a recovery, its keys have been delayed already. */
+  private boolean movePieceEdge(List<Integer> pieceIndexes, Leader lightest) {
+    Comparator<Integer> byStreamId =
+        Comparator.comparingLong(index -> ranges.get(pieces.get(index).startIndex).streamId());
+    for (int index : pieceIndexes.stream().sorted(byStreamId.reversed()).toList()) {
+      Piece piece = pieces.get(index);
+      for (Piece receiver : listReceivers(index, lightest)) {
+        double weight = computeTransferWeight(piece.leader, receiver.leader);
+        // A neighbor with little room would cost a handoff and gain almost nothing.
+        if (!receiver.leader.equals(lightest) && weight < (maxWeight - shareWeight) / 2) {
+          continue;
+        }
+        int lowerEndIndex = findCutIndex(piece, cumulativeWeights[piece.startIndex] + weight);
+        int upperStartIndex = findCutIndex(piece, cumulativeWeights[piece.endIndex] - weight);
+        if ((receiver.startIndex != piece.endIndex
+                && transferRanges(index, piece.startIndex, lowerEndIndex, receiver))
+            || (receiver.endIndex != piece.startIndex
+                && transferRanges(index, upperStartIndex, piece.endIndex, receiver))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the adjacent pieces, then a piece without a position for the lightest leader. */
+  private List<Piece> listReceivers(int pieceIndex, Leader lightest) {
+    List<Piece> receivers = new ArrayList<>();
+    if (pieceIndex > 0) {
+      receivers.add(pieces.get(pieceIndex - 1));
+    }
+    if (pieceIndex + 1 < pieces.size()) {
+      receivers.add(pieces.get(pieceIndex + 1));
+    }
+    receivers.add(new Piece(-1, -1, lightest, lightest.target));
+    return receivers;
+  }
+
+  /** One side may pass its share, or one failed leader's load would reach all leaders. */
+  private double computeTransferWeight(Leader donor, Leader receiver) {
+    boolean isOverloaded = donor.weight > maxWeight;
+    double excessWeight = donor.weight - (isOverloaded ? shareWeight : minWeight);
+    double limitWeight = isOverloaded && receiver.weight >= minWeight ? maxWeight : shareWeight;
+    return Math.min(excessWeight, limitWeight - receiver.weight);
+  }
+
+  /** Returns the range boundary of {@code piece} that is nearest to {@code cumulativeWeight}. */
+  private int findCutIndex(Piece piece, double cumulativeWeight) {
+    int index = piece.startIndex;
+    while (index < piece.endIndex
+        && (cumulativeWeights[index] + cumulativeWeights[index + 1]) / 2 < cumulativeWeight) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Transfers a part of a piece, unless that would not lower the heavier of the two leaders. */
+  private boolean transferRanges(int pieceIndex, int startIndex, int endIndex, Piece receiver) {
+    Piece piece = pieces.get(pieceIndex);
+    Piece moved = new Piece(startIndex, endIndex, receiver.leader, receiver.target);
+    if (startIndex == endIndex
+        || receiver.leader.weight + getWeight(moved) >= piece.leader.weight) {
+      return false;
+    }
+    piece.leader.weight -= getWeight(moved);
+    receiver.leader.weight += getWeight(moved);
+    pieces.remove(pieceIndex);
+    pieces.addAll(
+        pieceIndex,
+        Stream.of(
+                new Piece(piece.startIndex, startIndex, piece.leader, piece.target),
+                moved,
+                new Piece(endIndex, piece.endIndex, piece.leader, piece.target))
+            .filter(part -> part.startIndex < part.endIndex)
+            .toList());
+    return true;
+  }
+
+  private double getWeight(Piece piece) {
+    return cumulativeWeights[piece.endIndex] - cumulativeWeights[piece.startIndex];
+  }
+}

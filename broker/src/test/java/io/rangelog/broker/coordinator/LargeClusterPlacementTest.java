@@ -1,0 +1,145 @@
+package io.rangelog.broker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.proto.CreateTopic;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The handoffs after a change are proportional to the change, and not to the broker count. */
+class LargeClusterPlacementTest {
+  private static final int BROKER_COUNT = 30;
+  private static final int RANGES_PER_BROKER = 64;
+  private static final int RANGE_COUNT = BROKER_COUNT * RANGES_PER_BROKER;
+  private static final double PEAK_RECORDS_PER_SECOND = BROKER_COUNT * 10_000;
+
+  private final FakeCluster cluster = new FakeCluster(BROKER_COUNT);
+
+  @Test
+  void newTopicGivesEveryBrokerOneLeadershipAndThreeReplicas() {
+    Topic topic = createBusyTopic();
+
+    assertThat(topic.getOpenStreams()).extracting(OpenStream::getLeaderId).doesNotHaveDuplicates();
+    assertThat(countByBroker(OpenStream::getBrokerIds)).hasSize(BROKER_COUNT).containsOnly(3L);
+  }
+
+  @Test
+  void burstOfSmallTopicsIsSpreadEvenly() {
+    for (int index = 0; index < 4 * BROKER_COUNT; index++) {
+      CreateTopic.Builder body = CreateTopic.newBuilder().setRangeCount(1);
+      cluster.sendRequest(
+          cluster.createRequest().setTopicName("topic-" + index).setCreateTopic(body), _ -> {});
+    }
+    cluster.runForSeconds(1);
+
+    assertThat(countByBroker(stream -> List.of(stream.getLeaderId())))
+        .hasSize(BROKER_COUNT)
+        .containsOnly(4L);
+  }
+
+  @Test
+  void restartOfOneBrokerLeavesMostLeadersAlone() {
+    Topic topic = createBusyTopic();
+    Map<Long, Integer> initialLeaderIds = getLeaderIdsByRange(topic);
+
+    cluster.brokers.get(7).setAlive(false);
+    cluster.runForSeconds(20);
+    assertThat(countMovedRanges(initialLeaderIds, topic)).isLessThan(2 * RANGES_PER_BROKER);
+    assertBalanced(BROKER_COUNT - 1);
+
+    cluster.brokers.get(7).restart();
+    cluster.runForSeconds(30);
+    assertThat(countMovedRanges(initialLeaderIds, topic)).isLessThan(3 * RANGES_PER_BROKER);
+    assertBalanced(BROKER_COUNT);
+  }
+
+  @Test
+  void rackLossAndReturnEachMoveLittleMoreThanAThird() {
+    Topic topic = createBusyTopic();
+    List<FakeBroker> rack =
+        IntStream.range(0, BROKER_COUNT / 3).mapToObj(i -> cluster.brokers.get(3 * i)).toList();
+
+    Map<Long, Integer> leaderIds = getLeaderIdsByRange(topic);
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(30);
+    assertThat(countMovedRanges(leaderIds, topic)).isLessThan(RANGE_COUNT * 2 / 5);
+    assertBalanced(BROKER_COUNT - rack.size());
+
+    leaderIds = getLeaderIdsByRange(topic);
+    rack.forEach(FakeBroker::restart);
+    cluster.runForSeconds(30);
+    assertThat(countMovedRanges(leaderIds, topic)).isLessThan(RANGE_COUNT * 2 / 5);
+    assertBalanced(BROKER_COUNT);
+  }
+
+  @Test
+  void runsStayBoundedUnderRestartsAndAreCompactedAtLowLoad() {
+    Topic topic = createBusyTopic();
+    for (int cycle = 0; cycle < 40; cycle++) {
+      FakeBroker broker = cluster.brokers.get(cluster.random.nextInt(BROKER_COUNT));
+      broker.setAlive(false);
+      cluster.runForSeconds(5);
+      broker.restart();
+      cluster.runForSeconds(10);
+      assertThat(topic.getActiveRuns()).hasSizeLessThanOrEqualTo(4 * BROKER_COUNT);
+    }
+    cluster.setUniformTraffic(PEAK_RECORDS_PER_SECOND / 10);
+    cluster.runForSeconds(60);
+
+    assertThat(topic.getActiveRuns()).hasSizeLessThanOrEqualTo(2 * BROKER_COUNT);
+  }
+
+  private Topic createBusyTopic() {
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME,
+        RANGE_COUNT,
+        TopicSettings.newBuilder().setSplitRecordsPerSecond(PEAK_RECORDS_PER_SECOND));
+    cluster.setUniformTraffic(PEAK_RECORDS_PER_SECOND);
+    cluster.runForSeconds(15);
+    return cluster.getTopic();
+  }
+
+  private Collection<Long> countByBroker(Function<OpenStream, List<Integer>> getBrokerIds) {
+    return cluster.getMetadata().getTopics().stream()
+        .flatMap(topic -> topic.getOpenStreams().stream())
+        .flatMap(stream -> getBrokerIds.apply(stream).stream())
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+        .values();
+  }
+
+  private static Map<Long, Integer> getLeaderIdsByRange(Topic topic) {
+    return topic.getRanges().stream()
+        .map(range -> range.interval().first())
+        .collect(Collectors.toMap(first -> first, first -> topic.getOwner(first).getLeaderId()));
+  }
+
+  private static long countMovedRanges(Map<Long, Integer> earlierLeaderIds, Topic topic) {
+    return earlierLeaderIds.entrySet().stream()
+        .filter(entry -> topic.getOwner(entry.getKey()).getLeaderId() != entry.getValue())
+        .count();
+  }
+
+  private void assertBalanced(int expectedLeaderCount) {
+    Topic topic = cluster.getTopic();
+    Map<Integer, Double> fractionsByLeader = new HashMap<>();
+    for (Range range : topic.getRanges()) {
+      fractionsByLeader.merge(
+          topic.getOwner(range.interval().first()).getLeaderId(),
+          FakeCluster.getWidthFraction(range.interval()),
+          Double::sum);
+    }
+    assertThat(fractionsByLeader.values())
+        .hasSize(expectedLeaderCount)
+        .allMatch(fraction -> fraction < 1.3 / expectedLeaderCount);
+  }
+}
