@@ -12,6 +12,7 @@ import io.rangelog.bench.scenario.ConsumerClass;
 import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.ScenarioOverrides;
+import io.rangelog.client.ClientConfig;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
@@ -32,7 +33,8 @@ public final class BenchRunner {
   /**
    * Runs a scenario file and returns true if no promise was broken.
    *
-   * @param bootstrap the addresses of a running cluster, or null to start a local one
+   * @param bootstrap the addresses and credentials of a running cluster, or null to start a local
+   *     one
    * @param group null for a run in one process. Only generator 0 writes a report.
    * @param reportFile receives the JSON report, or null to print it to {@code out}
    * @param progress receives live progress and violations
@@ -41,7 +43,7 @@ public final class BenchRunner {
   public static boolean runScenario(
       Path scenarioFile,
       ScenarioOverrides overrides,
-      @Nullable String bootstrap,
+      ClientConfig.@Nullable Builder bootstrap,
       @Nullable GroupOptions group,
       @Nullable Path reportFile,
       PrintStream out,
@@ -98,7 +100,7 @@ public final class BenchRunner {
   private static Report runOnExistingCluster(
       Scenario scenario,
       JsonNode json,
-      String bootstrap,
+      ClientConfig.Builder bootstrap,
       @Nullable GroupOptions options,
       ProgressPrinter progress)
       throws IOException, InterruptedException {
@@ -129,7 +131,7 @@ public final class BenchRunner {
   private static long runAsMember(
       Scenario scenario,
       JsonNode json,
-      String bootstrap,
+      ClientConfig.Builder bootstrap,
       GroupOptions options,
       ProgressPrinter progress)
       throws IOException, InterruptedException {

@@ -4,9 +4,11 @@ import io.rangelog.bench.BenchRunner;
 import io.rangelog.bench.measure.IterationRate;
 import io.rangelog.bench.plot.ReportPlot;
 import io.rangelog.cli.common.ClientOptions;
+import io.rangelog.cli.common.ClientSecurityOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.ScenarioOptions;
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,13 +41,17 @@ final class BenchCommand {
               names = "--bootstrap",
               paramLabel = "HOST:PORT[,...]",
               description = "Use this cluster instead of starting a local one.")
-          @Nullable String bootstrap)
+          @Nullable String bootstrap,
+      @Mixin ClientSecurityOptions securityOptions)
       throws IOException, InterruptedException {
     requirePromisesKept(
         BenchRunner.runScenario(
             scenarioFile,
             options.getOverrides(),
-            bootstrap,
+            bootstrap == null
+                ? null
+                : ClientConfig.createBuilder(bootstrap)
+                    .setSecurity(securityOptions.createSecurity()),
             workerOptions.getGroupOptions(),
             reportFile,
             streams.createOutputPrinter(),

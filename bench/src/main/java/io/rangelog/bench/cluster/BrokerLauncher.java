@@ -71,6 +71,8 @@ public final class BrokerLauncher {
     Properties properties = new Properties();
     // A free port cannot collide with the base port of another cluster.
     properties.setProperty("http-listen", LoopbackAddresses.HOST + ":0");
+    Path clusterDirectory = file.resolveSibling("..").normalize();
+    properties.putAll(new LocalCredentials(clusterDirectory).getBrokerProperties());
     properties.putAll(cluster.settings().brokerProperties());
     properties.setProperty("id", Integer.toString(brokerId));
     properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());

@@ -77,6 +77,22 @@ public final class LocalCluster implements AutoCloseable {
     return definition.settings();
   }
 
+  public LocalCredentials getCredentials() {
+    return new LocalCredentials(directory);
+  }
+
+  /** Makes all brokers require TLS and tokens from now on, unless they already do. */
+  public synchronized void enableSecurity() throws IOException, InterruptedException {
+    if (getCredentials().exists()) {
+      return;
+    }
+    if (!listRunningBrokerIds().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster in " + directory + " runs without TLS: stop it before securing it");
+    }
+    getCredentials().createFiles();
+  }
+
   /** Applies to the brokers that this object starts from now on. */
   public void setAddressTranslator(AddressTranslator newTranslator) {
     translator = newTranslator;
@@ -120,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
         BASE_READY_TIMEOUT.plus(READY_TIMEOUT_PER_BROKER.multipliedBy(brokers.size()));
     long startNanos = System.nanoTime();
     List<Integer> runningBrokerIds = listRunningBrokerIds();
-    try (ReadinessProbe probe = new ReadinessProbe()) {
+    try (ReadinessProbe probe = new ReadinessProbe(getCredentials().readClientSecurity())) {
       for (int brokerId : runningBrokerIds) {
         LocalBroker broker = brokers.get(brokerId);
         while (true) {

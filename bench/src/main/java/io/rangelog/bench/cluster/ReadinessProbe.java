@@ -1,5 +1,6 @@
 package io.rangelog.bench.cluster;
 
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -12,7 +13,9 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.TlsContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,18 +28,29 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadinessProbe implements AutoCloseable {
   private static final long RESPONSE_TIMEOUT_SECONDS = 2;
-  private static final Hello HELLO =
-      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
   private static final ControlRequest REQUEST =
       ControlRequest.newBuilder()
           .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
           .build();
 
-  private final NettyRuntime runtime =
-      new NettyRuntime(
-          "readiness",
-          error -> LoggerFactory.getLogger(ReadinessProbe.class).error("Probe failed", error));
-  private final EventLoop loop = runtime.createLoop("probe");
+  private final Hello hello;
+  private final NettyRuntime runtime;
+  private final EventLoop loop;
+
+  ReadinessProbe(ClientSecurity security) {
+    hello =
+        Hello.newBuilder()
+            .setKind(ConnectionKind.CLIENT_CONTROL)
+            .setToken(security.token())
+            .build();
+    runtime =
+        new NettyRuntime(
+            "readiness",
+            error -> LoggerFactory.getLogger(ReadinessProbe.class).error("Probe failed", error),
+            security.tls() ? TlsContext.createForClient(security.caFile()) : null,
+            ClientLimits.createDefault());
+    loop = runtime.createLoop("probe");
+  }
 
   /** Returns why the broker at {@code address} is not ready, or nothing if it is. */
   Optional<String> findProblem(String address, List<Integer> expectedBrokerIds) {
@@ -86,7 +100,7 @@ final class ReadinessProbe implements AutoCloseable {
         };
     loop.execute(
         () -> {
-          Connection connection = runtime.getNetwork().connect(loop, address, HELLO, handler);
+          Connection connection = runtime.getNetwork().connect(loop, address, hello, handler);
           connection.send(FrameType.CONTROL_REQUEST, REQUEST);
           var _ = response.thenRunAsync(connection::close, loop::execute);
         });

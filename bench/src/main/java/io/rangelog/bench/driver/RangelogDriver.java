@@ -26,9 +26,8 @@ public final class RangelogDriver implements Driver {
 
   /** Creates the clients. {@code topicSuffix} keeps runs on a shared cluster apart. */
   public RangelogDriver(
-      String bootstrap, Scenario scenario, GeneratorShare share, String topicSuffix) {
-    ClientConfig config =
-        ClientConfig.createBuilder(bootstrap).setSendTimeout(scenario.load().sendTimeout()).build();
+      ClientConfig.Builder bootstrap, Scenario scenario, GeneratorShare share, String topicSuffix) {
+    ClientConfig config = bootstrap.setSendTimeout(scenario.load().sendTimeout()).build();
     this.topicSuffix = topicSuffix;
     consumerOptions =
         ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());

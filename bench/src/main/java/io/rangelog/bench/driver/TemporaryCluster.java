@@ -8,6 +8,8 @@ import io.rangelog.bench.cluster.TemporaryDirectories;
 import io.rangelog.bench.proxy.FaultProxy;
 import io.rangelog.bench.scenario.ClusterSpec;
 import io.rangelog.bench.scenario.EventSchedule;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
@@ -27,9 +29,15 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
   private final FaultProxy proxy = new FaultProxy();
+  private volatile ClientSecurity security = ClientSecurity.PLAINTEXT;
   private boolean isClosed;
 
   public TemporaryCluster(ClusterSpec spec, EventSchedule schedule) throws IOException {
+    if (spec.secure() && schedule.needsProxy()) {
+      throw new IllegalArgumentException(
+          "cluster.secure cannot run with network faults or seal-step triggers, whose proxy reads"
+              + " the frames");
+    }
     this.spec = spec;
     Map<String, String> properties = new TreeMap<>(spec.brokerProperties());
     if (schedule.changesFsyncDelay()) {
@@ -50,14 +58,18 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
     }
   }
 
-  /** Starts the initial brokers, and returns their addresses when they serve. */
-  public String startBrokers() throws IOException, InterruptedException {
+  /** Starts the initial brokers, and returns how to connect to them when they serve. */
+  public ClientConfig.Builder startBrokers() throws IOException, InterruptedException {
     synchronized (this) {
       requireOpen();
+      if (spec.secure()) {
+        cluster.enableSecurity();
+        security = cluster.getCredentials().readClientSecurity();
+      }
       cluster.startBrokers(spec.brokerCount());
     }
     cluster.waitUntilReady();
-    return cluster.getBootstrap();
+    return createClientConfig();
   }
 
   @Override
@@ -97,7 +109,7 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
 
   @Override
   public Map<Integer, Integer> getCoordinatorsByShard() {
-    try (RangelogClient client = RangelogClient.connect(cluster.getBootstrap())) {
+    try (RangelogClient client = RangelogClient.connect(createClientConfig().build())) {
       return client.getAdmin().getClusterStatus().getShardsList().stream()
           .filter(ClusterStatus.Shard::hasCoordinatorBrokerId)
           .collect(
@@ -179,6 +191,10 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
     cluster.close();
     proxy.close();
     TemporaryDirectories.deleteDirectory(directory);
+  }
+
+  private ClientConfig.Builder createClientConfig() {
+    return ClientConfig.createBuilder(cluster.getBootstrap()).setSecurity(security);
   }
 
   // A broker started after a shutdown hook's close would outlive the JVM.

@@ -1,6 +1,5 @@
 package io.rangelog.bench.load;
 
-import java.util.stream.IntStream;
 import io.rangelog.bench.check.TopicLedger;
 import io.rangelog.bench.check.Violations;
 import io.rangelog.bench.driver.Driver;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The threads that send a scenario's records. */

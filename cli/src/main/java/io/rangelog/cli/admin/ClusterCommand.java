@@ -2,6 +2,7 @@ package io.rangelog.cli.admin;
 
 import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.bench.cluster.LocalCredentials;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
@@ -49,6 +50,16 @@ public final class ClusterCommand {
     }
     streams.error().println("The cluster is ready. Brokers: " + cluster.getBrokers().size());
     writeHttpUrls(cluster, options.getDirectory());
+    LocalCredentials credentials = cluster.getCredentials();
+    if (credentials.exists()) {
+      streams
+          .error()
+          .println(
+              "Clients need: RANGELOG_TLS_CA="
+                  + credentials.getCertificateFile()
+                  + " RANGELOG_TOKEN_FILE="
+                  + credentials.getAdminTokenFile());
+    }
     streams.printLine(cluster.getBootstrap());
   }
 
@@ -83,7 +94,7 @@ public final class ClusterCommand {
       @Option(
               names = "--dir",
               paramLabel = "DIR",
-              description = "Take the bootstrap addresses from a local cluster's directory.")
+              description = "Take the addresses and credentials from a local cluster's directory.")
           @Nullable Path directory,
       @Option(
               names = "--traffic",
@@ -91,16 +102,22 @@ public final class ClusterCommand {
           boolean includesTraffic,
       @Mixin ClientOptions clientOptions)
       throws IOException {
-    ClientConfig.Builder config =
-        directory == null
-            ? clientOptions.createConfigBuilder()
-            : clientOptions.createConfigBuilder(LocalCluster.open(directory).getBootstrap());
-    try (RangelogClient client = RangelogClient.connect(config.build())) {
+    ClientConfig config =
+        (directory == null
+                ? clientOptions.createConfigBuilder()
+                : clientOptions
+                    .createConfigBuilder(LocalCluster.open(directory).getBootstrap())
+                    .setSecurity(new LocalCredentials(directory).readClientSecurity()))
+            .build();
+    try (RangelogClient client = RangelogClient.connect(config)) {
       ClusterStatus status = client.getAdmin().getClusterStatus();
       ObjectNode description = Reports.describeCluster(status);
       if (includesTraffic) {
         TrafficReport.addTraffic(
-            description, status, address -> clientOptions.createConfigBuilder(address).build());
+            description,
+            status,
+            address ->
+                clientOptions.createConfigBuilder(address).setSecurity(config.security()).build());
       }
       report.printReport(description, streams);
     }

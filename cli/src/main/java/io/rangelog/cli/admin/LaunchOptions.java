@@ -61,20 +61,30 @@ final class LaunchOptions {
       description = "A property for the brokers' configuration files. Repeatable.")
   private @Nullable Map<String, String> brokerProperties;
 
-  LocalCluster openCluster() throws IOException {
+  @Option(
+      names = "--secure",
+      description = "Create a certificate and a token in DIR/security, and require TLS and tokens.")
+  private boolean secure;
+
+  LocalCluster openCluster() throws IOException, InterruptedException {
     LocalClusterSettings previous =
         LocalCluster.containsCluster(directory)
             ? LocalCluster.open(directory).getSettings()
             : LocalClusterSettings.createDefault();
-    return LocalCluster.open(
-        directory,
-        new LocalClusterSettings(
-            requireNonNullElse(rackCount, previous.rackCount()),
-            requireNonNullElse(basePort, previous.basePort()),
-            requireNonNullElse(fsyncDelay, previous.fsyncDelay()),
-            requireNonNullElse(coresPerBroker, previous.coresPerBroker()),
-            requireNonNullElse(jvmOptions, previous.jvmOptions()),
-            requireNonNullElse(brokerProperties, previous.brokerProperties())));
+    LocalCluster cluster =
+        LocalCluster.open(
+            directory,
+            new LocalClusterSettings(
+                requireNonNullElse(rackCount, previous.rackCount()),
+                requireNonNullElse(basePort, previous.basePort()),
+                requireNonNullElse(fsyncDelay, previous.fsyncDelay()),
+                requireNonNullElse(coresPerBroker, previous.coresPerBroker()),
+                requireNonNullElse(jvmOptions, previous.jvmOptions()),
+                requireNonNullElse(brokerProperties, previous.brokerProperties())));
+    if (secure) {
+      cluster.enableSecurity();
+    }
+    return cluster;
   }
 
   Path getDirectory() {

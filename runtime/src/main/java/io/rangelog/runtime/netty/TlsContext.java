@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.rangelog.runtime.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -112,10 +113,12 @@ public final class TlsContext {
   /** Returns the most specific message: BoringSSL's own says only that the handshake failed. */
   static String describeError(Throwable error) {
     Throwable cause = error;
+    boolean isUntrusted = false;
     while (cause.getCause() != null) {
       cause = cause.getCause();
+      isUntrusted |= cause instanceof CertificateException;
     }
-    return String.valueOf(cause.getMessage());
+    return (isUntrusted ? "the certificate is not trusted: " : "") + cause.getMessage();
   }
 
   private void runHandshakeInMemory(HostAndPort address) {

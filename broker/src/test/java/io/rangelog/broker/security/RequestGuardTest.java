@@ -1,0 +1,123 @@
+package io.rangelog.broker.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlRequest.BodyCase;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.simulated.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestGuardTest {
+  private static final long PARCELS_ID = 7;
+  private static final long ORDERS_ID = 8;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final TopicNames names =
+      new TopicNames(scheduler.createProcess("broker").createLoop("control"), this::describeTopic);
+  private final PendingBytes pendingBytes = new PendingBytes();
+  private final List<Consumer<ControlResponse>> forwardedResponders = new ArrayList<>();
+  private final List<ControlResponse> responses = new ArrayList<>();
+  private boolean metadataAvailable = true;
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE_TOPIC, ADMIN",
+    "ALTER_TOPIC, ADMIN",
+    "DELETE_TOPIC, ADMIN",
+    "FORCE_OPERATIONS, ADMIN",
+    "LOCATE, CONSUME",
+    "GET_ROUTES, PRODUCE CONSUME ADMIN",
+    "DESCRIBE_TOPIC, PRODUCE CONSUME ADMIN",
+    "LIST_SEALS, PRODUCE CONSUME ADMIN",
+    "BODY_NOT_SET, none",
+  })
+  void forwardsOnlyWithTheRightOnTheTarget(BodyCase body, String allowedRights) {
+    for (Right right : Right.values()) {
+      Grant grant = new Grant("app", Map.of(right, List.of("parcels")), true);
+      boolean expected = allowedRights.contains(right.name());
+      assertThat(isForwarded(grant, createRequest(body).setTopicName("parcels")))
+          .isEqualTo(expected);
+      assertThat(isForwarded(grant, createRequest(body).setTopicId(PARCELS_ID)))
+          .isEqualTo(expected);
+      assertThat(isForwarded(grant, createRequest(body).setTopicName("orders"))).isFalse();
+      assertThat(isForwarded(grant, createRequest(body).setTopicId(ORDERS_ID))).isFalse();
+      assertThat(isForwarded(grant, createRequest(body).setShard(0))).isFalse();
+    }
+    assertThat(responses)
+        .allMatch(response -> response.getFailure().getCode() == StatusCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void doesNotForwardWhileTheNameIsUnknown() {
+    metadataAvailable = false;
+    Grant grant = new Grant("app", Map.of(Right.ADMIN, List.of("parcels")), false);
+    assertThat(isForwarded(grant, createRequest(BodyCase.DELETE_TOPIC).setTopicId(PARCELS_ID)))
+        .isFalse();
+    assertThat(responses.getLast().getFailure().getCode()).isEqualTo(StatusCode.UNAVAILABLE);
+  }
+
+  @Test
+  void fetchesTheNameOfANewStreamAndKeepsItWithoutMetadata() {
+    metadataAvailable = false;
+    names.addStream(100, PARCELS_ID);
+    scheduler.runFor(1_000_000_000);
+    metadataAvailable = true;
+    scheduler.runFor(1_000_000_000);
+    metadataAvailable = false;
+
+    names.addStream(101, PARCELS_ID);
+    names.removeStream(100);
+    assertThat(names.findNameOfStream(101)).isEqualTo("parcels");
+    assertThat(names.findNameOfStream(100)).isNull();
+  }
+
+  @Test
+  void boundsThePendingRequestsOfOneTokenName() {
+    Grant grant = new Grant("app", Map.of(), false);
+    ControlRequest.Builder request = createRequest(BodyCase.LIST_TOPICS).setShard(0);
+    for (int i = 0; i < 20_000; i++) {
+      isForwarded(grant, request);
+    }
+    assertThat(forwardedResponders).hasSizeBetween(16_000, 16_384);
+    assertThat(responses.getLast().getFailure().getMessage()).contains("'app'", "pending requests");
+    assertThat(isForwarded(new Grant("other", Map.of(), false), request)).isTrue();
+
+    forwardedResponders.getFirst().accept(ControlResponse.getDefaultInstance());
+    assertThat(isForwarded(grant, request)).isTrue();
+  }
+
+  private boolean isForwarded(Grant grant, ControlRequest.Builder request) {
+    int previousCount = forwardedResponders.size();
+    new RequestGuard(
+            grant, names, pendingBytes, (_, responder) -> forwardedResponders.add(responder))
+        .routeRequest(request.build(), responses::add);
+    return forwardedResponders.size() > previousCount;
+  }
+
+  private void describeTopic(ControlRequest request, Consumer<ControlResponse> responder) {
+    String name = request.getTopicId() == PARCELS_ID ? "parcels" : "orders";
+    responder.accept(
+        metadataAvailable
+            ? ControlResponse.newBuilder()
+                .setTopicState(TopicState.newBuilder().setName(name))
+                .build()
+            : Failures.createUnavailable(0, "has no reachable coordinator"));
+  }
+
+  private static ControlRequest.Builder createRequest(BodyCase body) {
+    ControlRequest.Builder request = ControlRequest.newBuilder();
+    FieldDescriptor field = ControlRequest.getDescriptor().findFieldByNumber(body.getNumber());
+    return field == null ? request : request.setField(field, request.getField(field));
+  }
+}
