@@ -10,8 +10,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param rollSizeBytes the size at which a stream is replaced
  * @param rollAgeNanos the age at which a stream with records is replaced, or a quarter of the
  *     topic's retention if that is less
- * @param replacementDelayNanos how long an open stream keeps a replica set that could be improved
- * @param maxReplacementsPerInterval bounds those replacements per shard
+ * @param replacementDelayNanos how long an open stream keeps a failed replica that could be
+ *     replaced
+ * @param maxReplacementsPerInterval bounds, per shard, the replacement streams that one broker
+ *     joins
  * @param repairDelayNanos how long a broker is dead before its closed streams are copied elsewhere
  * @param maxConcurrentRepairs bounds the closed streams being copied per shard
  * @param clockCommitIntervalNanos the most elapsed time that a coordinator change can lose

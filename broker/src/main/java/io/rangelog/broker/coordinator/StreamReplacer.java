@@ -10,9 +10,11 @@ import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Replaces whole streams by handoffs: to improve a replica set, or at the size or age limit. */
 final class StreamReplacer {
@@ -38,7 +40,14 @@ final class StreamReplacer {
   /** Since when each stream's leader has been draining. */
   private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
 
-  private int remainingReplacementCount;
+  /** When each broker may next join a replacement stream. */
+  private final Map<Integer, Long> nextReplacementNanosByBrokerId = new HashMap<>();
+
+  /** The topics with a replacement that is due, but waits for the pacing or for an operation. */
+  private final Set<Long> deferredTopicIds = new LinkedHashSet<>();
+
+  private final long replacementIntervalNanos;
+  private final PollTimer pollTimer;
   private int remainingRollCount;
 
   StreamReplacer(
@@ -53,10 +62,11 @@ final class StreamReplacer {
     this.recoveries = recoveries;
     this.detector = detector;
     this.planner = planner;
+    this.replacementIntervalNanos = config.intervalNanos() / config.maxReplacementsPerInterval();
+    this.pollTimer = new PollTimer(services.loop(), replacementIntervalNanos, this::poll);
   }
 
   void resetBudgets() {
-    remainingReplacementCount = config.maxReplacementsPerInterval();
     remainingRollCount = MAX_ROLLS_PER_INTERVAL;
   }
 
@@ -93,6 +103,20 @@ final class StreamReplacer {
     }
   }
 
+  private boolean poll() {
+    List<Long> topicIds = List.copyOf(deferredTopicIds);
+    deferredTopicIds.clear();
+    for (long topicId : topicIds) {
+      Topic topic = services.metadata().findTopic(topicId);
+      if (topic != null && planner.hasUnappliedPlan(topic)) {
+        deferredTopicIds.add(topicId);
+      } else if (topic != null) {
+        replaceStreams(topic);
+      }
+    }
+    return !deferredTopicIds.isEmpty();
+  }
+
   private Optional<List<Integer>> planHealing(OpenStream stream, ReplicaSelector selector) {
     Optional<List<Integer>> better = findBetterReplicas(stream, selector);
     if (better.isEmpty()) {
@@ -103,20 +127,46 @@ final class StreamReplacer {
     long sinceNanos =
         improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
     if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
-        || remainingReplacementCount == 0
-        || !isReplaceable(stream)) {
+        || !assignments.isAvailable(stream)) {
       return Optional.empty();
     }
-    remainingReplacementCount--;
-    return better;
+    if (isReplaceable(stream) && tryReserveBrokers(stream, better.get())) {
+      return better;
+    }
+    deferredTopicIds.add(stream.getTopic().getTopicId());
+    pollTimer.ensureScheduled();
+    return Optional.empty();
+  }
+
+  /**
+   * Paces the brokers that join the replica set, since they copy the producer state. The time to
+   * restore a rack's share of the streams then does not grow with the cluster.
+   */
+  private boolean tryReserveBrokers(OpenStream stream, List<Integer> brokerIds) {
+    List<Integer> joiningIds =
+        brokerIds.stream().filter(id -> !stream.getBrokerIds().contains(id)).toList();
+    List<Integer> pacedIds = joiningIds.isEmpty() ? brokerIds.subList(0, 1) : joiningIds;
+    long nowNanos = services.getElapsedNanos();
+    if (pacedIds.stream()
+        .anyMatch(id -> nextReplacementNanosByBrokerId.getOrDefault(id, nowNanos) > nowNanos)) {
+      return false;
+    }
+    pacedIds.forEach(
+        id -> nextReplacementNanosByBrokerId.put(id, nowNanos + replacementIntervalNanos));
+    return true;
   }
 
   /**
    * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
-   * replaced as soon as a second evaluation confirms it.
+   * replaced as soon as a second evaluation confirms it. If all replicas work, waiting gains
+   * nothing, and leaves the quorum in one rack.
    */
   private long getReplacementDelayNanos(OpenStream stream) {
     ClusterView cluster = services.brokers().getView();
+    if (stream.getBrokerIds().stream().allMatch(cluster::isUsable)
+        && detector.getFailedFollowerIds(stream).isEmpty()) {
+      return 0;
+    }
     return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
         ? config.intervalNanos() / 2
         : config.replacementDelayNanos();
