@@ -152,11 +152,14 @@ final class CommandSender {
         operation.getPrepareBuilder().addAllSources(brokers.getEndpoints(source.getBrokerIds()));
       }
       case OPEN -> {
+        List<Integer> fallbackIds = new ArrayList<>(stream.getBrokerIds());
+        fallbackIds.removeAll(pending.getOpen().getSourceBrokerIdsList());
         Operation.Open.Builder open =
             operation
                 .getOpenBuilder()
                 .setStartPosition(pending.getOpen().getStartPosition())
-                .addAllSources(brokers.getEndpoints(pending.getOpen().getSourceBrokerIdsList()));
+                .addAllSources(brokers.getEndpoints(pending.getOpen().getSourceBrokerIdsList()))
+                .addAllFallbackSources(brokers.getEndpoints(fallbackIds));
         stream
             .getTopic()
             .getRanges(HashInterval.fromProto(pending.getInterval()))

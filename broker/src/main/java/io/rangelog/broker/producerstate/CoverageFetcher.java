@@ -115,6 +115,11 @@ public final class CoverageFetcher {
           sources.add(sourcesByAddress.computeIfAbsent(endpoint.getAddress(), Source::new));
         }
       }
+      for (BrokerEndpoint endpoint : operation.getOpen().getFallbackSourcesList()) {
+        if (endpoint.getBrokerId() != context.getBrokerId()) {
+          sources.add(sourcesByAddress.computeIfAbsent(endpoint.getAddress(), Source::new));
+        }
+      }
       initialCopyCount = countCopies();
     }
 
