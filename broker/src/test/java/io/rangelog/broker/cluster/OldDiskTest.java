@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.simulated.Frame;
@@ -10,6 +11,7 @@ import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Invariant I8. */
@@ -23,6 +25,11 @@ class OldDiskTest {
   private static boolean hasBody(Frame frame, PeerFrame.BodyCase bodyCase) {
     return frame.type() == FrameType.PEER_CONTROL
         && Messages.parse(PeerFrame.parser(), frame.payload()).getBodyCase() == bodyCase;
+  }
+
+  private static boolean isRootMember(TestBroker broker) {
+    MemberStatus status = Objects.requireNonNull(broker.node.getMemberStatus());
+    return status.raftStatusesByGroup().containsKey(ClusterView.ROOT_GROUP);
   }
 
   /** Commits a name on the subject and the witness only, then restores the subject's older disk. */
@@ -169,6 +176,25 @@ class OldDiskTest {
     cluster.runFor(29_000);
     assertThat(cluster.brokers).noneMatch(TestBroker::isServing);
     cluster.waitUntilHealthy(3_000);
+  }
+
+  @Test
+  void rootMajorityConfirmsAfterHalfOfTheBrokersAreDestroyed() {
+    TestCluster four = TestCluster.startFounders(4);
+    List<TestBroker> survivors =
+        four.brokers.stream().filter(OldDiskTest::isRootMember).limit(2).toList();
+    four.brokers.stream()
+        .filter(broker -> !survivors.contains(broker))
+        .forEach(TestBroker::losePower);
+    TestBroker restarted = survivors.getFirst();
+    long restartedDiskId = restarted.identity.getDiskId();
+
+    restarted.restartProcess();
+
+    four.runFor(25_000);
+    assertThat(restarted.isServing()).isFalse();
+    four.waitUntil(restarted::isServing, 10_000);
+    assertThat(restarted.identity.getDiskId()).isEqualTo(restartedDiskId);
   }
 
   @Test

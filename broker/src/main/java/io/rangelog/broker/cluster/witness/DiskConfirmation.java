@@ -22,8 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the peers whether they have seen a higher sync counter of this disk (I8). The disk is
- * confirmed by all peers that were recently alive, or by a majority, counting this broker, once the
- * rest have been silent for the witness timeout. Otherwise the broker takes a new disk ID.
+ * confirmed by all peers that were recently alive, or by a majority of the brokers or of the root
+ * group, counting this broker, once the rest have been silent for the witness timeout. Otherwise
+ * the broker takes a new disk ID.
  */
 public final class DiskConfirmation {
   private static final Logger LOG = LoggerFactory.getLogger(DiskConfirmation.class);
@@ -161,7 +162,8 @@ public final class DiskConfirmation {
     }
     missingPeers.removeIf(Registration::getAbsent);
     return missingPeers.isEmpty()
-        || (hasMajority() && (timedOut || missingPeers.stream().allMatch(this::isReportedSilent)));
+        || ((hasMajority() || hasRootMajority())
+            && (timedOut || missingPeers.stream().allMatch(this::isReportedSilent)));
   }
 
   private List<Registration> findMissingPeers() {
@@ -182,13 +184,28 @@ public final class DiskConfirmation {
     int witnessCount = 0;
     for (Registration broker : store.getView().getBrokers()) {
       Answer answer = answersByBrokerId.get(getBrokerId(broker));
-      boolean witness =
-          getBrokerId(broker) == local.getBrokerId()
-              || (answer != null && answer.diskId() == broker.getDiskId());
+      boolean witness = isWitness(getBrokerId(broker));
       witnessCount += witness ? 1 : 0;
       brokerCount += witness || (answer == null && !broker.getAbsent()) ? 1 : 0;
     }
     return 2 * witnessCount > brokerCount;
+  }
+
+  /**
+   * Had this broker not restarted, such a majority would have marked the silent peers absent after
+   * the same timeout. Refusing it would make the loss of half of the brokers a permanent outage.
+   */
+  private boolean hasRootMajority() {
+    List<Integer> memberIds = store.getView().getPlacement(ClusterView.ROOT_GROUP);
+    long witnessCount = memberIds.stream().filter(this::isWitness).count();
+    // A placement of one may be older than all peers, like the rest of a restored disk.
+    return witnessCount > 1 && 2 * witnessCount > memberIds.size();
+  }
+
+  private boolean isWitness(int brokerId) {
+    Answer answer = answersByBrokerId.get(brokerId);
+    return brokerId == local.getBrokerId()
+        || (answer != null && answer.diskId() == store.getView().getDiskId(brokerId));
   }
 
   /** Returns whether all running peers, at least one, have found it silent for the timeout. */
