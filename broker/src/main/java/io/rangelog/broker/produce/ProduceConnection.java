@@ -1,6 +1,7 @@
 package io.rangelog.broker.produce;
 
 import io.rangelog.broker.data.ClientHeartbeat;
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
 import io.rangelog.broker.security.TopicAccess;
@@ -33,6 +34,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** A client that leaves this many response bytes unread is disconnected. */
   private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+  private static final long STALLED_IDLE_TIMEOUT_NANOS = 1_000_000_000;
   private static final int MAX_REJECTED_TOPIC_COUNT = 1 << 16;
 
   private final ProduceService service;
@@ -49,6 +51,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private long rejectionCount;
   private long lastAttempt;
   private long nextSerial;
+  private long idleNanos;
   private boolean closed;
 
   ProduceConnection(
@@ -67,6 +70,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
+    idleNanos = 0;
     switch (type) {
       case PRODUCE -> onProduce(payload);
       case BARRIER_REQUEST -> onBarrier(Messages.parse(BarrierRequest.parser(), payload));
@@ -131,7 +135,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       return;
     }
     heartbeat.onTick();
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    idleNanos += DataPlaneConfig.TICK_NANOS;
+    // A broker that receives nothing rejects nothing, and its heartbeats would keep the client
+    // here.
+    boolean mayBeCutOff = idleNanos >= STALLED_IDLE_TIMEOUT_NANOS && service.areAllLeadersStalled();
+    if (mayBeCutOff || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       close();
     }
   }

@@ -25,6 +25,7 @@ public final class ProduceService {
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
   private final List<Connection> pausedConnections = new ArrayList<>();
   private long heldBytes;
+  private boolean allLeadersStalled;
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
     this.context = context;
@@ -53,6 +54,7 @@ public final class ProduceService {
   }
 
   public void onTick() {
+    allLeadersStalled = leaderTotals.getLeaderCount() > 0 && !hasWorkingLeader();
     tickConnections();
     routersByTopicId.values().forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
     routersByTopicId.values().removeIf(TopicRouter::isUnused);
@@ -64,6 +66,11 @@ public final class ProduceService {
 
   void removeConnection(long clientId, ProduceConnection connection) {
     connectionsByClientId.remove(clientId, connection);
+  }
+
+  /** Returns whether, at the last tick, the broker led streams and none of them could commit. */
+  boolean areAllLeadersStalled() {
+    return allLeadersStalled;
   }
 
   void addHeldBytes(long deltaBytes) {
@@ -112,8 +119,11 @@ public final class ProduceService {
   private boolean isOverLimit() {
     long bufferedBytes =
         Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes());
-    return bufferedBytes > context.config().maxBufferedBytes()
-        && routersByTopicId.values().stream().anyMatch(TopicRouter::hasWorkingLeader);
+    return bufferedBytes > context.config().maxBufferedBytes() && hasWorkingLeader();
+  }
+
+  private boolean hasWorkingLeader() {
+    return routersByTopicId.values().stream().anyMatch(TopicRouter::hasWorkingLeader);
   }
 
   private void resumeConnections() {
