@@ -39,6 +39,11 @@ public final class ControlClient {
   /** A replaced link stays open this long, so that a slow response still completes its call. */
   private static final long LINK_LINGER_NANOS = 5_000_000_000L;
 
+  private static final long SLOW_REFUSAL_NANOS = 200_000_000;
+
+  /** After this, no broker is likely to have a coordinator, and new connections only add load. */
+  private static final long BROKER_SEARCH_NANOS = 2_000_000_000;
+
   private static final int MAX_SLOW_HANDSHAKE_COUNT = 32;
   private static final int UNAVAILABLE_RESPONSES_PER_LINK = 4;
 
@@ -138,6 +143,8 @@ public final class ControlClient {
     /** Carries the current attempt; null during backoff. */
     private @Nullable Link link;
 
+    private final long startNanos = loop.getMonotonicNanos();
+    private long attemptStartNanos;
     private int silentAttemptCount;
     private String lastError = "no response";
 
@@ -155,6 +162,7 @@ public final class ControlClient {
     void startAttempt() {
       Link attemptLink = getOrOpenLink();
       link = attemptLink;
+      attemptStartNanos = loop.getMonotonicNanos();
       attemptLink.connection.send(FrameType.CONTROL_REQUEST, request);
       attemptTimer =
           loop.schedule(
@@ -178,6 +186,13 @@ public final class ControlClient {
       link = null;
       attemptTimer.cancel();
       attemptTimer = loop.schedule(backoff.computeNextDelayNanos(), this::startAttempt);
+    }
+
+    /** Returns whether the broker has waited for a coordinator that other brokers may reach. */
+    boolean isBrokerCutOff() {
+      long nowNanos = loop.getMonotonicNanos();
+      return nowNanos - attemptStartNanos >= SLOW_REFUSAL_NANOS
+          && nowNanos - startNanos < BROKER_SEARCH_NANOS;
     }
 
     void finish() {
@@ -320,7 +335,7 @@ public final class ControlClient {
         call.onResponse.accept(response);
       } else if (call.link == this) {
         if (response.getFailure().getCode() == StatusCode.UNAVAILABLE
-            && ++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK) {
+            && (++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK || call.isBrokerCutOff())) {
           retire();
         }
         call.handleFailure(address, response.getFailure());
