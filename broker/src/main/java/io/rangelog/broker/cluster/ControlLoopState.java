@@ -6,16 +6,19 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.routing.ClientSession;
 import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.cluster.routing.ProduceRelay;
 import io.rangelog.broker.cluster.witness.DiskConfirmation;
 import io.rangelog.broker.cluster.witness.SyncCounterTable;
 import io.rangelog.broker.cluster.witness.Witness;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlLoopState implements PeerLinks.Listener {
   private final LocalBroker local;
+  private final Network network;
   private final DataPlane dataPlane;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final PeerLinks links;
@@ -50,6 +54,7 @@ final class ControlLoopState implements PeerLinks.Listener {
       DataPlane dataPlane,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.local = local;
+    this.network = network;
     this.dataPlane = dataPlane;
     this.shardFactory = shardFactory;
     this.links = new PeerLinks(local, network, this);
@@ -76,6 +81,17 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   ConnectionHandler acceptClient(Connection connection) {
     return new ClientSession(connection, this::routeRequest);
+  }
+
+  ConnectionHandler acceptRelay(Hello hello, Connection connection) {
+    ProduceRelay relay = new ProduceRelay(local.getLoop(), connection);
+    // Only a registered address is dialled, so a client cannot use a broker as an open proxy.
+    if (directory.isAliveAt(hello.getRelayedAddress())) {
+      relay.connect(network, hello);
+    } else {
+      connection.close();
+    }
+    return relay;
   }
 
   @Nullable MemberStatus getMemberStatus() {
@@ -126,6 +142,7 @@ final class ControlLoopState implements PeerLinks.Listener {
     switch (frame.getBodyCase()) {
       case DISCOVERY_REQUEST -> discovery.onRequest(sender, frame.getDiscoveryRequest());
       case DISCOVERY_RESPONSE -> discovery.onResponse(sender, frame.getDiscoveryResponse());
+      case RELAYED -> onRelayedFrame(sender, frame.getRelayed());
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
       case SYNC_COUNTERS -> counters.merge(frame.getSyncCounters());
@@ -143,6 +160,14 @@ final class ControlLoopState implements PeerLinks.Listener {
           member.onFrame(sender, frame);
         }
       }
+    }
+  }
+
+  private void onRelayedFrame(Sender sender, RelayedFrame relayed) {
+    if (member != null && sender.getClusterId() != 0 && directory.onRelayedFrame(sender, relayed)) {
+      Sender origin = relayed.getOrigin();
+      counters.observe(origin.getIdentity().getDiskId(), relayed.getFrame().getSyncCounter());
+      member.onFrame(origin, relayed.getFrame());
     }
   }
 

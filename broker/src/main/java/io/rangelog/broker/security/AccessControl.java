@@ -65,6 +65,8 @@ public final class AccessControl {
       case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER ->
           acceptor.apply(hello, TopicAccess.UNRESTRICTED);
       case CLIENT_CONTROL -> admitClient(hello, (_, grant) -> acceptControlConnection(grant));
+      // The leader receives the original handshake, and checks the token's rights itself.
+      case CLIENT_RELAY -> admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
       case CLIENT_PRODUCE, CLIENT_CONSUME ->
           admitClient(
               hello,

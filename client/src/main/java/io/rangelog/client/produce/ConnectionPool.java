@@ -4,9 +4,11 @@ import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** At most one produce connection per broker, for all topics and producers of a client. */
 final class ConnectionPool {
@@ -14,6 +16,10 @@ final class ConnectionPool {
   private final ProduceConnection.Listener listener;
   private final Map<String, ProduceConnection> connections = new LinkedHashMap<>();
   private final WireWriter requestWriter = new WireWriter();
+
+  /** The brokers whose next connection goes through a relay. */
+  private final Set<String> unreachableAddresses = new HashSet<>();
+
   private long clientId;
   private long connectionCount;
 
@@ -35,7 +41,10 @@ final class ConnectionPool {
               .setClientId(clientId)
               .setConnectionNumber(++connectionCount)
               .build();
-      connection = new ProduceConnection(context, address, hello, requestWriter, listener);
+      String firstHopAddress =
+          unreachableAddresses.remove(address) ? context.brokers().selectAddress(address) : address;
+      connection =
+          new ProduceConnection(context, address, firstHopAddress, hello, requestWriter, listener);
       connections.put(address, connection);
     }
     return connection;
@@ -48,6 +57,9 @@ final class ConnectionPool {
 
   void removeConnection(ProduceConnection connection) {
     connections.remove(connection.getAddress(), connection);
+    if (connection.isPathSuspected()) {
+      unreachableAddresses.add(connection.getAddress());
+    }
   }
 
   int getConnectionCount() {

@@ -62,16 +62,35 @@ final class ProduceConnection implements ConnectionHandler {
   private long attempt;
   private int silentTickCount;
   private boolean open;
+  private boolean pathSuspected;
 
-  /** {@code writer} is scratch space, which all connections of the loop may share. */
+  /**
+   * Starts to connect.
+   *
+   * @param firstHopAddress {@code address}, or the broker that relays the connection to it
+   * @param writer scratch space, which all connections of the loop may share
+   */
   ProduceConnection(
-      LoopContext context, String address, Hello hello, WireWriter writer, Listener listener) {
+      LoopContext context,
+      String address,
+      String firstHopAddress,
+      Hello hello,
+      WireWriter writer,
+      Listener listener) {
     this.context = context;
     this.address = address;
     this.writer = writer;
     this.listener = listener;
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
-    this.connection = context.network().connect(context.loop(), address, hello, this);
+    this.connection =
+        firstHopAddress.equals(address)
+            ? context.network().connect(context.loop(), address, hello, this)
+            : new RelayedConnection(context, address, firstHopAddress, hello, this);
+  }
+
+  /** Returns whether the connection ended in a way that another network path might avoid. */
+  boolean isPathSuspected() {
+    return pathSuspected;
   }
 
   String getAddress() {
@@ -115,6 +134,7 @@ final class ProduceConnection implements ConnectionHandler {
 
   void checkSilence() {
     if (context.exceedsSilenceTimeout(++silentTickCount)) {
+      pathSuspected = true;
       close();
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
     }
@@ -153,6 +173,7 @@ final class ProduceConnection implements ConnectionHandler {
 
   @Override
   public void onClose(Failure failure) {
+    pathSuspected = !open && !(connection instanceof RelayedConnection);
     open = false;
     listener.onClose(this, failure.getMessage());
   }

@@ -143,7 +143,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
 
   private static boolean isClient(Hello hello) {
     return switch (hello.getKind()) {
-      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME -> true;
+      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_RELAY -> true;
       case PEER_CONTROL,
           PEER_REPLICATION,
           PEER_TRANSFER,

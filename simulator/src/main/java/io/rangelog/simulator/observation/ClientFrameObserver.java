@@ -13,6 +13,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
@@ -70,6 +71,10 @@ public final class ClientFrameObserver implements FrameObserver {
 
   @Override
   public void onSend(Frame frame) {
+    // A relay only repeats the answers that were published on its connection to the leader.
+    if (frame.connection().hello().getKind() == ConnectionKind.CLIENT_RELAY) {
+      return;
+    }
     switch (frame.type()) {
       case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
       case DELIVERY -> publishDelivery(frame, frame.payload());

@@ -24,7 +24,7 @@ final class ShardService<R> implements GroupService<R> {
   /** Leaves room in a frame for the header fields. */
   private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - (4 << 10);
 
-  private record Call(String address, long requestId) {}
+  private record Call(Sender sender, long requestId) {}
 
   private final int shard;
   private final GroupEnvironment environment;
@@ -114,7 +114,7 @@ final class ShardService<R> implements GroupService<R> {
       if (message.hasReports()) {
         coordinator.onReports(message.getReports());
       } else if (message.hasRequest()) {
-        Call call = new Call(sender.getAddress(), message.getRequest().getRequestId());
+        Call call = new Call(sender, message.getRequest().getRequestId());
         unansweredCalls.add(call);
         coordinator.onRequest(message.getRequest(), response -> answerCall(call, response));
       }
@@ -142,7 +142,7 @@ final class ShardService<R> implements GroupService<R> {
         PeerFrame.Builder frame =
             PeerFrame.newBuilder()
                 .setControlResponse(response.toBuilder().setRequestId(call.requestId()));
-        environment.links().send(call.address(), frame);
+        environment.directory().sendResponse(call.sender(), frame);
       }
     }
   }

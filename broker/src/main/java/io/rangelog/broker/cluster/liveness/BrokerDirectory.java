@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The liveness of each registered broker. Direct evidence overrides gossip. It is dropped once
  * gossip agrees, and renewed by probes while gossip disagrees, so that old gossip never brings back
- * an earlier incarnation and a quiet link need not stay open.
+ * an earlier incarnation and a quiet link need not stay open. A broker is <i>reachable</i> if it is
+ * alive, or serves behind one of the {@link RelayRoutes}.
  */
 public final class BrokerDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerDirectory.class);
@@ -66,6 +68,7 @@ public final class BrokerDirectory {
   private final LocalBroker local;
   private final PeerLinks links;
   private final Runnable onChange;
+  private final RelayRoutes relays;
   private final Map<Integer, Entry> entries = new TreeMap<>();
 
   /**
@@ -78,21 +81,12 @@ public final class BrokerDirectory {
     this.local = local;
     this.links = links;
     this.onChange = onChange;
+    this.relays = new RelayRoutes(local, this, onChange);
   }
 
-  /** Returns all registered brokers in ID order. */
+  /** Returns all registered brokers in ID order. Each reachable one is reported as alive. */
   public List<BrokerInfo> getBrokers() {
-    return entries.values().stream()
-        .map(
-            entry ->
-                new BrokerInfo(
-                    entry.registration.getEndpoint(),
-                    entry.registration.getDiskId(),
-                    entry.incarnation,
-                    entry.alive,
-                    getDowntimeNanos(entry.registration.getEndpoint().getBrokerId()),
-                    entry.load))
-        .toList();
+    return entries.values().stream().map(this::describeBroker).toList();
   }
 
   public List<Integer> getAliveBrokerIds() {
@@ -122,9 +116,16 @@ public final class BrokerDirectory {
     return entry != null && entry.alive;
   }
 
-  public boolean isAlive(BrokerIdentity process) {
+  public boolean isReachable(BrokerIdentity process) {
     Entry entry = entries.get(process.getBrokerId());
-    return entry != null && entry.alive && entry.incarnation == process.getIncarnation();
+    long incarnation = entry == null ? 0 : getReachableIncarnation(entry);
+    return incarnation != 0 && incarnation == process.getIncarnation();
+  }
+
+  /** Returns whether a live broker is registered at {@code address}. */
+  public boolean isAliveAt(String address) {
+    return entries.values().stream()
+        .anyMatch(entry -> entry.alive && entry.getRegisteredAddress().equals(address));
   }
 
   /**
@@ -149,9 +150,21 @@ public final class BrokerDirectory {
   /** Sends to a registered broker, and drops a frame for any other ID. */
   public void send(int brokerId, PeerFrame.Builder frame) {
     Entry entry = entries.get(brokerId);
-    if (entry != null) {
+    if (entry != null && !relays.trySend(brokerId, frame)) {
       links.send(getAddress(entry), frame.setRecipientBrokerId(brokerId));
     }
+  }
+
+  /** Answers the sender of a frame, which need not be registered. */
+  public void sendResponse(Sender recipient, PeerFrame.Builder frame) {
+    if (!relays.trySend(recipient.getIdentity().getBrokerId(), frame)) {
+      links.send(recipient.getAddress(), frame);
+    }
+  }
+
+  /** Forwards or answers {@code relayed}, and returns whether its body is for this broker. */
+  public boolean onRelayedFrame(Sender sender, RelayedFrame relayed) {
+    return relays.onFrame(sender, relayed);
   }
 
   public void setView(ClusterView view) {
@@ -233,8 +246,45 @@ public final class BrokerDirectory {
   public void tick() {
     if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
       entries.values().forEach(this::reviewDirectEvidence);
+      reviewRelayRoutes();
       reviewWriteDelays();
     }
+  }
+
+  /** Gossip suspects a broker that has really failed, so such a failure causes no probes. */
+  private void reviewRelayRoutes() {
+    relays.expireRoutes(REVIEW_INTERVAL_NANOS + local.getTimeouts().peerTimeoutNanos());
+    entries.forEach(
+        (brokerId, entry) -> {
+          if ((entry.gossiped.serving() || relays.findDestination(brokerId) != null)
+              && links.isDown(getAddress(entry))) {
+            relays.probeBroker(brokerId);
+          }
+        });
+  }
+
+  /** Returns the incarnation that serves the registered disk and is reachable, or 0. */
+  private long getReachableIncarnation(Entry entry) {
+    if (entry.alive) {
+      return entry.incarnation;
+    }
+    Sender relayed = relays.findDestination(entry.registration.getEndpoint().getBrokerId());
+    return relayed == null
+        ? 0
+        : new Presence(relayed.getIdentity(), relayed.getServing())
+            .getServingIncarnation(entry.registration.getDiskId());
+  }
+
+  private BrokerInfo describeBroker(Entry entry) {
+    long incarnation = getReachableIncarnation(entry);
+    boolean reachable = incarnation != 0;
+    return new BrokerInfo(
+        entry.registration.getEndpoint(),
+        entry.registration.getDiskId(),
+        reachable ? incarnation : entry.incarnation,
+        reachable,
+        reachable ? 0 : getDowntimeNanos(entry.registration.getEndpoint().getBrokerId()),
+        entry.load);
   }
 
   private void reviewWriteDelays() {

@@ -47,10 +47,12 @@ public final class LeaderTable {
     this.onChange = onChange;
   }
 
-  /** Returns the group's leader if it is believed to be alive. */
+  /** Returns the group's leader if it is believed to be reachable. */
   public @Nullable GroupLeader findLeader(int group) {
     GroupLeader hint = leadersByGroup.get(group);
-    return hint != null && !hint.getResigned() && directory.isAlive(hint.getLeader()) ? hint : null;
+    return hint != null && !hint.getResigned() && directory.isReachable(hint.getLeader())
+        ? hint
+        : null;
   }
 
   /** Like {@link #findLeader}, but asks the group's members if no leader is known. */
