@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the operations of a stream's assignment, each once, and thereby decides which
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * assignment versions only increase.
  */
 final class LeaderOperations {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderOperations.class);
+
   private final StreamLeader leader;
   private final LeaderListener listener;
   private final CoverageFetcher coverageFetcher;
@@ -181,6 +185,8 @@ final class LeaderOperations {
       minPosition = Math.max(minPosition, progress.operation.getOpen().getStartPosition() + 1);
     }
     leader.appendMarkers(markers, minPosition, block -> onMarkersCommitted(marked, block));
+    // An external fault test waits for this line (docs/benchmarking.md).
+    LOG.debug("Appended {} seal markers, first {}", markers.size(), markers.getFirst().getKind());
   }
 
   private Marker applyOperation(Progress progress) {
