@@ -27,7 +27,9 @@ only those are checked for order. Short-lived keys therefore belong to one proce
 shared, or the hottest key would become 30 mild ones.
 
 `GroupRunTest` joins two generators over TCP, one with a clock an hour ahead. A dropped, repeated,
-swapped, refused or hidden record is each reported by both.
+swapped, refused or hidden record is each reported by both. On real processes, the disks of all six
+brokers were rolled back by 8 s in mid-run. The read-back class reported 12,255 lost records across
+the generators. A kill and restart of all six without the rollback gave no violation.
 
 ## Clocks
 
@@ -48,6 +50,12 @@ keys, and their p99 would sit just under the threshold. So a slow delivery marks
 bucket for the windows that it waited through, and the boundary log, which is evaluated 10 s late
 anyway, classifies each delivery. The definition is partly circular, since the other keys cannot
 exceed the threshold. The report therefore gives the stalled fraction beside it.
+
+## Not measured
+
+The generator's capacity at 50,000 records/s and 250,000 deliveries/s per process was not measured
+on one machine. At low rates, the clients' I/O threads used more than twice the CPU of the checking
+threads.
 
 ## Failures
 
