@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.DataPlane;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
+import io.rangelog.broker.consumergroup.GroupShard;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
@@ -16,6 +17,8 @@ import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
@@ -24,6 +27,7 @@ import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +66,7 @@ public final class Broker {
             trafficMeter,
             storage,
             new DataLoopAdapter(),
-            shardFactory);
+            shard -> new GroupShard<>(shardFactory.apply(shard), this::routeRequest));
     accessControl =
         tokens == null
             ? null
@@ -139,6 +143,10 @@ public final class Broker {
                 : accessControl.admit(hello, this::admit));
     clusterNode.start();
     return this;
+  }
+
+  private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    clusterNode.routeRequest(request, responder);
   }
 
   private Network.Admission admit(Hello hello, TopicAccess access) {

@@ -26,4 +26,9 @@ public final class ShardIds {
     long hash = Hashes.hashKey(topicName.getBytes(StandardCharsets.UTF_8));
     return (int) Long.remainderUnsigned(hash, shardCount);
   }
+
+  /** The groups of one topic spread over all shards. No name contains the separator. */
+  public static int getShardOfGroup(String topicName, String groupName, int shardCount) {
+    return getShardOfTopic(topicName + "/" + groupName, shardCount);
+  }
 }

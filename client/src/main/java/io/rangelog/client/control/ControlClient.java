@@ -204,7 +204,9 @@ public final class ControlClient {
 
     /** The timeout grows, so that retries do not keep an overloaded coordinator overloaded. */
     private long computeAttemptTimeoutNanos() {
-      boolean isLookup = request.hasGetRoutes() || request.hasLocate();
+      // A heartbeat needs several attempts within a session timeout.
+      boolean isLookup =
+          request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
           * Math.min(3, 1 + silentAttemptCount / 4);
     }

@@ -11,6 +11,7 @@ import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class RequestRouter {
     int shardCount = store.getView().getShardCount();
     int shard =
         switch (request.getTargetCase()) {
-          case TOPIC_NAME -> ShardIds.getShardOfTopic(request.getTopicName(), shardCount);
+          case TOPIC_NAME -> findShardByName(request, shardCount);
           case TOPIC_ID -> ShardIds.getShard(request.getTopicId());
           case SHARD -> request.getShard();
           case TARGET_NOT_SET -> -1;
@@ -104,6 +105,16 @@ public final class RequestRouter {
   /** Called on each tick, and whenever a leader may have changed. */
   public void advance() {
     List.copyOf(callsById.values()).forEach(this::advanceCall);
+  }
+
+  private static int findShardByName(ControlRequest request, int shardCount) {
+    if (!request.hasGroupRequest()) {
+      return ShardIds.getShardOfTopic(request.getTopicName(), shardCount);
+    }
+    GroupRequest group = request.getGroupRequest();
+    return group.hasListGroups()
+        ? group.getListGroups().getShard()
+        : ShardIds.getShardOfGroup(request.getTopicName(), group.getGroupName(), shardCount);
   }
 
   private void startCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {

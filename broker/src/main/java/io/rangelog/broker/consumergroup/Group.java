@@ -1,0 +1,199 @@
+package io.rangelog.broker.consumergroup;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.WorkerAssignment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The cursor of one group, and which worker owns which keys. */
+final class Group {
+  private final GroupKey key;
+  private final LongSupplier generations;
+  private final TreeMap<Long, Worker> workers = new TreeMap<>();
+
+  /** Covers all keys. */
+  IntervalMap<Long> line;
+
+  boolean usesCheckpointStore;
+  long resetGeneration;
+
+  /** Whether some key is in no target or some worker has none. Derived from the workers. */
+  private boolean needsTargets;
+
+  Group(GroupKey key, IntervalMap<Long> line, LongSupplier generations) {
+    this.key = key;
+    this.line = line;
+    this.generations = generations;
+  }
+
+  static Group fromSnapshot(GroupSnapshot.Group snapshot, LongSupplier generations) {
+    TopicCursor cursor = CursorCodec.decode(snapshot.getCursor().toByteArray());
+    GroupKey key = new GroupKey(snapshot.getTopicName(), cursor.topicId(), snapshot.getName());
+    Group group = new Group(key, cursor.positions(), generations);
+    group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
+    group.resetGeneration = snapshot.getResetGeneration();
+    snapshot
+        .getWorkersList()
+        .forEach(worker -> group.workers.put(worker.getWorkerId(), Worker.fromSnapshot(worker)));
+    group.updateNeedsTargets();
+    return group;
+  }
+
+  GroupSnapshot.Group toSnapshot() {
+    return GroupSnapshot.Group.newBuilder()
+        .setTopicName(key.topicName())
+        .setName(key.name())
+        .setCursor(encodeLine(line))
+        .setUsesCheckpointStore(usesCheckpointStore)
+        .setResetGeneration(resetGeneration)
+        .addAllWorkers(workers.values().stream().map(Worker::toSnapshot).toList())
+        .build();
+  }
+
+  GroupKey getKey() {
+    return key;
+  }
+
+  /** Returns the workers in the order of joining. */
+  Collection<Worker> getWorkers() {
+    return Collections.unmodifiableCollection(workers.values());
+  }
+
+  @Nullable Worker findWorker(long workerId) {
+    return workers.get(workerId);
+  }
+
+  @Nullable Worker findJoinedWorker(long joinKey) {
+    return workers.values().stream()
+        .filter(worker -> joinKey != 0 && worker.joinKey() == joinKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean needsTargets() {
+    return needsTargets;
+  }
+
+  boolean isRebalancing() {
+    return needsTargets
+        || workers.values().stream()
+            .anyMatch(worker -> !worker.ownedKeys().equals(worker.targetKeys()));
+  }
+
+  long addWorker(long joinKey, String name, int sessionTimeoutMillis) {
+    long workerId = generations.getAsLong();
+    workers.put(
+        workerId,
+        new Worker(
+            workerId,
+            joinKey,
+            name,
+            sessionTimeoutMillis,
+            workerId,
+            IntervalSet.EMPTY,
+            IntervalSet.EMPTY));
+    grantKeys(Worker::targetKeys);
+    return workerId;
+  }
+
+  void removeWorker(long workerId) {
+    workers.remove(workerId);
+    grantKeys(Worker::targetKeys);
+  }
+
+  void releaseKeys(Worker worker) {
+    IntervalSet keptKeys = worker.ownedKeys().intersect(worker.targetKeys());
+    workers.put(
+        worker.workerId(), worker.withKeys(generations.getAsLong(), keptKeys, worker.targetKeys()));
+    grantKeys(Worker::targetKeys);
+  }
+
+  void setTargets(Map<Long, IntervalSet> targetsByWorkerId) {
+    grantKeys(worker -> targetsByWorkerId.getOrDefault(worker.workerId(), IntervalSet.EMPTY));
+  }
+
+  /** Omits what a worker that has {@code knownGeneration} already knows. */
+  WorkerAssignment createAssignment(Worker worker, long knownGeneration) {
+    WorkerAssignment.Builder assignment =
+        WorkerAssignment.newBuilder()
+            .setWorkerId(worker.workerId())
+            .setGeneration(worker.generation())
+            .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
+    if (knownGeneration != worker.generation()) {
+      assignment
+          .setCursor(encodeLine(Lines.restrictLine(line, worker.ownedKeys())))
+          .addAllRevoked(worker.getRevokedKeys().toProto())
+          .setResetGeneration(resetGeneration);
+    }
+    return assignment.build();
+  }
+
+  GroupSummary createSummary() {
+    GroupSummary.Builder summary =
+        GroupSummary.newBuilder()
+            .setName(key.name())
+            .setCursor(encodeLine(line))
+            .setUsesCheckpointStore(usesCheckpointStore)
+            .setRebalancing(isRebalancing());
+    for (Worker worker : workers.values()) {
+      summary
+          .addWorkersBuilder()
+          .setName(worker.name())
+          .setGeneration(worker.generation())
+          .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()));
+    }
+    return summary.build();
+  }
+
+  /** Sets each worker's target, and gives it the keys of that target that nobody owns. */
+  private void grantKeys(Function<Worker, IntervalSet> getTarget) {
+    IntervalSet freeKeys = uniteKeys(Worker::ownedKeys).getComplement();
+    for (Worker worker : List.copyOf(workers.values())) {
+      IntervalSet target = workers.size() == 1 ? IntervalSet.ALL : getTarget.apply(worker);
+      IntervalSet ownedKeys = worker.ownedKeys().union(target.intersect(freeKeys));
+      boolean isUnchanged =
+          ownedKeys.equals(worker.ownedKeys())
+              && ownedKeys.subtract(target).equals(worker.getRevokedKeys());
+      long generation = isUnchanged ? worker.generation() : generations.getAsLong();
+      workers.put(worker.workerId(), worker.withKeys(generation, ownedKeys, target));
+    }
+    updateNeedsTargets();
+  }
+
+  private void updateNeedsTargets() {
+    needsTargets =
+        !workers.isEmpty()
+            && (!uniteKeys(Worker::targetKeys).equals(IntervalSet.ALL)
+                || workers.values().stream().anyMatch(worker -> worker.targetKeys().isEmpty()));
+  }
+
+  private IntervalSet uniteKeys(Function<Worker, IntervalSet> getKeys) {
+    List<HashInterval> intervals = new ArrayList<>();
+    workers.values().forEach(worker -> intervals.addAll(getKeys.apply(worker).getIntervals()));
+    return IntervalSet.copyOf(intervals);
+  }
+
+  private ByteString encodeLine(IntervalMap<Long> positions) {
+    if (positions.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    int topicNameHash = TopicCursor.hashTopicName(key.topicName());
+    return ByteString.copyFrom(
+        CursorCodec.encode(new TopicCursor(key.topicId(), topicNameHash, positions)));
+  }
+}

@@ -1,0 +1,173 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the group requests of one shard, for one term of its leadership. */
+final class GroupCoordinator {
+  private static final long TICK_INTERVAL_NANOS = 100_000_000;
+
+  private final EventLoop loop;
+  private final GroupTable table;
+  private final GroupProposer proposer;
+  private final SessionTracker sessions;
+  private final TopicWatcher topics;
+  private final SlicePlanner planner;
+
+  /** Null while the shard has no groups. */
+  private EventLoop.@Nullable Timer tickTimer;
+
+  GroupCoordinator(ShardContext<List<Outcome>> context, GroupTable table, RequestSender sender) {
+    this.loop = context.getLoop();
+    this.table = table;
+    this.proposer = new GroupProposer(context);
+    this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
+    this.topics = new TopicWatcher(loop, sender);
+    this.planner = new SlicePlanner(loop, table, proposer, topics);
+  }
+
+  void start() {
+    for (Group group : table.getGroups()) {
+      group.getWorkers().forEach(worker -> sessions.startSession(group.getKey(), worker));
+    }
+    scheduleTick();
+  }
+
+  void stop() {
+    proposer.stop();
+    if (tickTimer != null) {
+      tickTimer.cancel();
+    }
+  }
+
+  void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    Optional<String> error = GroupRequestValidator.findError(request);
+    if (error.isPresent()) {
+      responder.accept(Failures.createResponse(StatusCode.INVALID_ARGUMENT, error.get()));
+      return;
+    }
+    GroupKey key = GroupKey.fromRequest(request);
+    if (request.getGroupRequest().hasHeartbeat()) {
+      sessions.renewSession(key, request.getGroupRequest().getHeartbeat().getWorkerId());
+    }
+    if (proposer.isFull()) {
+      responder.accept(
+          Failures.createResponse(StatusCode.UNAVAILABLE, "too many group changes are pending"));
+      return;
+    }
+    handleRequest(
+        key,
+        request,
+        response ->
+            responder.accept(ControlResponse.newBuilder().setGroupResponse(response).build()));
+  }
+
+  private void handleRequest(
+      GroupKey key, ControlRequest request, Consumer<GroupResponse.Builder> responder) {
+    GroupRequest body = request.getGroupRequest();
+    GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
+    Consumer<Outcome> outcomeResponder = outcome -> responder.accept(outcome.toResponse());
+    switch (body.getBodyCase()) {
+      case HEARTBEAT -> handleHeartbeat(key, body.getHeartbeat(), responder);
+      case JOIN ->
+          proposer.proposeChange(
+              change.setJoin(body.getJoin()),
+              outcome -> responder.accept(completeJoin(key, outcome)));
+      case RESET -> proposer.proposeChange(change.setReset(body.getReset()), outcomeResponder);
+      case DELETE -> proposer.proposeChange(change.setDelete(body.getDelete()), outcomeResponder);
+      case DESCRIBE -> proposer.confirmLeadership(() -> responder.accept(describeGroup(key)));
+      case LIST_GROUPS -> proposer.confirmLeadership(() -> responder.accept(listGroups(key)));
+      case BODY_NOT_SET -> throw new IllegalStateException("the group request has no body");
+    }
+  }
+
+  private void handleHeartbeat(
+      GroupKey key, GroupRequest.Heartbeat heartbeat, Consumer<GroupResponse.Builder> responder) {
+    long workerId = heartbeat.getWorkerId();
+    Runnable assignmentResponder =
+        () -> responder.accept(createAssignment(key, workerId, heartbeat.getGeneration()));
+    if (heartbeat.getCursor().isEmpty() && !heartbeat.getRelease() && !heartbeat.getLeave()) {
+      // A deposed coordinator's answer would extend a session that its successor is ending.
+      proposer.confirmLeadership(assignmentResponder);
+      return;
+    }
+    proposer.proposeChange(
+        key.createChange().setHeartbeat(heartbeat),
+        outcome -> {
+          if (outcome.isOk() && !heartbeat.getLeave()) {
+            assignmentResponder.run();
+            return;
+          }
+          if (outcome.isOk()) {
+            sessions.endSession(workerId);
+          }
+          responder.accept(outcome.toResponse());
+        });
+  }
+
+  private GroupResponse.Builder completeJoin(GroupKey key, Outcome outcome) {
+    if (!outcome.isOk()) {
+      return outcome.toResponse();
+    }
+    Group group = table.findGroup(key);
+    Worker worker = group == null ? null : group.findWorker(outcome.workerId());
+    if (worker != null) {
+      sessions.startSession(key, worker);
+      // The routes then arrive before the first plan.
+      topics.watchTopic(key.topicId());
+    }
+    scheduleTick();
+    return createAssignment(key, outcome.workerId(), 0);
+  }
+
+  private GroupResponse.Builder createAssignment(GroupKey key, long workerId, long generation) {
+    Group group = table.findGroup(key);
+    Worker worker = group == null ? null : group.findWorker(workerId);
+    return group == null || worker == null || !sessions.isAlive(workerId)
+        ? Outcome.FENCED.toResponse()
+        : GroupResponse.newBuilder().setAssignment(group.createAssignment(worker, generation));
+  }
+
+  private GroupResponse.Builder describeGroup(GroupKey key) {
+    Group group = table.findGroup(key);
+    return group == null ? Outcome.NOT_FOUND.toResponse() : summarizeGroups(List.of(group));
+  }
+
+  private GroupResponse.Builder listGroups(GroupKey topic) {
+    return summarizeGroups(
+        table.getGroups().stream()
+            .filter(group -> group.getKey().topicId() == topic.topicId())
+            .filter(group -> group.getKey().topicName().equals(topic.topicName()))
+            .toList());
+  }
+
+  private GroupResponse.Builder summarizeGroups(List<Group> groups) {
+    return GroupResponse.newBuilder()
+        .setWallClockNanos(loop.getWallClockNanos())
+        .addAllGroups(groups.stream().map(Group::createSummary).toList());
+  }
+
+  private void scheduleTick() {
+    if (tickTimer == null && !table.getGroups().isEmpty()) {
+      tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    tickTimer = null;
+    sessions.expireSessions();
+    planner.planGroups();
+    scheduleTick();
+  }
+}

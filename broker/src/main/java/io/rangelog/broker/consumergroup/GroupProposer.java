@@ -1,0 +1,96 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.broker.consumergroup.proto.GroupCommand;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the changes and reads of all groups of a shard. An idle shard starts a Raft round at
+ * once, and a busy one at a fixed interval, so the rounds and their fsyncs do not grow with the
+ * count of workers.
+ */
+final class GroupProposer {
+  private static final long MIN_FLUSH_INTERVAL_NANOS = 20_000_000;
+
+  /** Keeps a command, and the unapplied log, far below Raft's limits for the shard's topics. */
+  private static final int MAX_UNAPPLIED_BYTES = 4 << 20;
+
+  private final ShardContext<List<Outcome>> context;
+  private final EventLoop loop;
+  private GroupCommand.Builder command = GroupCommand.newBuilder();
+  private List<Consumer<Outcome>> changeCallbacks = new ArrayList<>();
+  private List<Runnable> readCallbacks = new ArrayList<>();
+  private EventLoop.@Nullable Timer flushTimer;
+  private long nextFlushNanos;
+  private long unappliedBytes;
+
+  GroupProposer(ShardContext<List<Outcome>> context) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.nextFlushNanos = loop.getMonotonicNanos();
+  }
+
+  boolean isFull() {
+    return unappliedBytes > MAX_UNAPPLIED_BYTES;
+  }
+
+  /** {@code onApplied} runs after the whole command, so it may see later changes too. */
+  void proposeChange(GroupChange.Builder builder, Consumer<Outcome> onApplied) {
+    GroupChange change = builder.build();
+    int sizeBytes = change.getSerializedSize();
+    unappliedBytes += sizeBytes;
+    command.addChanges(change);
+    changeCallbacks.add(
+        outcome -> {
+          unappliedBytes -= sizeBytes;
+          onApplied.accept(outcome);
+        });
+    scheduleFlush();
+  }
+
+  /** Runs {@code callback} once a majority has confirmed this leadership after the call. */
+  void confirmLeadership(Runnable callback) {
+    readCallbacks.add(callback);
+    scheduleFlush();
+  }
+
+  void stop() {
+    if (flushTimer != null) {
+      flushTimer.cancel();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (flushTimer == null) {
+      flushTimer =
+          loop.schedule(Math.max(0, nextFlushNanos - loop.getMonotonicNanos()), this::flush);
+    }
+  }
+
+  private void flush() {
+    flushTimer = null;
+    nextFlushNanos = loop.getMonotonicNanos() + MIN_FLUSH_INTERVAL_NANOS;
+    List<Runnable> reads = readCallbacks;
+    readCallbacks = new ArrayList<>();
+    if (changeCallbacks.isEmpty()) {
+      context.confirmLeadership(() -> reads.forEach(Runnable::run));
+      return;
+    }
+    List<Consumer<Outcome>> callbacks = changeCallbacks;
+    changeCallbacks = new ArrayList<>();
+    context.propose(
+        command.build().toByteArray(),
+        outcomes -> {
+          for (int i = 0; i < callbacks.size(); i++) {
+            callbacks.get(i).accept(outcomes.get(i));
+          }
+          reads.forEach(Runnable::run);
+        });
+    command = GroupCommand.newBuilder();
+  }
+}

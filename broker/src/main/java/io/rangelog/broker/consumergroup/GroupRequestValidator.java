@@ -1,0 +1,98 @@
+package io.rangelog.broker.consumergroup;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GroupRequest;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Checks group requests, so that no bad input reaches the Raft log. */
+final class GroupRequestValidator {
+  private static final int MAX_NAME_LENGTH = 249;
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
+
+  /** A step takes at most 19 bytes. */
+  private static final int MAX_CURSOR_BYTES = 20 * GroupLimits.MAX_CURSOR_STEPS_PER_GROUP;
+
+  private GroupRequestValidator() {}
+
+  /** Returns the message for INVALID_ARGUMENT, if there is one. */
+  static Optional<String> findError(ControlRequest request) {
+    GroupRequest body = request.getGroupRequest();
+    GroupKey key = GroupKey.fromRequest(request);
+    return findNameError("topic", key.topicName())
+        .or(() -> body.hasListGroups() ? Optional.empty() : findNameError("group", key.name()))
+        .or(() -> findBodyError(key, body));
+  }
+
+  private static Optional<String> findBodyError(GroupKey key, GroupRequest body) {
+    return switch (body.getBodyCase()) {
+      case JOIN -> findJoinError(key, body.getJoin());
+      case HEARTBEAT ->
+          body.getHeartbeat().getCursor().isEmpty()
+              ? Optional.empty()
+              : findCursorError(key, body.getHeartbeat().getCursor(), /* needsAllKeys= */ false);
+      case RESET -> findCursorError(key, body.getReset().getCursor(), /* needsAllKeys= */ true);
+      case DESCRIBE, LIST_GROUPS, DELETE -> Optional.empty();
+      case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
+    };
+  }
+
+  private static Optional<String> findNameError(String subject, String name) {
+    if (name.length() > MAX_NAME_LENGTH) {
+      return Optional.of(
+          "%s name has %d characters; the limit is %d"
+              .formatted(subject, name.length(), MAX_NAME_LENGTH));
+    }
+    return NAME_PATTERN.matcher(name).matches()
+        ? Optional.empty()
+        : Optional.of(
+            "%s name '%s' must consist of ASCII letters, digits, '.', '_' and '-', and must not be empty or start with '.' or '-'"
+                .formatted(subject, name));
+  }
+
+  private static Optional<String> findJoinError(GroupKey key, GroupRequest.Join join) {
+    long minMillis = GroupLimits.MIN_SESSION_TIMEOUT.toMillis();
+    long maxMillis = GroupLimits.MAX_SESSION_TIMEOUT.toMillis();
+    if (join.getSessionTimeoutMillis() < minMillis || join.getSessionTimeoutMillis() > maxMillis) {
+      return Optional.of(
+          "session timeout of %d ms is not between %d ms and %d ms"
+              .formatted(join.getSessionTimeoutMillis(), minMillis, maxMillis));
+    }
+    if (join.getWorkerName().length() > GroupLimits.MAX_WORKER_NAME_LENGTH
+        || join.getWorkerName().chars().anyMatch(Character::isISOControl)) {
+      return Optional.of(
+          "worker name must have at most %d characters, and no control character"
+              .formatted(GroupLimits.MAX_WORKER_NAME_LENGTH));
+    }
+    return join.getStartCursor().isEmpty()
+        ? Optional.empty()
+        : findCursorError(key, join.getStartCursor(), /* needsAllKeys= */ true);
+  }
+
+  private static Optional<String> findCursorError(
+      GroupKey key, ByteString bytes, boolean needsAllKeys) {
+    if (bytes.size() > MAX_CURSOR_BYTES) {
+      return Optional.of(
+          "cursor has %d bytes; the limit is %d".formatted(bytes.size(), MAX_CURSOR_BYTES));
+    }
+    TopicCursor cursor;
+    try {
+      cursor = CursorCodec.decode(bytes.toByteArray());
+    } catch (MalformedDataException e) {
+      return Optional.of("cursor is damaged: " + e.getMessage());
+    }
+    if (cursor.topicId() != key.topicId()
+        || cursor.topicNameHash() != TopicCursor.hashTopicName(key.topicName())) {
+      return Optional.of("cursor belongs to a topic other than '%s'".formatted(key.topicName()));
+    }
+    return needsAllKeys && !cursor.getIntervals().equals(IntervalSet.ALL)
+        ? Optional.of("a group's cursor must cover all keys, but this one is a key slice")
+        : Optional.empty();
+  }
+}

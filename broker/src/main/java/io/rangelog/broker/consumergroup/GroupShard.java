@@ -1,0 +1,190 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.consumergroup.proto.GroupCommand;
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds consumer groups to the state machine of a topic shard, in the same Raft log. Group data is
+ * in an envelope, whose first byte cannot start a Protobuf message:
+ *
+ * <pre>
+ * int32 0x00475250
+ * int8  format version
+ * int32 length of the GroupCommand or GroupSnapshot that follows
+ * </pre>
+ *
+ * <p>In a snapshot, the topics' snapshot comes after it. A shard that never had a group writes no
+ * envelope, so its log and snapshots are those of its topics alone.
+ */
+public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<R>> {
+  private static final int MAGIC = 0x00475250;
+  private static final byte FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
+
+  /** The result of a topic command or of a group command. */
+  public static final class Result<R> {
+    private final @Nullable R topicResult;
+    private final List<Outcome> groupOutcomes;
+
+    private Result(@Nullable R topicResult, List<Outcome> groupOutcomes) {
+      this.topicResult = topicResult;
+      this.groupOutcomes = groupOutcomes;
+    }
+  }
+
+  private final ShardStateMachine<R> topics;
+  private final RequestSender sender;
+  private GroupTable table = new GroupTable(GroupSnapshot.getDefaultInstance());
+
+  public GroupShard(ShardStateMachine<R> topics, RequestSender sender) {
+    this.topics = topics;
+    this.sender = sender;
+  }
+
+  @Override
+  public Result<R> apply(byte[] command) {
+    if (!hasEnvelope(command)) {
+      return new Result<>(topics.apply(command), List.of());
+    }
+    GroupCommand groupCommand =
+        Messages.parse(GroupCommand.parser(), command, HEADER_BYTES, readLength(command));
+    return new Result<>(
+        null, groupCommand.getChangesList().stream().map(table::applyChange).toList());
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    byte[] groupBytes = table.toSnapshot().toByteArray();
+    byte[] topicBytes = topics.createSnapshot();
+    return groupBytes.length == 0 ? topicBytes : createEnvelope(groupBytes, topicBytes);
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    if (!hasEnvelope(snapshot)) {
+      table = new GroupTable(GroupSnapshot.getDefaultInstance());
+      topics.restoreSnapshot(snapshot);
+      return;
+    }
+    int length = readLength(snapshot);
+    table = new GroupTable(Messages.parse(GroupSnapshot.parser(), snapshot, HEADER_BYTES, length));
+    topics.restoreSnapshot(Arrays.copyOfRange(snapshot, HEADER_BYTES + length, snapshot.length));
+  }
+
+  @Override
+  public ShardCoordinator startCoordinator(ShardContext<Result<R>> context) {
+    ShardContext<R> topicContext =
+        new PartContext<>(
+            context, command -> command, result -> Objects.requireNonNull(result.topicResult));
+    ShardContext<List<Outcome>> groupContext =
+        new PartContext<>(
+            context,
+            command -> createEnvelope(command, new byte[0]),
+            result -> result.groupOutcomes);
+    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender);
+    groups.start();
+    return new Coordinators(topics.startCoordinator(topicContext), groups);
+  }
+
+  private static byte[] createEnvelope(byte[] groupBytes, byte[] trailingBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + groupBytes.length + trailingBytes.length)
+        .putInt(MAGIC)
+        .put(FORMAT_VERSION)
+        .putInt(groupBytes.length)
+        .put(groupBytes)
+        .put(trailingBytes)
+        .array();
+  }
+
+  private static boolean hasEnvelope(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt() == MAGIC;
+  }
+
+  private static int readLength(byte[] envelope) {
+    ByteBuffer header = ByteBuffer.wrap(envelope, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    byte version = header.get();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "group data has format version %d, expected %d".formatted(version, FORMAT_VERSION));
+    }
+    return header.getInt();
+  }
+
+  /** The shard's context as its topics or its groups see it. */
+  private record PartContext<W, P>(
+      ShardContext<W> shard, UnaryOperator<byte[]> wrapCommand, Function<W, P> unwrapResult)
+      implements ShardContext<P> {
+    @Override
+    public EventLoop getLoop() {
+      return shard.getLoop();
+    }
+
+    @Override
+    public List<BrokerInfo> getBrokers() {
+      return shard.getBrokers();
+    }
+
+    @Override
+    public void propose(byte[] command, Consumer<P> onApplied) {
+      shard.propose(
+          wrapCommand.apply(command), result -> onApplied.accept(unwrapResult.apply(result)));
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+      shard.confirmLeadership(callback);
+    }
+
+    @Override
+    public void sendCommands(int brokerId, StreamCommands commands) {
+      shard.sendCommands(brokerId, commands);
+    }
+  }
+
+  private record Coordinators(ShardCoordinator topics, GroupCoordinator groups)
+      implements ShardCoordinator {
+    @Override
+    public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+      if (request.hasGroupRequest()) {
+        groups.onRequest(request, responder);
+      } else {
+        topics.onRequest(request, responder);
+      }
+    }
+
+    @Override
+    public void onReports(StreamReports reports) {
+      topics.onReports(reports);
+    }
+
+    @Override
+    public void onBrokersChanged() {
+      topics.onBrokersChanged();
+    }
+
+    @Override
+    public void stop() {
+      groups.stop();
+      topics.stop();
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.rangelog.broker.consumergroup;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupStatus;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of all groups of one shard. Changes are validated before they get here. */
+final class GroupTable {
+  private static final int MAX_APPLIED_KEY_COUNT = 4096;
+
+  private final TreeMap<GroupKey, Group> groups = new TreeMap<>(GroupKey.ORDER);
+
+  /** The idempotency keys of the latest joins, resets and deletions, whose retries do nothing. */
+  private final SequencedSet<Long> appliedKeys = new LinkedHashSet<>();
+
+  private long lastGeneration;
+
+  // Sums over the groups.
+  private int workerCount;
+  private int cursorStepCount;
+
+  GroupTable(GroupSnapshot snapshot) {
+    lastGeneration = snapshot.getLastGeneration();
+    appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
+    snapshot
+        .getGroupsList()
+        .forEach(group -> addGroup(Group.fromSnapshot(group, this::createGeneration)));
+  }
+
+  GroupSnapshot toSnapshot() {
+    return GroupSnapshot.newBuilder()
+        .setLastGeneration(lastGeneration)
+        .addAllAppliedIdempotencyKeys(appliedKeys)
+        .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
+        .build();
+  }
+
+  Collection<Group> getGroups() {
+    return Collections.unmodifiableCollection(groups.values());
+  }
+
+  @Nullable Group findGroup(GroupKey key) {
+    return groups.get(key);
+  }
+
+  Outcome applyChange(GroupChange change) {
+    GroupKey key = GroupKey.fromChange(change);
+    Group group = groups.get(key);
+    long idempotencyKey = change.getIdempotencyKey();
+    if (appliedKeys.contains(idempotencyKey)) {
+      Worker joined = group == null ? null : group.findJoinedWorker(idempotencyKey);
+      if (joined != null) {
+        return Outcome.createJoined(joined.workerId());
+      }
+      return change.hasJoin() ? Outcome.FENCED : Outcome.OK;
+    }
+    Outcome outcome =
+        switch (change.getKindCase()) {
+          case JOIN -> joinGroup(key, group, idempotencyKey, change.getJoin());
+          case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
+          case RESET -> resetGroup(group, change.getReset());
+          case DELETE -> deleteGroup(group);
+          case DROP -> dropGroup(group);
+          case TARGETS -> setTargets(group, change.getTargets());
+          // Skipping it would let this member diverge from those that know the change.
+          case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
+        };
+    if (outcome.isOk() && idempotencyKey != 0) {
+      appliedKeys.add(idempotencyKey);
+      if (appliedKeys.size() > MAX_APPLIED_KEY_COUNT) {
+        appliedKeys.removeFirst();
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome joinGroup(
+      GroupKey key, @Nullable Group existing, long joinKey, GroupRequest.Join join) {
+    if (existing == null && join.getStartCursor().isEmpty()) {
+      return Outcome.NOT_FOUND;
+    }
+    if (workerCount >= GroupLimits.MAX_WORKERS_PER_SHARD) {
+      return Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_SHARD, "workers per shard");
+    }
+    Group group =
+        existing != null
+            ? existing
+            : new Group(key, decodeLine(join.getStartCursor()), this::createGeneration);
+    Outcome admission = existing == null ? checkNewGroup(group) : checkNewWorker(group, join);
+    if (!admission.isOk()) {
+      return admission;
+    }
+    if (existing == null) {
+      addGroup(group);
+    }
+    group.usesCheckpointStore = join.getUsesCheckpointStore();
+    workerCount++;
+    return Outcome.createJoined(
+        group.addWorker(joinKey, join.getWorkerName(), join.getSessionTimeoutMillis()));
+  }
+
+  private Outcome checkNewGroup(Group group) {
+    return groups.size() >= GroupLimits.MAX_GROUPS_PER_SHARD
+        ? Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard")
+        : checkStepCount(0, group.line.getStepCount());
+  }
+
+  private static Outcome checkNewWorker(Group group, GroupRequest.Join join) {
+    if (group.getWorkers().size() >= GroupLimits.MAX_WORKERS_PER_GROUP) {
+      return Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_GROUP, "workers per group");
+    }
+    if (!group.getWorkers().isEmpty()
+        && group.usesCheckpointStore != join.getUsesCheckpointStore()) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_STORE_MISMATCH,
+          group.usesCheckpointStore
+              ? "its workers use a checkpoint store, and this one has none"
+              : "its workers use no checkpoint store, and this one has one");
+    }
+    return Outcome.OK;
+  }
+
+  private Outcome applyHeartbeat(@Nullable Group group, GroupRequest.Heartbeat heartbeat) {
+    Worker worker = group == null ? null : group.findWorker(heartbeat.getWorkerId());
+    if (group == null || worker == null) {
+      return Outcome.FENCED;
+    }
+    if (!heartbeat.getCursor().isEmpty()) {
+      IntervalMap<Long> committed =
+          Lines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
+      Outcome outcome = setLine(group, Lines.mergeLines(group.line, committed));
+      if (!outcome.isOk()) {
+        return outcome;
+      }
+    }
+    if (heartbeat.getLeave()) {
+      group.removeWorker(worker.workerId());
+      workerCount--;
+    } else if (heartbeat.getRelease() && heartbeat.getGeneration() == worker.generation()) {
+      group.releaseKeys(worker);
+    }
+    return Outcome.OK;
+  }
+
+  private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset) {
+    if (group == null || !group.getWorkers().isEmpty()) {
+      return refuseChange(group);
+    }
+    Outcome outcome = setLine(group, decodeLine(reset.getCursor()));
+    if (outcome.isOk()) {
+      group.resetGeneration = createGeneration();
+    }
+    return outcome;
+  }
+
+  private Outcome deleteGroup(@Nullable Group group) {
+    return group == null || !group.getWorkers().isEmpty() ? refuseChange(group) : dropGroup(group);
+  }
+
+  private Outcome dropGroup(@Nullable Group group) {
+    if (group != null) {
+      groups.remove(group.getKey());
+      workerCount -= group.getWorkers().size();
+      cursorStepCount -= group.line.getStepCount();
+    }
+    return Outcome.OK;
+  }
+
+  private static Outcome setTargets(@Nullable Group group, GroupChange.Targets targets) {
+    if (group == null) {
+      return Outcome.NOT_FOUND;
+    }
+    Map<Long, IntervalSet> targetsByWorkerId = new HashMap<>();
+    for (GroupChange.Targets.Target target : targets.getTargetsList()) {
+      targetsByWorkerId.put(target.getWorkerId(), IntervalSet.fromProto(target.getKeysList()));
+    }
+    group.setTargets(targetsByWorkerId);
+    return Outcome.OK;
+  }
+
+  private static Outcome refuseChange(@Nullable Group group) {
+    return group == null
+        ? Outcome.NOT_FOUND
+        : Outcome.createRefusal(
+            GroupStatus.GROUP_STATUS_NOT_EMPTY,
+            "its worker count is %d; stop the workers first".formatted(group.getWorkers().size()));
+  }
+
+  private void addGroup(Group group) {
+    groups.put(group.getKey(), group);
+    workerCount += group.getWorkers().size();
+    cursorStepCount += group.line.getStepCount();
+  }
+
+  private Outcome setLine(Group group, IntervalMap<Long> line) {
+    Outcome outcome = checkStepCount(group.line.getStepCount(), line.getStepCount());
+    if (outcome.isOk()) {
+      cursorStepCount += line.getStepCount() - group.line.getStepCount();
+      group.line = line;
+    }
+    return outcome;
+  }
+
+  private Outcome checkStepCount(int oldStepCount, int newStepCount) {
+    if (newStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_GROUP) {
+      return Outcome.createLimitExceeded(
+          GroupLimits.MAX_CURSOR_STEPS_PER_GROUP, "cursor steps per group");
+    }
+    if (cursorStepCount + newStepCount - oldStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_SHARD) {
+      return Outcome.createLimitExceeded(
+          GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");
+    }
+    return Outcome.OK;
+  }
+
+  private long createGeneration() {
+    return ++lastGeneration;
+  }
+
+  private static IntervalMap<Long> decodeLine(ByteString cursor) {
+    return CursorCodec.decode(cursor.toByteArray()).positions();
+  }
+}

@@ -1,0 +1,212 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Routes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Divides the key hash space among workers, so that each reads from few brokers. Slices consist of
+ * 2^16 equal units, which keeps their boundaries short in cursors. Immutable.
+ */
+final class SliceLayout {
+  private static final int UNIT_SHIFT = 48;
+  private static final int UNIT_COUNT = 1 << (Long.SIZE - UNIT_SHIFT);
+
+  /** A slice boundary moves by at most this fraction of a slice to meet a broker's boundary. */
+  private static final int ALIGNMENT_DIVISOR = 16;
+
+  static final SliceLayout WITHOUT_ROUTES = new SliceLayout(Routes.getDefaultInstance());
+
+  private final IntervalMap<String> leaderAddresses = new IntervalMap<>();
+
+  SliceLayout(Routes routes) {
+    leaderAddresses.put(HashInterval.ALL, "");
+    for (Routes.Run run : routes.getRunsList()) {
+      long firstUnit = run.getInterval().getFirst() >>> UNIT_SHIFT;
+      long lastUnit = run.getInterval().getLast() >>> UNIT_SHIFT;
+      leaderAddresses.put(
+          new HashInterval(firstUnit << UNIT_SHIFT, ((lastUnit + 1) << UNIT_SHIFT) - 1),
+          run.getLeaderAddress());
+    }
+  }
+
+  static double computeKeyShare(IntervalSet keys) {
+    return (double) countUnits(keys) / UNIT_COUNT;
+  }
+
+  /**
+   * Returns equal slices that cover all keys. Only keys outside the disjoint {@code slices}, and
+   * the excess of slices that are too large, change their index, unless that leaves the slices so
+   * fragmented that the cursor would grow without bound.
+   */
+  List<IntervalSet> rebalanceSlices(List<IntervalSet> slices) {
+    List<IntervalSet> balanced = new ArrayList<>();
+    List<HashInterval> keptIntervals = new ArrayList<>();
+    for (IntervalSet slice : slices) {
+      // A worker keeps the brokers of which it has most, and so drops whole connections.
+      int quota = computeQuota(balanced.size(), slices.size());
+      balanced.add(takeUnits(sortBySize(groupByBroker(slice)), quota));
+      keptIntervals.addAll(balanced.getLast().getIntervals());
+    }
+    IntervalSet freeKeys = IntervalSet.copyOf(keptIntervals).getComplement();
+    for (int i = 0; i < balanced.size(); i++) {
+      int missingCount = computeQuota(i, slices.size()) - countUnits(balanced.get(i));
+      if (missingCount > 0) {
+        IntervalSet added = takeUnits(rankFreeKeys(freeKeys, balanced.get(i)), missingCount);
+        freeKeys = freeKeys.subtract(added);
+        balanced.set(i, balanced.get(i).union(added));
+      }
+    }
+    int maxIntervalCount = 4 * (leaderAddresses.getStepCount() + slices.size());
+    return countIntervals(balanced) > maxIntervalCount
+        ? matchSlices(createAlignedSlices(slices.size()), slices)
+        : balanced;
+  }
+
+  /** Returns slices that follow the brokers, or {@code slices} if those are nearly as good. */
+  List<IntervalSet> alignSlices(List<IntervalSet> slices) {
+    List<IntervalSet> aligned = createAlignedSlices(slices.size());
+    boolean isWorthMoving =
+        4 * countConnections(slices) > 5 * countConnections(aligned)
+            || countIntervals(slices) > 2 * countIntervals(aligned);
+    return isWorthMoving ? matchSlices(aligned, slices) : slices;
+  }
+
+  /** Returns the count of (slice, broker) pairs. */
+  int countConnections(List<IntervalSet> slices) {
+    return slices.stream().mapToInt(slice -> groupByBroker(slice).size()).sum();
+  }
+
+  /** Lines up the keys broker by broker, and cuts that line into nearly equal parts. */
+  private List<IntervalSet> createAlignedSlices(int sliceCount) {
+    List<IntervalSet> brokerKeys = List.copyOf(groupByBroker(IntervalSet.ALL).values());
+    List<Integer> brokerEnds = new ArrayList<>(List.of(0));
+    brokerKeys.forEach(keys -> brokerEnds.add(brokerEnds.getLast() + countUnits(keys)));
+    int tolerance = UNIT_COUNT / sliceCount / ALIGNMENT_DIVISOR;
+    List<IntervalSet> slices = new ArrayList<>();
+    int start = 0;
+    for (int i = 1; i <= sliceCount; i++) {
+      int exactEnd = (int) ((long) UNIT_COUNT * i / sliceCount);
+      int end =
+          brokerEnds.stream()
+              .filter(brokerEnd -> Math.abs(brokerEnd - exactEnd) <= tolerance)
+              .min(Comparator.comparingInt(brokerEnd -> Math.abs(brokerEnd - exactEnd)))
+              .orElse(exactEnd);
+      slices.add(selectUnits(brokerKeys, start, end));
+      start = end;
+    }
+    return slices;
+  }
+
+  /** Orders {@code slices} so that many keys keep the index that they have in {@code oldSlices}. */
+  private static List<IntervalSet> matchSlices(
+      List<IntervalSet> slices, List<IntervalSet> oldSlices) {
+    record Overlap(int index, int oldIndex, int unitCount) {}
+    IntervalMap<Integer> oldIndexes = new IntervalMap<>();
+    for (int i = 0; i < oldSlices.size(); i++) {
+      oldIndexes.put(oldSlices.get(i), i);
+    }
+    List<Overlap> overlaps = new ArrayList<>();
+    TreeMap<Integer, IntervalSet> unmatched = new TreeMap<>();
+    for (IntervalSet slice : slices) {
+      int index = unmatched.size();
+      unmatched.put(index, slice);
+      groupByValue(oldIndexes, slice)
+          .forEach(
+              (oldIndex, keys) -> overlaps.add(new Overlap(index, oldIndex, countUnits(keys))));
+    }
+    overlaps.sort(Comparator.comparingInt(Overlap::unitCount).reversed());
+    TreeMap<Integer, IntervalSet> matched = new TreeMap<>();
+    for (Overlap overlap : overlaps) {
+      if (!matched.containsKey(overlap.oldIndex()) && unmatched.remove(overlap.index()) != null) {
+        matched.put(overlap.oldIndex(), slices.get(overlap.index()));
+      }
+    }
+    for (int i = 0; i < slices.size(); i++) {
+      matched.computeIfAbsent(i, _ -> unmatched.pollFirstEntry().getValue());
+    }
+    return List.copyOf(matched.values());
+  }
+
+  /** Returns the free keys per broker, first those of the brokers that {@code slice} reads. */
+  private List<IntervalSet> rankFreeKeys(IntervalSet freeKeys, IntervalSet slice) {
+    Map<String, IntervalSet> otherKeys = groupByBroker(freeKeys);
+    Map<String, IntervalSet> connectedKeys = new TreeMap<>(otherKeys);
+    connectedKeys.keySet().retainAll(groupByBroker(slice).keySet());
+    otherKeys.keySet().removeAll(connectedKeys.keySet());
+    List<IntervalSet> ranked = new ArrayList<>(sortBySize(connectedKeys));
+    ranked.addAll(sortBySize(otherKeys));
+    return ranked;
+  }
+
+  private Map<String, IntervalSet> groupByBroker(IntervalSet keys) {
+    return groupByValue(leaderAddresses, keys);
+  }
+
+  private static <V extends Comparable<V>> Map<V, IntervalSet> groupByValue(
+      IntervalMap<V> values, IntervalSet keys) {
+    Map<V, List<HashInterval>> intervalsByValue = new TreeMap<>();
+    for (HashInterval interval : keys) {
+      for (IntervalMap.Entry<V> entry : values.getEntries(interval)) {
+        intervalsByValue
+            .computeIfAbsent(entry.value(), _ -> new ArrayList<>())
+            .add(entry.interval());
+      }
+    }
+    TreeMap<V, IntervalSet> groups = new TreeMap<>();
+    intervalsByValue.forEach((value, list) -> groups.put(value, IntervalSet.copyOf(list)));
+    return groups;
+  }
+
+  private static List<IntervalSet> sortBySize(Map<String, IntervalSet> keysByBroker) {
+    return keysByBroker.values().stream()
+        .sorted(Comparator.<IntervalSet>comparingInt(SliceLayout::countUnits).reversed())
+        .toList();
+  }
+
+  private static IntervalSet takeUnits(List<IntervalSet> sequence, int unitCount) {
+    return selectUnits(sequence, 0, unitCount);
+  }
+
+  /** Returns the units whose index in the concatenated {@code sequence} is in [start, end). */
+  private static IntervalSet selectUnits(List<IntervalSet> sequence, int start, int end) {
+    List<HashInterval> selected = new ArrayList<>();
+    long index = 0;
+    for (IntervalSet keys : sequence) {
+      for (HashInterval interval : keys) {
+        long from = Math.max(start - index, 0);
+        long to = Math.min(end - index, countUnits(interval));
+        if (from < to) {
+          selected.add(
+              new HashInterval(
+                  interval.first() + (from << UNIT_SHIFT),
+                  interval.first() + (to << UNIT_SHIFT) - 1));
+        }
+        index += countUnits(interval);
+      }
+    }
+    return IntervalSet.copyOf(selected);
+  }
+
+  private static int computeQuota(int index, int sliceCount) {
+    return UNIT_COUNT / sliceCount + (index < UNIT_COUNT % sliceCount ? 1 : 0);
+  }
+
+  private static int countIntervals(List<IntervalSet> slices) {
+    return slices.stream().mapToInt(slice -> slice.getIntervals().size()).sum();
+  }
+
+  private static int countUnits(IntervalSet keys) {
+    return keys.getIntervals().stream().mapToInt(SliceLayout::countUnits).sum();
+  }
+
+  private static int countUnits(HashInterval interval) {
+    return (int) ((interval.last() - interval.first()) >>> UNIT_SHIFT) + 1;
+  }
+}

@@ -1,0 +1,52 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.protocol.IntervalSet;
+
+/**
+ * A member of a group.
+ *
+ * @param joinKey the idempotency key of its join request
+ * @param generation changes exactly when the owned or the revoked keys do
+ * @param targetKeys the keys that it is to own; the targets of a group are disjoint
+ */
+record Worker(
+    long workerId,
+    long joinKey,
+    String name,
+    int sessionTimeoutMillis,
+    long generation,
+    IntervalSet ownedKeys,
+    IntervalSet targetKeys) {
+  static Worker fromSnapshot(GroupSnapshot.Worker worker) {
+    return new Worker(
+        worker.getWorkerId(),
+        worker.getJoinKey(),
+        worker.getName(),
+        worker.getSessionTimeoutMillis(),
+        worker.getGeneration(),
+        IntervalSet.fromProto(worker.getOwnedKeysList()),
+        IntervalSet.fromProto(worker.getTargetKeysList()));
+  }
+
+  GroupSnapshot.Worker toSnapshot() {
+    return GroupSnapshot.Worker.newBuilder()
+        .setWorkerId(workerId)
+        .setJoinKey(joinKey)
+        .setName(name)
+        .setSessionTimeoutMillis(sessionTimeoutMillis)
+        .setGeneration(generation)
+        .addAllOwnedKeys(ownedKeys.toProto())
+        .addAllTargetKeys(targetKeys.toProto())
+        .build();
+  }
+
+  IntervalSet getRevokedKeys() {
+    return ownedKeys.subtract(targetKeys);
+  }
+
+  Worker withKeys(long newGeneration, IntervalSet newOwnedKeys, IntervalSet newTargetKeys) {
+    return new Worker(
+        workerId, joinKey, name, sessionTimeoutMillis, newGeneration, newOwnedKeys, newTargetKeys);
+  }
+}
