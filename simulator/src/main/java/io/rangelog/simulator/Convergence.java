@@ -50,12 +50,16 @@ record Convergence(
     waitUntilEmpty("client calls", workload::findPendingCalls);
     // New records would wake a consumer that missed a commit notice, and hide that it was stalled.
     waitUntilEmpty("idle consumers", this::findUnreadRecords);
+    waitUntilEmpty("idle groups", workload::findUnprocessedGroupRecords);
     scheduler.runFor(SETTLE_NANOS);
     for (TopicPlan plan : scenario.topics()) {
       workload.sendFinalRecords(plan.topic(), findRanges(plan.topic()));
     }
     waitUntilEmpty("final sends", workload::findUnacknowledgedFinalRecords);
     waitUntilEmpty("running consumers", workload::findUnreadFinalRecords);
+    waitUntilEmpty("running groups", workload::findUnprocessedGroupRecords);
+    workload.startFinalGroupChecks();
+    waitUntilEmpty("balanced groups without lag", workload::findUnsettledGroups);
     workload.finishReaders();
     waitUntilEmpty("reads to the end", workload::findUnfinishedReaders);
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);

@@ -10,6 +10,7 @@ import io.rangelog.simulator.fault.FaultSchedule;
 import io.rangelog.simulator.fault.Faults;
 import io.rangelog.simulator.fault.LossBudget;
 import io.rangelog.simulator.fault.WitnessWaitSampler;
+import io.rangelog.simulator.history.GroupHistory;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Read;
@@ -159,6 +160,10 @@ public final class Simulation {
       addCount("read from " + read.getStart().getClass().getSimpleName(), 1);
       addCount("read records", read.getSteps().size());
       addCount("read ends", read.getEnds().size());
+    }
+    for (GroupHistory group : history.getGroups()) {
+      addCount(group.usesStore() ? "groups with a store" : "groups without a store", 1);
+      group.getEvents().forEach(event -> addCount("group " + event.getClass().getSimpleName(), 1));
     }
   }
 

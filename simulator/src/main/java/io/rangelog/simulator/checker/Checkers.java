@@ -39,5 +39,6 @@ public final class Checkers {
     KeyOrderChecker.checkLogs(logs);
     CursorChecker.checkHistory(history, logs);
     AnswerChecker.checkHistory(history, logs);
+    history.getGroups().forEach(group -> GroupChecker.checkGroup(group, logs));
   }
 }

@@ -12,6 +12,7 @@ public final class History {
 
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final List<GroupHistory> groups = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
   private final List<Impairment> witnessWaits = new ArrayList<>();
 
@@ -28,6 +29,16 @@ public final class History {
     Read read = new Read(topic, name, start, nowNanos);
     reads.add(read);
     return read;
+  }
+
+  public GroupHistory createGroup(
+      Topic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
+    groups.add(new GroupHistory(topic, name, usesStore, start, nowNanos));
+    return groups.getLast();
+  }
+
+  public List<GroupHistory> getGroups() {
+    return groups;
   }
 
   public void addImpairment(Impairment impairment) {

@@ -14,6 +14,7 @@ public enum Property {
   I5("a leader knows all stored records of its intervals"),
   I6("pipelined records are stored in send order"),
   I7("a subscriber advances only through proven positions"),
+  GROUP("a group skips no record, keeps key order, and fences replaced workers"),
   REPLICA_AGREEMENT("replicas hold prefixes of one sequence"),
   WELL_FORMED("brokers and clients accept each other's frames"),
   CONVERGENCE("the cluster recovers after faults stop");

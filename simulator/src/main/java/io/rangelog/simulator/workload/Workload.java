@@ -40,6 +40,7 @@ public final class Workload {
   private final List<TopicRecreator> recreators = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
+  private final List<GroupService> groups = new ArrayList<>();
   private final Map<ProbeWriter, Reader> probes = new LinkedHashMap<>();
   private final List<SentRecord> finalRecords = new ArrayList<>();
 
@@ -93,6 +94,7 @@ public final class Workload {
     recreators.forEach(TopicRecreator::stop);
     stopWriters();
     readers.forEach(Reader::beginDraining);
+    groups.forEach(GroupService::beginDraining);
   }
 
   public List<String> findPendingCalls() {
@@ -105,6 +107,7 @@ public final class Workload {
     readers.stream()
         .filter(each -> !each.isStarted())
         .forEach(each -> callers.add(each.toString()));
+    groups.stream().filter(each -> !each.isJoined()).forEach(each -> callers.add(each.toString()));
     return callers;
   }
 
@@ -164,6 +167,22 @@ public final class Workload {
         .toList();
   }
 
+  /** Describes, for each consumer group, the first acknowledged record that it lacks. */
+  public List<String> findUnprocessedGroupRecords() {
+    long nowNanos = probeHost.getSession().getNowNanos();
+    return groups.stream()
+        .flatMap(group -> group.findUnprocessedRecord(nowNanos).stream())
+        .toList();
+  }
+
+  public void startFinalGroupChecks() {
+    groups.forEach(group -> probeHost.addApplication(group.createFinalCheck()));
+  }
+
+  public List<String> findUnsettledGroups() {
+    return groups.stream().filter(group -> !group.isSettled()).map(GroupService::toString).toList();
+  }
+
   public List<Probe> getProbes() {
     return probes.entrySet().stream()
         .map(
@@ -194,6 +213,19 @@ public final class Workload {
           topic,
           "reader" + index,
           ReaderStyle.draw(random));
+    }
+    for (int index = Draws.drawElement(random, List.of(0, 0, 1, 1, 2)); index > 0; index--) {
+      addGroup(topic, "group" + index);
+    }
+  }
+
+  private void addGroup(Topic topic, String name) {
+    GroupService group =
+        new GroupService(random, history, topic, name, probeHost.getSession().getNowNanos());
+    groups.add(group);
+    probeHost.addApplication(group.createMonitor());
+    for (int index = random.nextInt(5); index >= 0; index--) {
+      Draws.drawElement(random, clientHosts).addApplication(group.createInstance());
     }
   }
 

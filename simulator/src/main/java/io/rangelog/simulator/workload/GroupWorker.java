@@ -1,0 +1,168 @@
+package io.rangelog.simulator.workload;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.RangelogException;
+import io.rangelog.simulator.history.GroupHistory;
+import io.rangelog.simulator.history.GroupHistory.Batch;
+import io.rangelog.simulator.history.GroupHistory.Delivery;
+import io.rangelog.simulator.scenario.Draws;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One join of a {@link GroupService}. It lags, commits late, commits prefixes, rewinds and leaves,
+ * and its checkpoint store fails with known and unknown outcomes.
+ */
+final class GroupWorker {
+  /** A failure of the checkpoint store. */
+  static final class StoreException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A batch, and its entry in the history. */
+  private record Polled(GroupBatch batch, Batch entry) {}
+
+  private final GroupService service;
+  private final GroupHistory group;
+  private final ClientSession session;
+  private final RandomGenerator random;
+  private final GroupConsumer consumer;
+  private final String name;
+  private int rewindCount;
+  private boolean closed;
+
+  GroupWorker(GroupService service, ClientSession session, GroupConsumer consumer, String name) {
+    this.service = service;
+    this.group = service.getHistory();
+    this.session = session;
+    this.random = service.getRandom();
+    this.consumer = consumer;
+    this.name = name;
+  }
+
+  void awaitRecords() {
+    if (!closed) {
+      consumer.notifyWhenReady(() -> session.loop().execute(this::pollRecords));
+    }
+  }
+
+  void close() {
+    closed = true;
+    var _ = consumer.closeAsync();
+  }
+
+  private void pollRecords() {
+    if (closed) {
+      return;
+    }
+    GroupBatch batch;
+    try {
+      batch = consumer.pollNow(service.drawPollRecordCount());
+    } catch (StoreException _) {
+      runLater(this::awaitRecords);
+      return;
+    } catch (RangelogException e) {
+      ClientSession.requireCode(e, ErrorCode.CURSOR_EXPIRED);
+      group.getRead().markExpired(session.getNowNanos());
+      close();
+      return;
+    }
+    List<Delivery> deliveries = new ArrayList<>();
+    for (ConsumerRecord received : batch) {
+      deliveries.add(new Delivery(service.findRecord(received), received.getAppendTimeNanos()));
+    }
+    String worker = name + "." + rewindCount;
+    Polled polled =
+        new Polled(
+            batch, group.addPoll(worker, batch.getGeneration(), deliveries, session.getNowNanos()));
+    runLater(() -> finishBatch(polled));
+  }
+
+  private void finishBatch(Polled polled) {
+    if (group.usesStore()) {
+      if (!service.drawIrregularity()) {
+        commitToStore(service.drawIrregularity() ? drawPrefix(polled) : polled);
+      }
+    } else if (service.drawIrregularity()) {
+      commitToCluster(drawPrefix(polled));
+      consumer.rewind();
+      rewindCount++;
+    } else {
+      // Later polls overtake this commit, and commits overtake each other.
+      runLater(() -> commitToCluster(polled));
+    }
+    awaitRecords();
+  }
+
+  private Polled drawPrefix(Polled polled) {
+    if (polled.batch().isEmpty()) {
+      return polled;
+    }
+    List<ConsumerRecord> records = new ArrayList<>();
+    polled.batch().forEach(records::add);
+    int count = 1 + random.nextInt(records.size());
+    Batch entry = polled.entry();
+    return new Polled(
+        polled.batch().truncateAfter(records.get(count - 1)),
+        new Batch(
+            entry.worker(),
+            entry.number(),
+            entry.generation(),
+            entry.deliveries().subList(0, count)));
+  }
+
+  private void commitToCluster(Polled polled) {
+    group.addCommitStart(polled.entry());
+    session.handleResult(
+        consumer.commitAsync(polled.batch()),
+        isCommitted -> {
+          if (isCommitted) {
+            group.addCommitSuccess(polled.entry());
+          }
+        },
+        failure -> ClientSession.requireCode(failure, ErrorCode.TIMEOUT, ErrorCode.CLOSED));
+  }
+
+  private void commitToStore(Polled polled) {
+    try {
+      var _ =
+          consumer.commit(
+              polled.batch(), (_, _, expected, next) -> runTransaction(polled, expected, next));
+    } catch (StoreException _) {
+      // The next poll resumes at the stored checkpoint.
+    }
+  }
+
+  private boolean runTransaction(Polled polled, Checkpoint expected, Checkpoint next) {
+    Runnable writeOutput = () -> group.addOutput(polled.entry(), session.getNowNanos());
+    if (!service.drawIrregularity()) {
+      return service.getStore().commitCheckpoint(expected, next, writeOutput);
+    }
+    if (random.nextBoolean()) {
+      // The transaction reaches the store later, even if this process has ended by then.
+      session
+          .scheduler()
+          .schedule(
+              Draws.drawLogUniform(random, 1, 10_000_000_000L),
+              () -> service.getStore().commitCheckpoint(expected, next, writeOutput));
+    }
+    throw new StoreException();
+  }
+
+  private void runLater(Runnable task) {
+    session
+        .loop()
+        .schedule(
+            service.drawLagNanos(),
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+            });
+  }
+}

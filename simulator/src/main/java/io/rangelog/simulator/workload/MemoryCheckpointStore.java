@@ -1,0 +1,35 @@
+package io.rangelog.simulator.workload;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.CheckpointStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** The checkpoint store of one group. It outlives client processes, as a database does. */
+public final class MemoryCheckpointStore implements CheckpointStore {
+  private List<Checkpoint> checkpoints = List.of();
+
+  @Override
+  public void updateCheckpoints(
+      String topic, String group, UnaryOperator<List<Checkpoint>> update) {
+    checkpoints = List.copyOf(update.apply(checkpoints));
+  }
+
+  /** Replaces {@code expected} and runs {@code writeOutput}, or does neither. */
+  public boolean commitCheckpoint(Checkpoint expected, Checkpoint next, Runnable writeOutput) {
+    int index = checkpoints.indexOf(expected);
+    if (index < 0) {
+      return false;
+    }
+    List<Checkpoint> updated = new ArrayList<>(checkpoints);
+    updated.set(index, next);
+    checkpoints = List.copyOf(updated);
+    writeOutput.run();
+    return true;
+  }
+
+  public List<Checkpoint> getCheckpoints() {
+    return checkpoints;
+  }
+}
