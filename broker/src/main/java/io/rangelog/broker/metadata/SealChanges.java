@@ -195,7 +195,12 @@ final class SealChanges {
     int count = Math.abs(firsts.size() - parents.size());
     topic
         .getSealLog()
-        .append(isSplit ? Seal.Kind.SPLIT : Seal.Kind.MERGE, interval, position, count);
+        .append(
+            isSplit ? Seal.Kind.SPLIT : Seal.Kind.MERGE,
+            interval,
+            position,
+            count,
+            isSplit ? List.of() : parents);
     recordForcedProgress(
         topic, operation, isSplit ? ForceOperations.Kind.SPLIT : ForceOperations.Kind.MERGE, count);
   }

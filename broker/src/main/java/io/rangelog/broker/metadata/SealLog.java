@@ -54,6 +54,16 @@ public final class SealLog {
   }
 
   void append(Seal.Kind kind, HashInterval interval, long position, int count) {
+    append(kind, interval, position, count, List.of());
+  }
+
+  /** With the parents of each merge, the current ranges and this log give all earlier ranges. */
+  void append(
+      Seal.Kind kind,
+      HashInterval interval,
+      long position,
+      int count,
+      List<HashInterval> mergedRanges) {
     switch (kind) {
       case SPLIT -> splitCount += count;
       case MERGE -> mergeCount += count;
@@ -70,6 +80,7 @@ public final class SealLog {
             .setKind(kind)
             .setInterval(interval.toProto())
             .setPosition(position)
+            .addAllParentDepths(mergedRanges.stream().map(HashInterval::getDepth).toList())
             .build());
   }
 
