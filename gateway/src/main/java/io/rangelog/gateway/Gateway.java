@@ -3,10 +3,12 @@ package io.rangelog.gateway;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.Api;
+import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -14,11 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP server of one broker process. Until its first request it has one thread, no client. */
 public final class Gateway implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
-  private static final long IDLE_CHECK_INTERVAL_SECONDS = 5;
+  private static final int MAX_CLIENT_COUNT = 64;
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
+  private static final long IDLE_CHECK_INTERVAL_SECONDS = 1;
 
   private final HttpServer server;
   private final Api api;
@@ -30,6 +35,7 @@ public final class Gateway implements AutoCloseable {
    */
   public Gateway(
       InetSocketAddress address,
+      @Nullable TlsContext tls,
       OriginPolicy originPolicy,
       Function<String, ClientConfig.Builder> clientConfigFactory)
       throws IOException {
@@ -43,13 +49,30 @@ public final class Gateway implements AutoCloseable {
             MAX_BODY_BYTES,
             Math.max(MAX_BODY_BYTES, heapBytes / 16),
             Duration.ofSeconds(60));
-    this.server = new HttpServer(address, limits, originPolicy);
-    this.api = new Api(token -> RangelogClient.connect(clientConfigFactory.apply(token).build()));
+    this.server = new HttpServer(address, tls, limits, originPolicy);
+    ApiLimits apiLimits =
+        new ApiLimits(
+            MAX_CLIENT_COUNT,
+            Math.clamp(heapBytes >> 22, 16, 4096),
+            Math.clamp(heapBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
+            SEND_TIMEOUT);
+    this.api =
+        new Api(
+            token ->
+                RangelogClient.connect(
+                    clientConfigFactory
+                        .apply(token)
+                        // One token cannot take the whole budget.
+                        .setSendBufferBytes(apiLimits.maxUnacknowledgedBytes() / 4)
+                        .setSendTimeout(SEND_TIMEOUT)
+                        .build()),
+            apiLimits);
   }
 
   /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */
   public void start(List<Route> processRoutes) {
     List<Route> routes = new ArrayList<>(api.createRoutes());
+    routes.addAll(StaticFiles.createRoutes());
     routes.addAll(processRoutes);
     server.serveRoutes(routes);
     var _ =

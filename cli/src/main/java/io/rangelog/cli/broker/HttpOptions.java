@@ -2,9 +2,11 @@ package io.rangelog.cli.broker;
 
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -54,33 +56,53 @@ final class HttpOptions {
 
   private @Nullable String url;
 
+  private interface Binder {
+    Gateway bindPort(int port) throws IOException;
+  }
+
   /** Binds the HTTP address, and returns null if HTTP is off. */
-  @Nullable Gateway openGateway(ClusterConfig cluster) throws IOException {
+  @Nullable Gateway openGateway(
+      ClusterConfig cluster, SecurityOptions security, @Nullable TlsContext tls)
+      throws IOException {
     if ("off".equals(listenAddress)) {
       if (urlFile != null) {
         Files.deleteIfExists(urlFile);
       }
       return null;
     }
-    String host;
+    HostAndPort nativeAddress = HostAndPort.parse(cluster.listenAddress());
+    boolean usesAnyPort = listenAddress != null && listenAddress.endsWith(ANY_PORT_SUFFIX);
+    // HostAndPort has no port 0, so the native port stands in for it.
+    HostAndPort address =
+        listenAddress == null
+            ? nativeAddress
+            : HostAndPort.parse(
+                listenAddress.replaceFirst(ANY_PORT_SUFFIX + "$", ":" + nativeAddress.port()));
+    security.requireProtection(address.toString());
+    String advertisedHost = HostAndPort.parse(cluster.advertisedAddress()).host();
+    List<String> hosts = new ArrayList<>(allowedHosts);
+    hosts.addAll(List.of(address.host(), advertisedHost));
+    OriginPolicy originPolicy = new OriginPolicy(hosts, allowedOrigins, tls != null);
+    Binder binder =
+        port ->
+            new Gateway(
+                new InetSocketAddress(address.host(), port),
+                tls,
+                originPolicy,
+                token -> createClientConfig(cluster, security, token));
     Gateway gateway;
     if (listenAddress == null) {
-      HostAndPort nativeAddress = HostAndPort.parse(cluster.listenAddress());
-      host = nativeAddress.host();
-      gateway = bindPreferredPort(cluster, host, nativeAddress.port() + DEFAULT_PORT_OFFSET);
-    } else if (listenAddress.endsWith(ANY_PORT_SUFFIX)) {
-      // HostAndPort has no port 0.
-      host = HostAndPort.parse(listenAddress + "1").host();
-      gateway = bindPreferredPort(cluster, host, readPreviousPort());
+      gateway = bindPreferredPort(binder, nativeAddress.port() + DEFAULT_PORT_OFFSET);
     } else {
-      HostAndPort address = HostAndPort.parse(listenAddress);
-      host = address.host();
-      gateway = bindPort(cluster, host, address.port());
+      gateway =
+          usesAnyPort
+              ? bindPreferredPort(binder, readPreviousPort())
+              : binder.bindPort(address.port());
     }
-    if (new InetSocketAddress(host, 0).getAddress().isAnyLocalAddress()) {
-      host = HostAndPort.parse(cluster.advertisedAddress()).host();
-    }
-    url = "http://" + new HostAndPort(host, gateway.getPort());
+    boolean isWildcard = new InetSocketAddress(address.host(), 0).getAddress().isAnyLocalAddress();
+    url =
+        (tls == null ? "http://" : "https://")
+            + new HostAndPort(isWildcard ? advertisedHost : address.host(), gateway.getPort());
     if (urlFile != null) {
       Files.writeString(urlFile, url + "\n");
     }
@@ -93,29 +115,31 @@ final class HttpOptions {
   }
 
   /** A port that the operator did not choose must not keep the broker from starting. */
-  private Gateway bindPreferredPort(ClusterConfig cluster, String host, int port)
-      throws IOException {
+  private static Gateway bindPreferredPort(Binder binder, int port) throws IOException {
     try {
-      return bindPort(cluster, host, port);
+      return binder.bindPort(port);
     } catch (IOException | IllegalArgumentException e) {
-      Gateway gateway = bindPort(cluster, host, 0);
+      Gateway gateway = binder.bindPort(0);
       LoggerFactory.getLogger(HttpOptions.class)
           .warn("HTTP uses port {} instead of {}: {}", gateway.getPort(), port, e.getMessage());
       return gateway;
     }
   }
 
-  private Gateway bindPort(ClusterConfig cluster, String host, int port) throws IOException {
-    List<String> hosts = new ArrayList<>(allowedHosts);
-    hosts.addAll(List.of(host, HostAndPort.parse(cluster.advertisedAddress()).host()));
+  /** The client presents only the caller's token, never the broker's certificate. */
+  private static ClientConfig.Builder createClientConfig(
+      ClusterConfig cluster, SecurityOptions security, String token) {
     List<String> bootstrap =
         Stream.concat(Stream.of(cluster.advertisedAddress()), cluster.seeds().stream())
             .distinct()
             .toList();
-    return new Gateway(
-        new InetSocketAddress(host, port),
-        new OriginPolicy(hosts, allowedOrigins, /* usesTls= */ false),
-        _ -> ClientConfig.createBuilder(bootstrap).setRack(cluster.rack()));
+    Path caFile = security.getCaFile();
+    return ClientConfig.createBuilder(bootstrap)
+        .setRack(cluster.rack())
+        .setSecurity(
+            caFile == null
+                ? ClientSecurity.PLAINTEXT
+                : ClientSecurity.createTls(caFile).withToken(token));
   }
 
   private int readPreviousPort() throws IOException {

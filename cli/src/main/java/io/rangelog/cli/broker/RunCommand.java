@@ -46,7 +46,7 @@ final class RunCommand implements Callable<Integer> {
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime =
             new NettyRuntime("broker", RunCommand::haltProcess, tls, security.getLimits());
-        Gateway gateway = httpOptions.openGateway(config.cluster())) {
+        Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls)) {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());

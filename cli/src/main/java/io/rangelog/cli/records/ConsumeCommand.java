@@ -7,11 +7,10 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,7 +70,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--max-records must be at least 0, but is " + maxRecordCount);
     }
-    StartPosition start = parseStartPosition(from);
+    StartPosition start = StartPositions.parseStartPosition("--from", from);
     // A file whose existence cannot be determined must fail instead of causing a fresh start.
     if (cursorFile != null && !Files.notExists(cursorFile)) {
       start = StartPosition.after(CursorFiles.readCursor(cursorFile));
@@ -87,22 +86,5 @@ public final class ConsumeCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
-  }
-
-  private static StartPosition parseStartPosition(String text) {
-    try {
-      return switch (text) {
-        case "earliest" -> StartPosition.earliest();
-        case "latest" -> StartPosition.latest();
-        default -> StartPosition.at(OffsetDateTime.parse(text).toInstant());
-      };
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(
-          "--from must be earliest, latest or a time with a zone offset, such as"
-              + " 2026-01-31T12:00:00Z, but is '"
-              + text
-              + "'",
-          e);
-    }
   }
 }

@@ -2,26 +2,37 @@ package io.rangelog.gateway.api;
 
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.http.Route;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** The routes of the API and the clients behind them. Thread-safe. */
 public final class Api implements AutoCloseable {
-  private static final int MAX_CLIENT_COUNT = 64;
-
+  private final ApiLimits limits;
   private final ClientPool clients;
+  private final ConsumerPool consumers;
+  private final WorkerRegistry workers;
 
   /** {@code clientFactory} takes a bearer token, which is empty for a request without one. */
-  public Api(Function<String, RangelogClient> clientFactory) {
-    this.clients = new ClientPool(clientFactory, MAX_CLIENT_COUNT, System::nanoTime);
+  public Api(Function<String, RangelogClient> clientFactory, ApiLimits limits) {
+    this.limits = limits;
+    this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
+    this.consumers = new ConsumerPool(limits.maxConsumerCount(), System::nanoTime);
+    this.workers = new WorkerRegistry(consumers, System::nanoTime);
   }
 
   public List<Route> createRoutes() {
-    return new TopicEndpoints().createRoutes(clients);
+    List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
+    routes.add(new ProduceEndpoint(limits).createRoute(clients));
+    routes.addAll(new ConsumeEndpoints(consumers).createRoutes(clients));
+    routes.addAll(new GroupEndpoints(workers).createRoutes(clients));
+    return routes;
   }
 
   /** Closes what no request has used for a while. Does not block. */
   public void closeIdleResources() {
+    workers.closeIdleWorkers();
+    consumers.closeIdleLeases();
     clients.closeIdleClients();
   }
 

@@ -10,17 +10,19 @@ final class ApiErrors {
   private ApiErrors() {}
 
   static HttpException convertException(RangelogException exception) {
-    String code = exception.getCode().name();
-    String message = String.valueOf(exception.getMessage()).replace(code + ": ", "");
-    return new HttpException(getStatus(exception.getCode()), code, message);
+    ErrorCode code = exception.getCode();
+    return new HttpException(getStatus(code), code.name(), exception.getDetail());
   }
 
   private static HttpResponseStatus getStatus(ErrorCode code) {
     return switch (code) {
       case INVALID_ARGUMENT, CURSOR_DAMAGED, CURSOR_WRONG_TOPIC -> HttpResponseStatus.BAD_REQUEST;
-      case TOPIC_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-      case TOPIC_ALREADY_EXISTS, STALE_SEQUENCE -> HttpResponseStatus.CONFLICT;
+      case TOPIC_NOT_FOUND, GROUP_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case TOPIC_ALREADY_EXISTS, STALE_SEQUENCE, GROUP_NOT_EMPTY, GROUP_LIMIT_EXCEEDED ->
+          HttpResponseStatus.CONFLICT;
       case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED -> HttpResponseStatus.GONE;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case RECORD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case TOO_MANY_PRODUCERS, BUFFER_FULL, KEY_UNAVAILABLE, CLOSED ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;

@@ -2,6 +2,7 @@ package io.rangelog.gateway.api;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.http.HttpException;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -22,7 +24,9 @@ import java.util.regex.Pattern;
 /** One client per bearer token, opened by its first request and closed when idle. Thread-safe. */
 final class ClientPool implements AutoCloseable {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
-  private static final Pattern BEARER = Pattern.compile("(?i)bearer +(\\S{1,1024})");
+  private static final Pattern BEARER = Pattern.compile("(?i)bearer +(\\p{Graph}{1,1024})");
+  private static final Set<ErrorCode> CLIENT_FAILURE_CODES =
+      Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.TLS_FAILED, ErrorCode.INTERNAL);
 
   /** A handler that needs the caller's client. */
   interface SessionHandler {
@@ -36,6 +40,7 @@ final class ClientPool implements AutoCloseable {
     private final RangelogClient client;
     private int referenceCount;
     private long releaseNanos;
+    private boolean isDiscarded;
 
     private Session(String token) {
       this.token = token;
@@ -57,6 +62,21 @@ final class ClientPool implements AutoCloseable {
       synchronized (ClientPool.this) {
         referenceCount--;
         releaseNanos = clock.getAsLong();
+        if (isDiscarded && referenceCount == 0) {
+          closeSession(this);
+        }
+      }
+    }
+
+    /**
+     * After a failure of the client itself, makes later requests with this token open a new one.
+     */
+    void reportFailure(ErrorCode code) {
+      if (CLIENT_FAILURE_CODES.contains(code)) {
+        synchronized (ClientPool.this) {
+          isDiscarded = true;
+          sessions.remove(token, this);
+        }
       }
     }
   }
@@ -79,6 +99,7 @@ final class ClientPool implements AutoCloseable {
       try {
         return handler.handleRequest(request, session);
       } catch (RangelogException e) {
+        session.reportFailure(e.getCode());
         throw ApiErrors.convertException(e);
       } finally {
         session.release();
@@ -124,7 +145,7 @@ final class ClientPool implements AutoCloseable {
   }
 
   private void closeSession(Session session) {
-    sessions.remove(session.token);
+    sessions.remove(session.token, session);
     // Closing waits for the client's thread.
     Thread.startVirtualThread(session.client::close);
   }

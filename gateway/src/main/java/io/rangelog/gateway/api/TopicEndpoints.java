@@ -10,10 +10,13 @@ import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.SealList.Seal;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.Durations;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,13 @@ final class TopicEndpoints {
             HttpMethod.GET, TOPIC_PATH, clients.wrapHandler(this::describeTopic), "ranges"),
         Route.create(HttpMethod.PATCH, TOPIC_PATH, clients.wrapHandler(this::alterTopic)),
         Route.create(HttpMethod.DELETE, TOPIC_PATH, clients.wrapHandler(this::deleteTopic)),
+        Route.create(
+            HttpMethod.GET,
+            TOPIC_PATH + "/key-space",
+            clients.wrapHandler(this::describeKeySpace),
+            "window",
+            "depth",
+            "index"),
         createForceRoute(clients, "/split", ForceOperations.Kind.SPLIT),
         createForceRoute(clients, "/merge", ForceOperations.Kind.MERGE),
         createForceRoute(clients, "/handoff", ForceOperations.Kind.HANDOFF));
@@ -73,6 +83,22 @@ final class TopicEndpoints {
     return request.getBoolean("ranges")
         ? createRangeReport(() -> Reports.describeTopic(admin.describeTopic(name, true), true))
         : createSummary(admin.describeTopic(name, false));
+  }
+
+  private Response describeKeySpace(Request request, Session session) throws InterruptedException {
+    String name = request.getPathParameter("topic");
+    Duration window =
+        request.getDuration(
+            "window", Duration.ofMinutes(1), Duration.ofSeconds(1), Duration.ofDays(365));
+    int depth = (int) request.getLong("depth", 0, 0, KeySpaceReport.MAX_DEPTH);
+    long index = request.getLong("index", 0, 0, (1L << depth) - 1);
+    Admin admin = getAdmin(session);
+    return createRangeReport(
+        () -> {
+          TopicState topic = admin.describeTopic(name, true);
+          List<Seal> seals = admin.listSeals(name, 0);
+          return new KeySpaceReport(depth, index, Instant.now(), window).createReport(topic, seals);
+        });
   }
 
   private Response alterTopic(Request request, Session session) throws IOException {

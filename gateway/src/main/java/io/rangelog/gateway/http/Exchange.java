@@ -57,7 +57,7 @@ final class Exchange implements Request.Source {
         boolean keepAlive = HttpUtil.isKeepAlive(head);
         connection.submitLastWrite(
             encodeResponse(response, head.protocolVersion(), keepAlive),
-            response.body.capacity(),
+            response.body.readableBytes(),
             keepAlive);
       } else {
         try (Response.ChunkSource chunks = response.chunks) {
@@ -102,7 +102,7 @@ final class Exchange implements Request.Source {
       if (chunk == null) {
         return;
       }
-      written = connection.submitWrite(new DefaultHttpContent(chunk), chunk.capacity());
+      written = connection.submitWrite(new DefaultHttpContent(chunk), chunk.readableBytes());
     }
   }
 }

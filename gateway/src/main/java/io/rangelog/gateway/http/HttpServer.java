@@ -12,22 +12,29 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A listening socket and the one thread that serves its connections. */
 public final class HttpServer implements AutoCloseable {
   /** Of the request line, and of the headers. Either may hold a cursor. */
   static final int MAX_HEAD_BYTES = 64 << 10;
 
+  /** Until then, an evicted connection keeps its unsent bytes. */
+  private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
+
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("gateway-http", true), NioIoHandler.newFactory());
+  private final @Nullable TlsContext tls;
   private final HttpLimits limits;
   private final OriginPolicy originPolicy;
   private final ConnectionBudgets budgets;
@@ -35,8 +42,13 @@ public final class HttpServer implements AutoCloseable {
   private volatile Router router;
 
   /** Binds {@code address}. Connections wait in the backlog until {@link #serveRoutes}. */
-  public HttpServer(InetSocketAddress address, HttpLimits limits, OriginPolicy originPolicy)
+  public HttpServer(
+      InetSocketAddress address,
+      @Nullable TlsContext tls,
+      HttpLimits limits,
+      OriginPolicy originPolicy)
       throws IOException {
+    this.tls = tls;
     this.limits = limits;
     this.originPolicy = originPolicy;
     this.budgets = new ConnectionBudgets(limits);
@@ -86,6 +98,11 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void addHandlers(SocketChannel channel) {
+    if (tls != null) {
+      SslHandler handler = tls.createServerHandler(channel.alloc());
+      handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+      channel.pipeline().addLast(handler);
+    }
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)

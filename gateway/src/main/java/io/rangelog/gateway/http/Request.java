@@ -1,7 +1,9 @@
 package io.rangelog.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.rangelog.runtime.Durations;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,18 @@ public final class Request {
     }
     if (value < minValue || value > maxValue) {
       throw new IllegalArgumentException(problem);
+    }
+    return value;
+  }
+
+  public Duration getDuration(
+      String name, Duration defaultValue, Duration minValue, Duration maxValue) {
+    String text = parameters.get(name);
+    Duration value = text == null ? defaultValue : Durations.parseDuration(text);
+    if (value.compareTo(minValue) < 0 || value.compareTo(maxValue) > 0) {
+      throw new IllegalArgumentException(
+          "parameter %s must be from %dms to %s, but is %s"
+              .formatted(name, minValue.toMillis(), Durations.formatDuration(maxValue), text));
     }
     return value;
   }

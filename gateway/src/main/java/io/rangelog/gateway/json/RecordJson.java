@@ -16,6 +16,8 @@ public final class RecordJson {
   static final String VALUE_BASE64 = "valueBase64";
   static final String HEADERS = "headers";
   static final String HEADER_NAME = "name";
+  static final String HEADERS_ERROR = "headersError";
+  static final String SEQUENCE = "sequence";
   static final String APPEND_TIME = "appendTime";
 
   static final JsonFactory FACTORY =

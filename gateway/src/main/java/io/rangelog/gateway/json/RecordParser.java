@@ -14,6 +14,8 @@ import tools.jackson.core.ObjectReadContext;
 
 /** Parses one input line. It refuses whatever it would otherwise have to drop or alter. */
 public final class RecordParser {
+  public static final long MAX_SEQUENCE = Long.MAX_VALUE - 1;
+
   private RecordParser() {}
 
   /** The contents of one line. */
@@ -22,15 +24,24 @@ public final class RecordParser {
     public final byte[] value;
     public final List<Header> headers;
 
-    private InputRecord(byte[] key, byte[] value, List<Header> headers) {
+    /** Is -1 unless the line has one. */
+    public final long sequence;
+
+    private InputRecord(byte[] key, byte[] value, List<Header> headers, long sequence) {
       this.key = key;
       this.value = value;
       this.headers = headers;
+      this.sequence = sequence;
     }
   }
 
   /** Throws {@link MalformedDataException} if the line is not exactly one record. */
   public static InputRecord parseLine(byte[] array, int offset, int length) {
+    return parseLine(array, offset, length, /* hasSequence= */ false);
+  }
+
+  /** With {@code hasSequence}, the field "sequence" is required, and otherwise refused. */
+  public static InputRecord parseLine(byte[] array, int offset, int length, boolean hasSequence) {
     if (!RecordJson.isUtf8(array, offset, length)) {
       throw new MalformedDataException(
           "the line is not UTF-8; convert the input, or use keyBase64 and valueBase64");
@@ -41,7 +52,7 @@ public final class RecordParser {
         throw new MalformedDataException(
             "expected an object {\"key\": \"...\", \"value\": \"...\"}");
       }
-      InputRecord record = parseRecord(parser);
+      InputRecord record = parseRecord(parser, hasSequence);
       if (parser.nextToken() != null) {
         throw new MalformedDataException("the line has more than one JSON value");
       }
@@ -52,10 +63,11 @@ public final class RecordParser {
     }
   }
 
-  private static InputRecord parseRecord(JsonParser parser) {
+  private static InputRecord parseRecord(JsonParser parser, boolean hasSequence) {
     byte[] key = null;
     byte[] value = null;
     List<Header> headers = null;
+    Long sequence = null;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       switch (name) {
         case RecordJson.KEY -> key = readText(parser, name, key);
@@ -63,6 +75,7 @@ public final class RecordParser {
         case RecordJson.VALUE -> value = readText(parser, name, value);
         case RecordJson.VALUE_BASE64 -> value = readBase64(parser, name, value);
         case RecordJson.HEADERS -> headers = readHeaders(parser, headers);
+        case RecordJson.SEQUENCE -> sequence = readSequence(parser, hasSequence, sequence);
         // Printed by consume; the broker assigns a new one.
         case RecordJson.APPEND_TIME -> readString(parser, name, null);
         default -> throw new MalformedDataException("unknown field \"" + name + "\"");
@@ -71,7 +84,29 @@ public final class RecordParser {
     return new InputRecord(
         requirePresent(RecordJson.KEY, key),
         requirePresent(RecordJson.VALUE, value),
-        headers == null ? List.of() : headers);
+        headers == null ? List.of() : headers,
+        hasSequence ? requirePresent(RecordJson.SEQUENCE, sequence) : -1);
+  }
+
+  /** Accepts a string too, because JavaScript rounds integers above 2^53. */
+  private static long readSequence(JsonParser parser, boolean isExpected, @Nullable Long previous) {
+    if (!isExpected) {
+      throw new MalformedDataException(
+          "field \"sequence\" is valid only over HTTP, with producerId and without firstSequence");
+    }
+    requireFirst(RecordJson.SEQUENCE, previous);
+    parser.nextToken();
+    String problem = "field \"sequence\" must be an integer from 0 to " + MAX_SEQUENCE;
+    long sequence;
+    try {
+      sequence = Long.parseLong(parser.getString());
+    } catch (NumberFormatException e) {
+      throw new MalformedDataException(problem, e);
+    }
+    if (sequence < 0 || sequence > MAX_SEQUENCE) {
+      throw new MalformedDataException(problem);
+    }
+    return sequence;
   }
 
   private static List<Header> readHeaders(JsonParser parser, @Nullable List<Header> previous) {
@@ -137,10 +172,10 @@ public final class RecordParser {
     }
   }
 
-  private static byte[] requirePresent(String name, byte @Nullable [] bytes) {
-    if (bytes == null) {
+  private static <T> T requirePresent(String name, @Nullable T value) {
+    if (value == null) {
       throw new MalformedDataException("field \"" + name + "\" is missing");
     }
-    return bytes;
+    return value;
   }
 }

@@ -2,6 +2,7 @@ package io.rangelog.gateway.json;
 
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Header;
+import io.rangelog.client.RangelogException;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
@@ -21,7 +22,7 @@ public final class RecordWriter {
     writeBytes(
         RecordJson.KEY, RecordJson.KEY_BASE64, array, record.getKeyOffset(), record.getKeyLength());
     writeValue(array, record.getValueOffset(), record.getValueLength());
-    List<Header> headers = record.getHeaders();
+    List<Header> headers = readHeaders(record);
     if (!headers.isEmpty()) {
       generator.writeArrayPropertyStart(RecordJson.HEADERS);
       for (Header header : headers) {
@@ -36,6 +37,16 @@ public final class RecordWriter {
       generator.writeStringProperty(RecordJson.APPEND_TIME, record.getAppendTime().toString());
     }
     generator.writeEndObject();
+  }
+
+  /** One record with undecodable headers must not keep a consumer from all later records. */
+  private List<Header> readHeaders(ConsumerRecord record) {
+    try {
+      return record.getHeaders();
+    } catch (RangelogException e) {
+      generator.writeStringProperty(RecordJson.HEADERS_ERROR, e.getMessage());
+      return List.of();
+    }
   }
 
   private void writeValue(byte[] array, int offset, int length) {

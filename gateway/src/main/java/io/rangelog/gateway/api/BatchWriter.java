@@ -1,0 +1,99 @@
+package io.rangelog.gateway.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.RangelogException;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.json.RecordJson;
+import io.rangelog.gateway.json.RecordWriter;
+import java.time.Duration;
+import tools.jackson.core.JsonGenerator;
+
+/** Polls the records of one response or event, and writes them as a JSON array on one line. */
+final class BatchWriter {
+  /** The budget for unsent responses has room for one batch of this size per consumer. */
+  private static final int TARGET_BYTES = 256 << 10;
+
+  private static final int FIRST_POLL_RECORD_COUNT = 16;
+
+  private static final long DISCONNECT_CHECK_NANOS = 1_000_000_000;
+
+  private BatchWriter() {}
+
+  /**
+   * Waits for the first record or, with {@code untilEnd}, for the consumer's end. Afterwards the
+   * consumer's cursor follows exactly the written records.
+   *
+   * @return the count of records
+   */
+  static int writeBatch(
+      Consumer consumer, PollSettings settings, boolean untilEnd, Request request, ByteBuf output) {
+    long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
+    int recordCount = 0;
+    try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
+      RecordWriter writer = new RecordWriter(generator, settings.includeAppendTime());
+      generator.writeStartArray();
+      while (recordCount < settings.maxRecordCount()
+          && output.readableBytes() + generator.streamWriteOutputBuffered() < TARGET_BYTES) {
+        long waitNanos = recordCount > 0 && !untilEnd ? 0 : computeWaitNanos(deadlineNanos);
+        int previousCount = recordCount;
+        int pollCount =
+            Math.min(
+                settings.maxRecordCount() - recordCount,
+                estimateRemainingCount(
+                    recordCount, output.readableBytes() + generator.streamWriteOutputBuffered()));
+        try {
+          for (ConsumerRecord record : consumer.poll(Duration.ofNanos(waitNanos), pollCount)) {
+            writer.writeRecord(record);
+            recordCount++;
+          }
+        } catch (RangelogException e) {
+          if (recordCount == 0) {
+            throw e;
+          }
+          // The caller gets the earlier records first. Every later poll throws again.
+          break;
+        }
+        if (recordCount == previousCount
+            && (waitNanos == 0 || consumer.isAtEnd() || !request.isConnected())) {
+          break;
+        }
+      }
+      generator.writeEndArray();
+    }
+    return recordCount;
+  }
+
+  /** Writes one batch, so that the worker cannot be replaced between the records of a response. */
+  static GroupBatch writeGroupBatch(
+      GroupConsumer consumer, PollSettings settings, Request request, ByteBuf output) {
+    long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
+    GroupBatch batch;
+    do {
+      batch =
+          consumer.poll(
+              Duration.ofNanos(computeWaitNanos(deadlineNanos)), settings.maxRecordCount());
+    } while (batch.isEmpty() && computeWaitNanos(deadlineNanos) > 0 && request.isConnected());
+    try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
+      generator.writeStartArray();
+      batch.forEach(new RecordWriter(generator, settings.includeAppendTime())::writeRecord);
+      generator.writeEndArray();
+    }
+    return batch;
+  }
+
+  /** Polled records cannot be put back, so a poll asks for only as many as are likely to fit. */
+  private static int estimateRemainingCount(int writtenCount, int writtenBytes) {
+    return writtenCount == 0
+        ? FIRST_POLL_RECORD_COUNT
+        : 1 + (int) ((long) (TARGET_BYTES - writtenBytes) * writtenCount / writtenBytes);
+  }
+
+  private static long computeWaitNanos(long deadlineNanos) {
+    return Math.clamp(deadlineNanos - System.nanoTime(), 0, DISCONNECT_CHECK_NANOS);
+  }
+}

@@ -1,0 +1,106 @@
+package io.rangelog.gateway.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.StartPosition;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.ConsumerPool.Lease;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.json.StartPositions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Consumption from a cursor that the caller keeps, by long poll and by server-sent events. */
+final class ConsumeEndpoints {
+  /** Identifies the consumers that can answer a long poll. */
+  private record Continuation(String topic, Cursor cursor, boolean untilEnd) {}
+
+  private final ConsumerPool consumers;
+
+  ConsumeEndpoints(ConsumerPool consumers) {
+    this.consumers = consumers;
+  }
+
+  List<Route> createRoutes(ClientPool clients) {
+    String[] parameters = {"from", "cursor", "untilEnd", "timeout", "maxRecords", "appendTime"};
+    return List.of(
+        Route.create(
+            HttpMethod.GET,
+            "/v1/topics/{topic}/records",
+            clients.wrapHandler(this::pollRecords),
+            parameters),
+        Route.create(
+            HttpMethod.GET,
+            "/v1/topics/{topic}/events",
+            clients.wrapHandler(this::streamEvents),
+            parameters));
+  }
+
+  private Response pollRecords(Request request, Session session) {
+    String topic = request.getPathParameter("topic");
+    boolean untilEnd = request.getBoolean("untilEnd");
+    PollSettings settings = PollSettings.readRequest(request, Duration.ZERO);
+    StartPosition start = readStart(request, request.findParameter("cursor"));
+    Lease idleLease =
+        start instanceof StartPosition.AfterCursor(Cursor cursor)
+            ? consumers.takeIdleLease(session, new Continuation(topic, cursor, untilEnd))
+            : null;
+    Lease lease =
+        idleLease != null
+            ? idleLease
+            : consumers.openLease(
+                session, topic, start, ConsumerPool.OPTIONS.withStopAtEnd(untilEnd));
+    ByteBuf body = Unpooled.buffer();
+    body.writeCharSequence("{\"records\":", US_ASCII);
+    try {
+      BatchWriter.writeBatch(lease.consumer(), settings, untilEnd, request, body);
+    } catch (RuntimeException e) {
+      consumers.closeLease(lease);
+      throw e;
+    }
+    Cursor cursor = lease.consumer().getCursor();
+    boolean isAtEnd = lease.consumer().isAtEnd();
+    if (isAtEnd) {
+      consumers.closeLease(lease);
+    } else {
+      consumers.releaseLease(lease, new Continuation(topic, cursor, untilEnd));
+    }
+    // The end of a reused consumer predates this request, so only a new one can report the end.
+    body.writeCharSequence(
+        ",\"cursor\":\""
+            + cursor.encode()
+            + "\",\"atEnd\":"
+            + (isAtEnd && idleLease == null)
+            + "}\n",
+        US_ASCII);
+    return Response.create(HttpResponseStatus.OK, Response.JSON_TYPE, body);
+  }
+
+  private Response streamEvents(Request request, Session session) {
+    String lastEventId = request.findHeader("last-event-id");
+    String cursorText =
+        lastEventId == null || lastEventId.isEmpty()
+            ? request.findParameter("cursor")
+            : lastEventId;
+    return Response.createStream(
+        "text/event-stream",
+        new EventStream(consumers, session, request, readStart(request, cursorText)));
+  }
+
+  private static StartPosition readStart(Request request, @Nullable String cursorText) {
+    String from = Objects.requireNonNullElse(request.findParameter("from"), "earliest");
+    // A zone offset's '+' that was not percent-encoded arrives as a space.
+    StartPosition start =
+        StartPositions.parseStartPosition("parameter from", from.replace(' ', '+'));
+    return cursorText == null ? start : StartPosition.after(Cursor.parse(cursorText));
+  }
+}

@@ -1,0 +1,119 @@
+package io.rangelog.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.StartPosition;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.ConsumerPool.Lease;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.http.Response;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Server-sent events, each with a batch of records and the cursor after it as its ID. A client
+ * discards an incomplete event together with its ID, so Last-Event-ID resumes exactly.
+ */
+final class EventStream implements Response.ChunkSource {
+  private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  private final ConsumerPool consumers;
+  private final Session session;
+  private final Request request;
+  private final PollSettings settings;
+  private final boolean untilEnd;
+  private Cursor cursor;
+  private boolean isStarted;
+  private boolean isEnded;
+
+  /** Opens the consumer, so that a wrong topic or cursor fails before the response starts. */
+  EventStream(ConsumerPool consumers, Session session, Request request, StartPosition start) {
+    this.consumers = consumers;
+    this.session = session;
+    this.request = request;
+    this.settings = PollSettings.readRequest(request, MIN_HEARTBEAT_INTERVAL);
+    this.untilEnd = request.getBoolean("untilEnd");
+    Lease lease = openLease(start);
+    this.cursor = lease.consumer().getCursor();
+    consumers.releaseLease(lease, this);
+    session.retain();
+  }
+
+  @Override
+  public @Nullable ByteBuf readChunk() {
+    if (isEnded) {
+      return null;
+    }
+    if (!isStarted) {
+      isStarted = true;
+      // Fixes the meaning of "latest" for a client that reconnects before the first record.
+      return Unpooled.copiedBuffer(formatEventEnd(), UTF_8);
+    }
+    try {
+      return readEvent();
+    } catch (RangelogException e) {
+      session.reportFailure(e.getCode());
+      return createFailureEvent(ApiErrors.convertException(e));
+    } catch (HttpException e) {
+      return createFailureEvent(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    Lease lease = consumers.takeIdleLease(session, this);
+    if (lease != null) {
+      consumers.closeLease(lease);
+    }
+    session.release();
+  }
+
+  private ByteBuf readEvent() {
+    Lease idleLease = consumers.takeIdleLease(session, this);
+    Lease lease = idleLease != null ? idleLease : openLease(StartPosition.after(cursor));
+    try {
+      ByteBuf event = Unpooled.buffer();
+      event.writeCharSequence("data: ", UTF_8);
+      int recordCount =
+          BatchWriter.writeBatch(lease.consumer(), settings, /* untilEnd= */ false, request, event);
+      if (recordCount > 0) {
+        event.writeByte('\n');
+      } else {
+        // A heartbeat has no data, and still moves Last-Event-ID.
+        event.clear();
+      }
+      cursor = lease.consumer().getCursor();
+      event.writeCharSequence(formatEventEnd(), UTF_8);
+      if (lease.consumer().isAtEnd()) {
+        isEnded = true;
+        event.writeCharSequence("event: end\ndata: {}\n\n", UTF_8);
+      }
+      return event;
+    } finally {
+      // The consumer is idle while the socket takes the event.
+      consumers.releaseLease(lease, this);
+    }
+  }
+
+  private Lease openLease(StartPosition start) {
+    return consumers.openLease(
+        session,
+        request.getPathParameter("topic"),
+        start,
+        ConsumerPool.OPTIONS.withStopAtEnd(untilEnd));
+  }
+
+  private String formatEventEnd() {
+    return "id: " + cursor.encode() + "\n\n";
+  }
+
+  private ByteBuf createFailureEvent(HttpException error) {
+    isEnded = true;
+    return Unpooled.copiedBuffer("event: failure\ndata: " + error.toJson() + "\n\n", UTF_8);
+  }
+}

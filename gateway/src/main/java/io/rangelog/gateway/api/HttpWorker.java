@@ -1,0 +1,57 @@
+package io.rangelog.gateway.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's worker whose application is an HTTP caller. Not thread-safe.
+ *
+ * <p>A commit covers all earlier batches, and the response of a poll can be lost. Every poll
+ * therefore starts at the last commit, so no commit covers a record that the caller never saw.
+ */
+final class HttpWorker {
+  private final GroupConsumer consumer;
+  private @Nullable GroupBatch lastBatch;
+  private long lastBatchId;
+  private boolean hasUncommittedRecords;
+
+  HttpWorker(GroupConsumer consumer) {
+    this.consumer = consumer;
+  }
+
+  /** Writes the records as a JSON array, and returns the ID that commits them. */
+  long pollBatch(PollSettings settings, Request request, ByteBuf output) {
+    if (hasUncommittedRecords) {
+      consumer.rewind();
+    }
+    GroupBatch batch = BatchWriter.writeGroupBatch(consumer, settings, request, output);
+    lastBatch = batch;
+    hasUncommittedRecords = !batch.isEmpty();
+    if (batch.isEmpty()) {
+      // Its cursor may have advanced, and callers need not commit it.
+      var _ = consumer.commitAsync(batch);
+    }
+    return ++lastBatchId;
+  }
+
+  /** Safe to repeat until the next poll. */
+  void commitBatch(String batchId) {
+    if (lastBatch == null || !batchId.equals(Long.toString(lastBatchId))) {
+      throw createStaleBatchError(
+          "the worker's latest batch is " + lastBatchId + ", not " + batchId);
+    }
+    if (!consumer.commit(lastBatch)) {
+      throw createStaleBatchError("the worker was replaced after it polled batch " + batchId);
+    }
+    hasUncommittedRecords = false;
+  }
+
+  private static HttpException createStaleBatchError(String message) {
+    return new HttpException(HttpResponseStatus.CONFLICT, "STALE_BATCH", message);
+  }
+}

@@ -1,0 +1,19 @@
+package io.rangelog.gateway.api;
+
+import io.rangelog.gateway.http.Request;
+import java.time.Duration;
+
+/** The parameters that all ways of consuming share. */
+record PollSettings(Duration timeout, int maxRecordCount, boolean includeAppendTime) {
+  /** Also the interval between the heartbeats of an idle event stream. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(60);
+
+  static PollSettings readRequest(Request request, Duration minTimeout) {
+    return new PollSettings(
+        request.getDuration("timeout", DEFAULT_TIMEOUT, minTimeout, MAX_TIMEOUT),
+        (int) request.getLong("maxRecords", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
+        request.getBoolean("appendTime"));
+  }
+}

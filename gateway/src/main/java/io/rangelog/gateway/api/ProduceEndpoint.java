@@ -1,0 +1,115 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.SendException;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.ProducerCache.RecordSender;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Sends the JSON Lines of a request, and answers when each has its outcome. */
+final class ProduceEndpoint {
+  private static final int OVERHEAD_BYTES_PER_RECORD = 256;
+
+  /** Longer than a cached producer takes to learn that its topic was deleted. */
+  private static final Duration INPUT_RETENTION = Duration.ofSeconds(1);
+
+  private final ProducerCache producers = new ProducerCache();
+  private final ApiLimits limits;
+
+  /** Bounds the unacknowledged records of all tokens together. */
+  private final Semaphore freeBytes;
+
+  ProduceEndpoint(ApiLimits limits) {
+    this.limits = limits;
+    this.freeBytes = new Semaphore(limits.maxUnacknowledgedBytes());
+  }
+
+  Route createRoute(ClientPool clients) {
+    return Route.create(
+        HttpMethod.POST,
+        "/v1/topics/{topic}/records",
+        clients.wrapHandler(this::produceRecords),
+        "producerId",
+        "firstSequence");
+  }
+
+  private Response produceRecords(Request request, Session session)
+      throws IOException, InterruptedException {
+    ProducerCache.Key key =
+        new ProducerCache.Key(
+            session.getClient(),
+            request.getPathParameter("topic"),
+            ProduceInput.readProducerId(request));
+    ProduceOutcomes outcomes = sendBody(request, key);
+    // Only the unacknowledged records now take memory, so a request that waits for an unavailable
+    // key does not keep the requests of other keys from being read.
+    request.releaseBody();
+    outcomes.waitForOutcomes();
+    for (ErrorCode code : outcomes.getFailureCodes()) {
+      session.reportFailure(code);
+      if (code == ErrorCode.PERMISSION_DENIED) {
+        producers.removeSender(key);
+      }
+    }
+    return outcomes.createResponse();
+  }
+
+  private ProduceOutcomes sendBody(Request request, ProducerCache.Key key)
+      throws IOException, InterruptedException {
+    RecordSender sender = producers.getSender(key);
+    List<ProduceInput.Line> lines = ProduceInput.readLines(request);
+    ProduceOutcomes outcomes = sendLines(sender, lines);
+    if (outcomes.waitForOutcomes(INPUT_RETENTION)
+        && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
+      // The producer's topic is gone with all of its records, and the name may have a new topic.
+      producers.removeSender(key);
+      return sendLines(producers.getSender(key), lines);
+    }
+    return outcomes;
+  }
+
+  private ProduceOutcomes sendLines(RecordSender sender, List<ProduceInput.Line> lines)
+      throws InterruptedException {
+    ProduceOutcomes outcomes = new ProduceOutcomes(lines.size());
+    long deadlineNanos = System.nanoTime() + limits.sendTimeout().toNanos();
+    SendException timeout = null;
+    for (ProduceInput.Line line : lines) {
+      int lineNumber = line.number();
+      int sizeBytes = line.sizeBytes() + OVERHEAD_BYTES_PER_RECORD;
+      if (timeout == null && !reserveBytes(sizeBytes, deadlineNanos)) {
+        timeout =
+            new SendException(
+                ErrorCode.TIMEOUT,
+                SendException.Outcome.NOT_STORED,
+                "the send buffer stayed full for " + limits.sendTimeout().toMillis() + " ms");
+      }
+      if (timeout != null) {
+        outcomes.recordOutcome(lineNumber, null, timeout);
+        continue;
+      }
+      var _ =
+          sender
+              .sendRecord(line.sequence(), line.record())
+              .whenComplete(
+                  (result, error) -> {
+                    freeBytes.release(sizeBytes);
+                    outcomes.recordOutcome(lineNumber, result, error);
+                  });
+    }
+    return outcomes;
+  }
+
+  private boolean reserveBytes(int sizeBytes, long deadlineNanos) throws InterruptedException {
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    return remainingNanos > 0
+        && freeBytes.tryAcquire(sizeBytes, remainingNanos, TimeUnit.NANOSECONDS);
+  }
+}

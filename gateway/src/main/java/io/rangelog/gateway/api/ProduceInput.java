@@ -1,0 +1,71 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Request;
+import io.rangelog.gateway.json.LineReader;
+import io.rangelog.gateway.json.RecordParser;
+import io.rangelog.gateway.json.RecordParser.InputRecord;
+import io.rangelog.protocol.MalformedDataException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses a whole produce request before anything is sent. A request with a malformed line therefore
+ * stores nothing, and is safe to correct and repeat even without a producer ID.
+ */
+final class ProduceInput {
+  private static final int MAX_PRODUCER_ID_LENGTH = 256;
+  private static final int MAX_MESSAGE_LENGTH = 1000;
+
+  /** {@code sequence} is meaningless without a producer ID. */
+  record Line(int number, int sizeBytes, long sequence, InputRecord record) {}
+
+  private ProduceInput() {}
+
+  static @Nullable String readProducerId(Request request) {
+    String producerId = request.findParameter("producerId");
+    if (producerId != null
+        && (producerId.isEmpty() || producerId.length() > MAX_PRODUCER_ID_LENGTH)) {
+      throw new IllegalArgumentException(
+          "parameter producerId must have 1 to " + MAX_PRODUCER_ID_LENGTH + " characters");
+    }
+    return producerId;
+  }
+
+  static List<Line> readLines(Request request) throws IOException {
+    String producerId = readProducerId(request);
+    long firstSequence = request.getLong("firstSequence", -1, 0, RecordParser.MAX_SEQUENCE);
+    if (producerId == null && firstSequence >= 0) {
+      throw new IllegalArgumentException("parameter firstSequence requires producerId");
+    }
+    boolean linesHaveSequences = producerId != null && firstSequence < 0;
+    InputStream body = request.openBody();
+    LineReader reader = new LineReader(body, body.available());
+    List<Line> lines = new ArrayList<>();
+    while (reader.readLine()) {
+      int number = (int) reader.getLineNumber();
+      try {
+        InputRecord record =
+            RecordParser.parseLine(
+                reader.getArray(), reader.getOffset(), reader.getLength(), linesHaveSequences);
+        if (firstSequence > RecordParser.MAX_SEQUENCE - lines.size()) {
+          throw new MalformedDataException("its sequence exceeds " + RecordParser.MAX_SEQUENCE);
+        }
+        long sequence = linesHaveSequences ? record.sequence : firstSequence + lines.size();
+        lines.add(new Line(number, reader.getLength(), sequence, record));
+      } catch (MalformedDataException e) {
+        // The message may quote a field name of any length.
+        String reason = ("%." + MAX_MESSAGE_LENGTH + "s").formatted(e.getMessage());
+        throw new HttpException(
+            HttpResponseStatus.BAD_REQUEST,
+            "MALFORMED_INPUT",
+            "line " + number + ": " + reason + " (no record of this request was stored)");
+      }
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,119 @@
+package io.rangelog.gateway.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.http.HttpException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** The group workers that this gateway runs for its callers. Thread-safe. */
+final class WorkerRegistry {
+  /** Longer than a poll takes to notice that its caller has disconnected. */
+  private static final long LOCK_TIMEOUT_SECONDS = 3;
+
+  /** A worker is found only with the token, topic and group with which it joined. */
+  record Key(Session session, String topic, String group, String workerId) {}
+
+  private static final class Entry {
+    final GroupConsumer consumer;
+    final HttpWorker worker;
+    final Duration processingTimeout;
+    final Semaphore lock = new Semaphore(1);
+    volatile long lastUseNanos;
+
+    Entry(GroupConsumer consumer, Duration processingTimeout, long nowNanos) {
+      this.consumer = consumer;
+      this.worker = new HttpWorker(consumer);
+      this.processingTimeout = processingTimeout;
+      this.lastUseNanos = nowNanos;
+    }
+  }
+
+  private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+  private final ConsumerPool consumers;
+  private final LongSupplier clock;
+
+  WorkerRegistry(ConsumerPool consumers, LongSupplier clock) {
+    this.consumers = consumers;
+    this.clock = clock;
+  }
+
+  /** Returns the new worker's ID. */
+  String joinGroup(Session session, String topic, String group, GroupOptions options) {
+    consumers.reserveConsumer();
+    GroupConsumer consumer;
+    try {
+      consumer = session.getClient().joinGroup(topic, group, options);
+    } catch (RuntimeException e) {
+      consumers.releaseConsumer();
+      throw e;
+    }
+    session.retain();
+    String workerId = UUID.randomUUID().toString();
+    entries.put(
+        new Key(session, topic, group, workerId),
+        new Entry(consumer, options.processingTimeout(), clock.getAsLong()));
+    return workerId;
+  }
+
+  /** Runs {@code action} while no other request uses the worker. */
+  <T> T useWorker(Key key, Function<HttpWorker, T> action) throws InterruptedException {
+    Entry entry = getEntry(key);
+    if (!entry.lock.tryAcquire(LOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new HttpException(
+          HttpResponseStatus.CONFLICT, "WORKER_BUSY", "another request of this worker is running");
+    }
+    try {
+      return action.apply(getEntry(key).worker);
+    } finally {
+      entry.lastUseNanos = clock.getAsLong();
+      entry.lock.release();
+    }
+  }
+
+  /** Returns when the worker's keys are free. */
+  void leaveGroup(Key key) {
+    closeEntry(key, getEntry(key)).join();
+  }
+
+  void closeIdleWorkers() {
+    entries.forEach(
+        (key, entry) -> {
+          if (entry.lock.tryAcquire()) {
+            if (clock.getAsLong() - entry.lastUseNanos > entry.processingTimeout.toNanos()) {
+              var _ = closeEntry(key, entry);
+            }
+            entry.lock.release();
+          }
+        });
+  }
+
+  private CompletableFuture<Void> closeEntry(Key key, Entry entry) {
+    CompletableFuture<Void> closed = entry.consumer.closeAsync();
+    if (entries.remove(key, entry)) {
+      consumers.releaseConsumer();
+      key.session().release();
+    }
+    return closed;
+  }
+
+  private Entry getEntry(Key key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      throw new HttpException(
+          HttpResponseStatus.NOT_FOUND,
+          "WORKER_NOT_FOUND",
+          "the worker has left, has timed out, or belongs to another broker process; join again");
+    }
+    return entry;
+  }
+}

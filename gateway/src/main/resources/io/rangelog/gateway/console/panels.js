@@ -1,0 +1,106 @@
+// @ts-check
+// The counters, brokers and groups. Names come from users, so they enter the page only as text nodes.
+
+/** @import {Cluster, Group, KeySpace} from "./api.js" */
+import { formatCount, formatSeconds, getBrokerColor } from "./format.js";
+
+/** The lag that fills a meter, unless a group has more. */
+const MIN_FULL_METER_SECONDS = 10;
+
+/** Groups with less lag stay in name order, so that their rows do not change places. */
+const MIN_RANKED_LAG_SECONDS = 3;
+
+/**
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tagName
+ * @param {(Node | string)[]} children
+ */
+function createElement(tagName, ...children) {
+  const element = document.createElement(tagName);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {KeySpace} keySpace
+ * @param {boolean} isZoomed the rate then covers only the visible keys
+ */
+export function createCounters(keySpace, isZoomed) {
+  const counters = {
+    [isZoomed ? "Records/s in view" : "Records/s"]: keySpace.recordsPerSecond.reduce(
+      (sum, rate) => sum + rate,
+    ),
+    Ranges: keySpace.rangeCount,
+    Splits: keySpace.splitCount,
+    Merges: keySpace.mergeCount,
+    Handoffs: keySpace.handoffCount,
+    Recoveries: keySpace.recoveryCount,
+  };
+  return Object.entries(counters).map(([name, value]) =>
+    createElement("div", createElement("dt", name), createElement("dd", formatCount(value))),
+  );
+}
+
+/** @param {Cluster} cluster */
+export function createRacks(cluster) {
+  const racks = [...Map.groupBy(cluster.brokers, (broker) => broker.rack)];
+  racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
+  return racks.map(([rack, brokers]) => {
+    const aliveCount = brokers.filter((broker) => broker.alive).length;
+    const column = createElement(
+      "div",
+      createElement("h3", `${rack} · ${aliveCount} of ${brokers.length} up`),
+    );
+    for (const broker of brokers) {
+      const card = createElement(
+        "div",
+        createElement("strong", `Broker ${broker.id}`),
+        broker.alive ? "up" : "down",
+        createElement("div", broker.address),
+      );
+      card.className = broker.alive ? "broker" : "broker down";
+      card.style.setProperty("--color", getBrokerColor(broker.id));
+      column.append(card);
+    }
+    return column;
+  });
+}
+
+/**
+ * Returns the table rows, with the highest lag first.
+ * @param {Group[]} groups
+ */
+export function createGroupRows(groups) {
+  const maxLagSeconds = Math.max(
+    MIN_FULL_METER_SECONDS,
+    ...groups.map((group) => group.lagSeconds),
+  );
+  const getRank = (/** @type {Group} */ group) =>
+    Math.max(MIN_RANKED_LAG_SECONDS, group.lagSeconds);
+  return groups
+    .toSorted((left, right) => getRank(right) - getRank(left))
+    .map((group) =>
+      createElement(
+        "tr",
+        createElement("td", group.name),
+        createElement(
+          "td",
+          `${group.workerCount}${group.state === "rebalancing" ? ", rebalancing" : ""}`,
+        ),
+        createElement(
+          "td",
+          Object.assign(createElement("meter"), { max: maxLagSeconds, value: group.lagSeconds }),
+        ),
+        createElement("td", `${group.lagExact ? "" : "≤ "}${formatSeconds(group.lagSeconds)}`),
+        createExpiryCell(group),
+      ),
+    );
+}
+
+/** @param {Group} group */
+function createExpiryCell({ state, expiresInSeconds }) {
+  if (state === "expired") {
+    return Object.assign(createElement("td", "expired"), { className: "error" });
+  }
+  return createElement("td", expiresInSeconds === null ? "–" : formatSeconds(expiresInSeconds));
+}
