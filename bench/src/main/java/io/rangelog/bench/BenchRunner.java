@@ -89,6 +89,9 @@ public final class BenchRunner {
     try (Cleanup _ = Cleanup.register(cluster::close);
         RangelogDriver driver =
             new RangelogDriver(cluster.startBrokers(), scenario, GeneratorShare.WHOLE, "")) {
+      cluster
+          .findConsoleUrl()
+          .ifPresent(url -> progress.printMessage("Watch it in the console: " + url));
       Report report = new ScenarioRun(scenario, driver, cluster, progress).run();
       if (report.violationCount() > 0) {
         progress.printMessage("The brokers' logs are in " + cluster.saveLogs());

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -70,6 +71,11 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
     }
     cluster.waitUntilReady();
     return createClientConfig();
+  }
+
+  /** Returns the URL of the last broker, because scenarios usually stop the first ones. */
+  public Optional<String> findConsoleUrl() throws IOException {
+    return cluster.getBrokers().getLast().findHttpUrl();
   }
 
   @Override
