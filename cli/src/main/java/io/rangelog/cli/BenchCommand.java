@@ -1,6 +1,7 @@
 package io.rangelog.cli;
 
 import io.rangelog.bench.BenchRunner;
+import io.rangelog.bench.http.HttpThroughput;
 import io.rangelog.bench.measure.IterationRate;
 import io.rangelog.bench.plot.ReportPlot;
 import io.rangelog.cli.common.ClientOptions;
@@ -11,8 +12,11 @@ import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,6 +92,22 @@ final class BenchCommand {
                 rate.checksum()));
       }
     }
+  }
+
+  @Command(name = "http", description = "Measures and checks produce and consume through one URL.")
+  void measureHttp(
+      @Parameters(paramLabel = "URL", description = "Such as http://127.0.0.1:8400.") URI url,
+      @Option(
+              names = "--duration",
+              paramLabel = "DURATION",
+              defaultValue = "5s",
+              description = "How long to send each request size (default: 5s).")
+          Duration duration)
+      throws IOException, InterruptedException, ExecutionException {
+    if (!"http".equals(url.getScheme()) || url.getPort() < 0) {
+      throw new IllegalArgumentException("URL must have the form http://HOST:PORT, but is " + url);
+    }
+    new HttpThroughput(url, duration, streams.createOutputPrinter()).measureRates();
   }
 
   static void requirePromisesKept(boolean kept) {
