@@ -121,7 +121,7 @@ final class ClientPool implements AutoCloseable {
     List.copyOf(sessions.values()).forEach(this::closeSession);
   }
 
-  private synchronized Session acquireSession(String token) {
+  synchronized Session acquireSession(String token) {
     Session session = sessions.get(token);
     if (session == null) {
       if (sessions.size() >= maxClientCount) {

@@ -1,0 +1,175 @@
+package io.rangelog.cli.integration;
+
+import static io.rangelog.cli.integration.NumberedRecords.createInput;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.rangelog.bench.cluster.LocalCredentials;
+import io.rangelog.cli.CommandResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** HTTPS and bearer tokens on a broker process. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SecureHttpIT {
+  private static final String RECORDS_PATH = "/v1/topics/parcels/records";
+  private static final String WORKERS_PATH = "/v1/topics/parcels/groups/billing/workers";
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  @TempDir static Path directory;
+  private static LocalCredentials credentials;
+  private static HttpClient client;
+  private static String url;
+  private static HttpCaller admin;
+  private static HttpCaller reader;
+  private static HttpCaller writer;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    credentials = new LocalCredentials(directory);
+    credentials.createFiles();
+    String readerToken = createToken("reader", "--consume=parcels");
+    String writerToken = createToken("writer", "--produce=parcels");
+    CLUSTER.startCluster(
+        directory, 1, "--secure", "--set=warm-up=0s", "--set=cluster.shardCount=1");
+    var context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(credentials.getCertificateFile().toFile())
+            .build();
+    client = HttpClient.newBuilder().sslContext(((JdkSslContext) context).context()).build();
+    url = CLUSTER.getBroker(0).findHttpUrl().orElseThrow();
+    admin = new HttpCaller(client, url, credentials.readClientSecurity().token());
+    reader = new HttpCaller(client, url, readerToken);
+    writer = new HttpCaller(client, url, writerToken);
+    for (String topic : List.of("parcels", "secret")) {
+      assertThat(admin.sendPost("/v1/topics", "{\"name\": \"" + topic + "\"}").status())
+          .isEqualTo(201);
+    }
+    assertThat(writer.sendPost(RECORDS_PATH, createInput(0, 1)).status()).isEqualTo(200);
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    CLUSTER.killBrokers();
+    client.shutdownNow();
+    assertThat(CLUSTER.getBroker(0).getLogFile()).content().doesNotContain(reader.token());
+  }
+
+  @Test
+  void requestsNeedTlsAndAKnownToken() throws Exception {
+    assertThatThrownBy(
+            () -> new HttpCaller(client, url.replace("https", "http"), "").sendGet("/v1/cluster"))
+        .isInstanceOf(IOException.class);
+    for (String token : List.of("", "unknown", "two words")) {
+      HttpCaller caller = new HttpCaller(client, url, token);
+      assertThat(List.of(caller.sendGet("/v1/cluster"), caller.sendPost(RECORDS_PATH, "{}")))
+          .map(HttpCaller.Result::formatError)
+          .containsOnly("401 UNAUTHENTICATED");
+    }
+  }
+
+  @Test
+  void brokerChecksTheRightsOfEachToken() throws Exception {
+    // The gateway now caches a consumer and a worker of the reader, and a producer of the writer.
+    String cursor = reader.sendGet(RECORDS_PATH).body().get("cursor").asString();
+    String workerId = reader.sendPost(WORKERS_PATH, "").body().get("workerId").asString();
+    assertThat(
+            List.of(
+                writer.sendGet(RECORDS_PATH + "?cursor=" + cursor),
+                writer.sendPost(WORKERS_PATH, ""),
+                writer.sendPost("/v1/topics/secret/records", createInput(0, 1)),
+                reader.sendPost(RECORDS_PATH, createInput(0, 1)),
+                reader.sendGet("/v1/topics/secret/events"),
+                reader.sendGet("/v1/topics/secret/key-space"),
+                reader.sendPost("/v1/topics/parcels/split", "")))
+        .map(HttpCaller.Result::formatError)
+        .containsOnly("403 PERMISSION_DENIED");
+    assertThat(writer.sendPost(WORKERS_PATH + "/" + workerId + "/poll", "").formatError())
+        .isEqualTo("404 WORKER_NOT_FOUND");
+  }
+
+  @Test
+  void revocationEndsStreamsAndCachedProducersUntilTheTokenReturns() throws Exception {
+    String tokensBefore = Files.readString(credentials.getTokensFile());
+    HttpCaller caller =
+        new HttpCaller(client, url, createToken("revoked", "--produce=secret", "--consume=secret"));
+    String tokensAfter = Files.readString(credentials.getTokensFile());
+    waitForProduceStatus(caller, 200);
+    Iterator<String> events = caller.openEvents("/v1/topics/secret/events", "");
+
+    replaceTokensFile(tokensBefore);
+    assertThat(events).toIterable().anyMatch(line -> line.contains("UNAUTHENTICATED"));
+    assertThat(caller.sendPost("/v1/topics/secret/records", createInput(0, 1)).formatError())
+        .isEqualTo("401 UNAUTHENTICATED");
+
+    replaceTokensFile(tokensAfter);
+    waitForProduceStatus(caller, 200);
+  }
+
+  @Test
+  void consoleAsksForATokenAndShowsOnlyItsTopics() throws Exception {
+    try (Browser browser =
+        new Browser("--ignore-certificate-errors-spki-list=" + hashPublicKey())) {
+      browser.driver.get(url);
+      browser.waitForText("#token-form", "needs a token");
+      assertThat(browser.findElement("#racks").getText()).isEmpty();
+      browser.findElement("#token").sendKeys(reader.token() + "\n");
+      browser.waitForText("#counters", "Ranges 1");
+      browser.waitForText("#racks", "Broker 0");
+      assertThat(browser.findElement("#topic").getText().strip()).isEqualTo("parcels");
+      assertThat(browser.driver.getCurrentUrl()).doesNotContain(reader.token());
+    }
+  }
+
+  private static void waitForProduceStatus(HttpCaller caller, int status) throws Exception {
+    TestCluster.waitUntil(
+        "produce returns " + status,
+        () -> caller.sendPost("/v1/topics/secret/records", createInput(0, 1)).status() == status);
+  }
+
+  private static String createToken(String name, String... rights) {
+    String commandLine = "token create " + name + " " + String.join(" ", rights);
+    List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ", -1)));
+    arguments.add("--tokens-file=" + credentials.getTokensFile());
+    return CommandResult.runCommand("", arguments).requireSuccess().output().strip();
+  }
+
+  private static void replaceTokensFile(String contents) throws IOException {
+    Files.move(
+        Files.writeString(directory.resolve("tokens.new"), contents),
+        credentials.getTokensFile(),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Chromium then trusts exactly the broker's certificate. */
+  private static String hashPublicKey() throws Exception {
+    try (InputStream input = Files.newInputStream(credentials.getCertificateFile())) {
+      byte[] key =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(input)
+              .getPublicKey()
+              .getEncoded();
+      return Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-256").digest(key));
+    }
+  }
+}

@@ -1,0 +1,263 @@
+"""Uses a cluster through HTTP only. RANGELOG_HTTP_URLS holds the URLs of at least two brokers."""
+
+import base64
+import json
+import os
+import unittest
+import uuid
+from typing import Any
+
+from http_client import ApiError, Client
+
+FIRST_BROKER, SECOND_BROKER, *_ = map(Client, os.environ["RANGELOG_HTTP_URLS"].split())
+
+
+def create_records(first: int, count: int) -> list[Any]:
+    return [{"key": f"parcel-{i % 17}", "value": str(i)} for i in range(first, first + count)]
+
+
+def sort_by_key(records: list[Any]) -> list[Any]:
+    """The sort is stable, so equal results have the same order within each key."""
+    return sorted(records, key=lambda record: str(record["key"]))
+
+
+class TopicTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.topic = f"python-{uuid.uuid4()}"
+        self.path = f"/v1/topics/{self.topic}"
+        self.create_topic()
+        self.addCleanup(FIRST_BROKER.send_request, "DELETE", self.path)
+
+    def create_topic(self) -> None:
+        settings = {"name": self.topic, "ranges": 4, "autoscale": False}
+        FIRST_BROKER.send_request("POST", "/v1/topics", settings)
+
+    def assert_stored(self, expected: list[Any]) -> None:
+        records, _ = SECOND_BROKER.read_until_end(self.topic)
+        self.assertEqual(sort_by_key(records), sort_by_key(expected))
+
+
+class ProduceTest(TopicTestCase):
+    def test_binary_keys_values_and_headers_are_preserved(self) -> None:
+        all_bytes = base64.b64encode(bytes(range(256))).decode()
+        records = [
+            {"keyBase64": all_bytes, "valueBase64": all_bytes},
+            {"key": "", "value": "", "headers": [{"name": "é", "valueBase64": all_bytes}]},
+            {"key": "📦", "value": "a\n\nid: forged\r\u2028\x00</script>"},
+            {"key": "largest", "value": "\x01" * (2**20 - 7)},
+        ]
+        FIRST_BROKER.produce_records(self.topic, records)
+        self.assertCountEqual(SECOND_BROKER.read_until_end(self.topic)[0], records)
+        events = SECOND_BROKER.read_events(self.topic, untilEnd=True)
+        batches = [json.loads(e["data"]) for e in events if "data" in e and "event" not in e]
+        self.assertCountEqual(sum(batches, []), records)
+
+    def test_repeat_through_another_broker_stores_only_new_sequences(self) -> None:
+        records = create_records(0, 5)
+        FIRST_BROKER.produce_records(self.topic, records[:3], producerId="p", firstSequence=7)
+        result = SECOND_BROKER.produce_records(self.topic, records, producerId="p", firstSequence=7)
+        self.assertEqual((result["appended"], result["duplicateLines"]), (2, [1, 2, 3]))
+        self.assert_stored(records)
+
+    def test_sequences_in_lines_may_have_gaps(self) -> None:
+        records = create_records(0, 3)
+        lines = [{**r, "sequence": s} for r, s in zip(records, [5, 900, str(2**62 + 1)])]
+        FIRST_BROKER.produce_records(self.topic, lines[1:], producerId="outbox")
+        result = FIRST_BROKER.produce_records(self.topic, lines, producerId="outbox")
+        self.assertEqual((result["appended"], result["duplicateLines"]), (1, [2, 3]))
+        self.assert_stored(records)
+
+    def test_invalid_request_stores_nothing(self) -> None:
+        records = create_records(0, 2)
+        cases: list[tuple[list[Any], dict[str, Any], str]] = [
+            (records + [{"key": "k"}], {}, '400 MALFORMED_INPUT: line 3: field "value" is missing'),
+            (records, {"producerId": "p"}, 'line 1: field "sequence" is missing'),
+            (records, {"producerId": "p", "firstSequence": 2**63 - 2}, "line 2: its sequence"),
+            (records, {"firstSequence": 0}, "400 INVALID_ARGUMENT: .* requires producerId"),
+            (records, {"producerID": "p"}, "400 INVALID_ARGUMENT: unknown parameter 'producerID'"),
+            (records * 150_000, {}, "413 REQUEST_TOO_LARGE: .* 8388608 bytes"),
+        ]
+        for lines, query, expected in cases:
+            with self.subTest(expected), self.assertRaisesRegex(ApiError, expected):
+                FIRST_BROKER.produce_records(self.topic, lines, **query)
+        self.assert_stored([])
+
+    def test_failed_record_has_its_own_outcome(self) -> None:
+        first, last = create_records(0, 2)
+        with self.assertRaisesRegex(ApiError, "413 RECORD_TOO_LARGE: .* 1024 bytes") as raised:
+            FIRST_BROKER.produce_records(
+                self.topic, [first, {"key": "k" * 1025, "value": ""}, last]
+            )
+        (failure,) = raised.exception.body["failures"]
+        self.assertEqual((failure["outcome"], failure["lines"]), ("NOT_STORED", [2]))
+        self.assert_stored([first, last])
+
+    def test_recreated_topic_takes_the_next_request_and_refuses_old_cursors(self) -> None:
+        SECOND_BROKER.produce_records(self.topic, create_records(0, 3))
+        _, cursor = FIRST_BROKER.read_until_end(self.topic)
+        FIRST_BROKER.send_request("DELETE", self.path)
+        self.create_topic()
+        with self.assertRaisesRegex(ApiError, "410 CURSOR_TOPIC_DELETED"):
+            FIRST_BROKER.read_until_end(self.topic, cursor=cursor)
+        SECOND_BROKER.produce_records(self.topic, create_records(3, 3))
+        self.assert_stored(create_records(3, 3))
+
+
+class ConsumeTest(TopicTestCase):
+    def test_long_polls_resume_exactly_across_brokers_seals_and_lost_responses(self) -> None:
+        expected, received = [], []
+        query: dict[str, Any] = {"maxRecords": 70}
+        for index, operation in enumerate(["split", "handoff", "merge", "split"]):
+            expected += create_records(100 * index, 100)
+            FIRST_BROKER.produce_records(self.topic, expected[-100:])
+            FIRST_BROKER.send_request("POST", f"{self.path}/{operation}", {"count": 2})
+            broker = [FIRST_BROKER, SECOND_BROKER][index // 2]
+            broker.send_request("GET", f"{self.path}/records", **query)
+            page = broker.send_request("GET", f"{self.path}/records", **query)
+            received += page["records"]
+            query["cursor"] = page["cursor"]
+        received += FIRST_BROKER.read_until_end(self.topic, **query)[0]
+        self.assertEqual(sort_by_key(received), sort_by_key(expected))
+
+    def test_end_includes_records_that_follow_an_earlier_request(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 10))
+        page = FIRST_BROKER.send_request("GET", f"{self.path}/records", untilEnd=True, maxRecords=3)
+        FIRST_BROKER.produce_records(self.topic, create_records(10, 10))
+        rest, _ = FIRST_BROKER.read_until_end(self.topic, cursor=page["cursor"])
+        self.assertEqual(sort_by_key(page["records"] + rest), sort_by_key(create_records(0, 20)))
+
+    def test_last_event_id_resumes_exactly(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(-5, 5))
+        start = {"from": "latest"}
+        last_event_id = next(FIRST_BROKER.read_events(self.topic, **start))["id"]
+        expected = create_records(0, 60)
+        FIRST_BROKER.produce_records(self.topic, expected)
+        received: list[Any] = []
+        while len(received) < len(expected):
+            broker = [FIRST_BROKER, SECOND_BROKER][len(received) % 2]
+            events = broker.read_events(self.topic, last_event_id, maxRecords=7, **start)
+            event = next(event for event in events if "data" in event)
+            received += json.loads(event["data"])
+            last_event_id = event["id"]
+        self.assertEqual(sort_by_key(received), sort_by_key(expected))
+
+    def test_stream_reports_the_deletion_of_its_topic(self) -> None:
+        events = SECOND_BROKER.read_events(self.topic)
+        next(events)
+        FIRST_BROKER.send_request("DELETE", self.path)
+        self.create_topic()
+        *_, last_event = events
+        self.assertEqual(last_event["event"], "failure")
+        self.assertEqual(json.loads(last_event["data"])["code"], "TOPIC_NOT_FOUND")
+
+    def test_invalid_start_is_refused(self) -> None:
+        cases: list[tuple[dict[str, Any], str]] = [
+            ({"cursor": ""}, "400 CURSOR_DAMAGED"),
+            ({"from": "yesterday"}, "400 INVALID_ARGUMENT: parameter from must be"),
+            ({"maxRecords": 0}, "400 INVALID_ARGUMENT: parameter maxRecords must be"),
+        ]
+        for query, expected in cases:
+            with self.subTest(expected), self.assertRaisesRegex(ApiError, expected):
+                FIRST_BROKER.send_request("GET", f"{self.path}/records", **query)
+
+
+class GroupTest(TopicTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.group_path = f"{self.path}/groups/billing"
+        self.expected = create_records(0, 200)
+        FIRST_BROKER.produce_records(self.topic, self.expected)
+
+    def join_group(self, broker: Client, **options: Any) -> str:
+        """Returns the worker's path."""
+        worker = broker.send_request("POST", f"{self.group_path}/workers", options)
+        return f"{self.group_path}/workers/{worker['workerId']}"
+
+    def process_batch(self, broker: Client, worker_path: str) -> Any:
+        batch = broker.send_request("POST", f"{worker_path}/poll", timeout="50ms", maxRecords=30)
+        broker.send_request("POST", f"{worker_path}/commit", {"batchId": batch["batchId"]})
+        return batch["records"]
+
+    def test_workers_on_two_brokers_share_the_keys_and_a_lost_response_loses_nothing(self) -> None:
+        first_worker = self.join_group(FIRST_BROKER, name="first")
+        lost = FIRST_BROKER.send_request("POST", f"{first_worker}/poll", maxRecords=30)
+        self.assertTrue(lost["records"])
+        received = self.process_batch(FIRST_BROKER, first_worker)
+        with self.assertRaisesRegex(ApiError, "409 STALE_BATCH"):
+            FIRST_BROKER.send_request(
+                "POST", f"{first_worker}/commit", {"batchId": lost["batchId"]}
+            )
+
+        second_worker = self.join_group(SECOND_BROKER, name="second")
+        second_count = 0
+        while len(received) < len(self.expected):
+            received += self.process_batch(FIRST_BROKER, first_worker)
+            records = self.process_batch(SECOND_BROKER, second_worker)
+            received += records
+            second_count += len(records)
+            if second_count == 0:
+                self.expected += create_records(len(self.expected), 17)
+                FIRST_BROKER.produce_records(self.topic, self.expected[-17:])
+        self.assertEqual(sort_by_key(received), sort_by_key(self.expected))
+        group = FIRST_BROKER.send_request("GET", self.group_path)
+        self.assertCountEqual([worker["name"] for worker in group["workers"]], ["first", "second"])
+        self.assertEqual(group["lagSeconds"], 0)
+
+    def test_silent_worker_is_replaced_and_cannot_commit(self) -> None:
+        silent_worker = self.join_group(FIRST_BROKER, processingTimeout="1s")
+        batch = FIRST_BROKER.send_request("POST", f"{silent_worker}/poll")
+        worker = self.join_group(SECOND_BROKER)
+        received: list[Any] = []
+        while len(received) < len(self.expected):
+            received += self.process_batch(SECOND_BROKER, worker)
+        self.assertEqual(sort_by_key(received), sort_by_key(self.expected))
+        with self.assertRaisesRegex(ApiError, "409 STALE_BATCH|404 WORKER_NOT_FOUND"):
+            FIRST_BROKER.send_request(
+                "POST", f"{silent_worker}/commit", {"batchId": batch["batchId"]}
+            )
+
+    def test_reset_and_delete_need_an_empty_group(self) -> None:
+        worker = self.join_group(FIRST_BROKER)
+        with self.assertRaisesRegex(ApiError, "409 GROUP_NOT_EMPTY"):
+            FIRST_BROKER.send_request("DELETE", self.group_path)
+        FIRST_BROKER.send_request("DELETE", worker)
+        (group,) = FIRST_BROKER.send_request("GET", f"{self.path}/groups")["groups"]
+        self.assertGreater(group["lagSeconds"], 0)
+        FIRST_BROKER.send_request("POST", f"{self.group_path}/reset", {"to": "latest"})
+        self.assertEqual(FIRST_BROKER.send_request("GET", self.group_path)["lagSeconds"], 0)
+        FIRST_BROKER.send_request("DELETE", self.group_path)
+        with self.assertRaisesRegex(ApiError, "404 GROUP_NOT_FOUND"):
+            FIRST_BROKER.send_request("GET", self.group_path)
+
+
+class AdministrationTest(TopicTestCase):
+    def test_topic_is_listed_altered_and_described(self) -> None:
+        self.assertIn(self.topic, SECOND_BROKER.send_request("GET", "/v1/topics")["topics"])
+        SECOND_BROKER.send_request("PATCH", self.path, {"retention": "36h", "splitRate": 2.5})
+        topic = FIRST_BROKER.send_request("GET", self.path, ranges=True)
+        self.assertEqual((topic["retention"], topic["splitRate"]), ("36h", 2.5))
+        self.assertEqual(len(topic["ranges"]), 4)
+        self.assertGreater(FIRST_BROKER.send_request("GET", "/v1/cluster")["aliveBrokerCount"], 1)
+
+    def test_key_space_remembers_merged_ranges(self) -> None:
+        FIRST_BROKER.send_request("POST", f"{self.path}/split", {"count": 12})
+        FIRST_BROKER.send_request("POST", f"{self.path}/merge", {"count": 12})
+        key_space = FIRST_BROKER.send_request("GET", f"{self.path}/key-space")
+        self.assertEqual((key_space["rangeCounts"][0], key_space["rangeCounts"][-1]), (4, 4))
+        self.assertLessEqual({"split", "merge"}, {seal["kind"] for seal in key_space["seals"]})
+
+    def test_invalid_settings_are_refused(self) -> None:
+        cases = [
+            ({"name": self.topic}, "409 TOPIC_ALREADY_EXISTS"),
+            ({"name": "a b"}, "400 INVALID_ARGUMENT: topic name"),
+            ({"name": "a", "ranges": 1.5}, 'field "ranges" must be a positive integer'),
+            ({"name": "a", "retension": "1d"}, 'unknown field "retension"'),
+            (b'{"name": "a"} {}', "the body is not JSON"),
+        ]
+        for body, expected in cases:
+            with self.subTest(expected), self.assertRaisesRegex(ApiError, expected):
+                FIRST_BROKER.send_request("POST", "/v1/topics", body)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,69 @@
+package io.rangelog.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.http.HttpException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The clients are never called, so they open no connection. */
+class ClientPoolTest {
+  private final List<String> openedTokens = new ArrayList<>();
+  private long nowNanos;
+  private final ClientPool pool = new ClientPool(this::openClient, 2, () -> nowNanos);
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  @Test
+  void replacesTheLeastRecentlyUsedClientAndNoneInUse() {
+    List.of("a", "b", "a", "c", "a", "b").forEach(this::useToken);
+    assertThat(openedTokens).containsExactly("a", "b", "c", "b");
+
+    pool.acquireSession("a");
+    pool.acquireSession("b");
+    assertThatThrownBy(() -> useToken("c"))
+        .isInstanceOf(HttpException.class)
+        .hasMessageContaining("limit of 2 tokens");
+  }
+
+  @Test
+  void closesOnlyIdleClients() {
+    useToken("idle");
+    pool.acquireSession("busy");
+    nowNanos += ClientPool.IDLE_TIMEOUT.toNanos();
+    pool.closeIdleClients();
+    List.of("idle", "busy").forEach(this::useToken);
+    assertThat(openedTokens).containsExactly("idle", "busy", "idle");
+  }
+
+  @Test
+  void refusedTokensDoNotDisplaceValidOnes() {
+    useToken("valid");
+    for (String token : List.of("x", "y", "x")) {
+      Session session = pool.acquireSession(token);
+      session.reportFailure(ErrorCode.UNAUTHENTICATED);
+      session.release();
+    }
+    useToken("valid");
+    assertThat(openedTokens).containsExactly("valid", "x", "y", "x");
+  }
+
+  private void useToken(String token) {
+    nowNanos++;
+    pool.acquireSession(token).release();
+  }
+
+  private RangelogClient openClient(String token) {
+    openedTokens.add(token);
+    return RangelogClient.connect("broker.invalid:7400");
+  }
+}
