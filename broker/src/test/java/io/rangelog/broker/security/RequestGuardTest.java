@@ -3,10 +3,12 @@ package io.rangelog.broker.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlRequest.BodyCase;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Scheduler;
@@ -56,6 +58,27 @@ class RequestGuardTest {
     }
     assertThat(responses)
         .allMatch(response -> response.getFailure().getCode() == StatusCode.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "JOIN, CONSUME",
+    "HEARTBEAT, CONSUME",
+    "DESCRIBE, CONSUME ADMIN",
+    "LIST_GROUPS, CONSUME ADMIN",
+    "RESET, ADMIN",
+    "DELETE, ADMIN",
+    "BODY_NOT_SET, none",
+  })
+  void forwardsGroupRequestsOnlyWithTheRight(GroupRequest.BodyCase body, String allowedRights) {
+    ControlRequest.Builder request = ControlRequest.newBuilder();
+    setEmptyField(request.getGroupRequestBuilder(), body.getNumber());
+    for (Right right : Right.values()) {
+      Grant grant = new Grant("app", Map.of(right, List.of("parcels")), true);
+      assertThat(isForwarded(grant, request.setTopicName("parcels")))
+          .isEqualTo(allowedRights.contains(right.name()));
+      assertThat(isForwarded(grant, request.setTopicName("orders"))).isFalse();
+    }
   }
 
   @Test
@@ -117,7 +140,14 @@ class RequestGuardTest {
 
   private static ControlRequest.Builder createRequest(BodyCase body) {
     ControlRequest.Builder request = ControlRequest.newBuilder();
-    FieldDescriptor field = ControlRequest.getDescriptor().findFieldByNumber(body.getNumber());
-    return field == null ? request : request.setField(field, request.getField(field));
+    setEmptyField(request, body.getNumber());
+    return request;
+  }
+
+  private static void setEmptyField(Message.Builder message, int fieldNumber) {
+    FieldDescriptor field = message.getDescriptorForType().findFieldByNumber(fieldNumber);
+    if (field != null) {
+      message.setField(field, message.getField(field));
+    }
   }
 }

@@ -53,7 +53,7 @@ final class SecurityOptions {
   @Option(
       names = "--max-client-handshakes",
       paramLabel = "N",
-      description = "Unauthenticated connections from one address (default: 1024).")
+      description = "Unauthenticated connections from one address (default: 4096).")
   private int maxHandshakeCount = DEFAULT_LIMITS.maxHandshakeCount();
 
   @Option(

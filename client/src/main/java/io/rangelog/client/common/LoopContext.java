@@ -7,6 +7,9 @@ import io.rangelog.runtime.Network;
 /** What the state machines of one client on one event loop share. */
 public record LoopContext(
     ClientConfig config, EventLoop loop, Network network, Ticker ticker, BrokerDirectory brokers) {
+  /** In a burst of TLS handshakes, each one that is abandoned and repeated delays the rest. */
+  private static final int TLS_HANDSHAKE_SILENCE_FACTOR = 6;
+
   public static LoopContext create(ClientConfig config, EventLoop loop, Network network) {
     if (config.security().tls() && !network.usesTls()) {
       throw new IllegalArgumentException("config requires TLS, but network is plaintext");
@@ -23,7 +26,8 @@ public record LoopContext(
    * Returns whether a connection that received nothing for {@code silentTickCount} ticks has timed
    * out. Counting ticks instead of time ignores silence that this process's own pause caused.
    */
-  public boolean exceedsSilenceTimeout(int silentTickCount) {
-    return silentTickCount * Ticker.INTERVAL_NANOS > config.silenceTimeout().toNanos();
+  public boolean exceedsSilenceTimeout(int silentTickCount, boolean open) {
+    int factor = !open && network.usesTls() ? TLS_HANDSHAKE_SILENCE_FACTOR : 1;
+    return silentTickCount * Ticker.INTERVAL_NANOS > factor * config.silenceTimeout().toNanos();
   }
 }

@@ -84,7 +84,7 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   void checkSilence() {
-    if (context.exceedsSilenceTimeout(++silentTickCount)) {
+    if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
       close();
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
     } else if (!open && silentTickCount == SLOW_HANDSHAKE_TICK_COUNT) {

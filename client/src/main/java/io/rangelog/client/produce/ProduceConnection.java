@@ -133,7 +133,7 @@ final class ProduceConnection implements ConnectionHandler {
   }
 
   void checkSilence() {
-    if (context.exceedsSilenceTimeout(++silentTickCount)) {
+    if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
       pathSuspected = true;
       close();
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");

@@ -4,7 +4,7 @@ package io.rangelog.runtime.netty;
  * What clients may occupy on a listener. A client is a token name or, without tokens, an address.
  *
  * @param maxHandshakeCount unauthenticated connections from one address; all addresses together get
- *     four times as many
+ *     twice as many
  * @param maxConnectionCount authenticated connections of one client
  * @param maxBufferedBytes incomplete requests and unsent responses of one client; all clients
  *     together get twice as much
@@ -31,6 +31,6 @@ public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long m
   /** The JVM's limit on direct memory, which holds the responses, equals that of its heap. */
   public static ClientLimits createDefault() {
     return new ClientLimits(
-        1024, 16_384, Math.max(MAX_REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 4));
+        4096, 16_384, Math.max(MAX_REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 4));
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Bounds a listener's unauthenticated connections. Only the acceptor loop uses it. */
 final class PendingHandshakes {
-  private static final int TOTAL_LIMIT_FACTOR = 4;
+  private static final int TOTAL_LIMIT_FACTOR = 2;
 
   private final int maxCountPerHost;
   private final Map<Channel, String> hostsByChannel = new LinkedHashMap<>();

@@ -55,17 +55,15 @@ class ClientAccountsTest {
   void refusesAHostAtItsHandshakeLimitAndClosesTheOldestAtTheTotalLimit() {
     PendingHandshakes handshakes = new PendingHandshakes(1);
     List<EmbeddedChannel> channels = new ArrayList<>();
-    for (int host = 0; host < 5; host++) {
+    for (int host = 0; host < 3; host++) {
       channels.add(new EmbeddedChannel());
       assertThat(handshakes.addChannel(channels.get(host), "host" + host)).isTrue();
       assertThat(handshakes.addChannel(new EmbeddedChannel(), "host" + host)).isFalse();
     }
-    assertThat(channels)
-        .map(EmbeddedChannel::isOpen)
-        .containsExactly(false, true, true, true, true);
+    assertThat(channels).map(EmbeddedChannel::isOpen).containsExactly(false, true, true);
 
-    handshakes.removeChannel(channels.get(4));
-    assertThat(handshakes.addChannel(new EmbeddedChannel(), "host4")).isTrue();
+    handshakes.removeChannel(channels.get(2));
+    assertThat(handshakes.addChannel(new EmbeddedChannel(), "host2")).isTrue();
   }
 
   private ClientAccounts.Lease acquireLease(String clientName, String connectionName) {
