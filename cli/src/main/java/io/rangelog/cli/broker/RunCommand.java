@@ -49,6 +49,7 @@ final class RunCommand implements Callable<Integer> {
         Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls)) {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
+      NetworkWarmUp.run(options.getWarmUpDuration().dividedBy(3), RunCommand::haltProcess);
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
       options
           .getFsyncDelayFile()
