@@ -51,6 +51,11 @@ public final class FlushPacer {
     }
   }
 
+  /** Returns whether the waiting leaders flush within the shortest interval. */
+  boolean isFlushImminent() {
+    return lastFlushNanos + intervalNanos - loop.getMonotonicNanos() <= MIN_INTERVAL_NANOS;
+  }
+
   private void flushLeaders() {
     long nowNanos = loop.getMonotonicNanos();
     List<StreamLeader> leaders = waitingLeaders;

@@ -288,8 +288,8 @@ public final class StreamLeader implements ReplicaRole {
       committed.actions().run();
     }
     services.flushPacer().onCommit();
-    // While records keep arriving, the notice shares a socket write with the next block.
-    if (!flushRequested) {
+    // The notice shares a socket write with the next block, unless that would delay deliveries.
+    if (!flushRequested || !services.flushPacer().isFlushImminent()) {
       sendCommit();
     }
   }
