@@ -8,6 +8,7 @@ import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.broker.policy.ScalingPolicy;
+import io.rangelog.broker.policy.SlowStart;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ final class Autoscaler {
 
     /** An input for which nothing was to be done. It spares idle topics the walk of all ranges. */
     @Nullable IdleInput finalInput;
+
+    /** The latest plan, while it has steps left. */
+    @Nullable SlowStart slowStart;
 
     TopicState(long nowNanos) {
       layoutNanos = nowNanos;
@@ -69,10 +73,17 @@ final class Autoscaler {
     boolean holdsLayout = ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
     // A new coordinator has seen no load yet, which does not prove that there is none.
     boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
+    if (isForcing
+        || holdsLayout
+        || (state.slowStart != null
+            && !state.slowStart.hasNextStep(services.brokers().getView()))) {
+      state.slowStart = null;
+    }
     boolean mayMove =
         !isForcing
             && !holdsLayout
-            && nowNanos - state.layoutNanos >= placement.layoutIntervalNanos()
+            && (state.slowStart != null
+                || nowNanos - state.layoutNanos >= placement.layoutIntervalNanos())
             && planner.isSettled(topic);
     boolean mayMerge =
         !isForcing
@@ -86,6 +97,7 @@ final class Autoscaler {
     boolean isFinal =
         mayMove
             && mayMerge
+            && state.slowStart == null
             && planner.isIdle(topic)
             && ranges.size() == topic.getRangeCount()
             && !planner.hasUnappliedPlan(topic);
@@ -94,6 +106,20 @@ final class Autoscaler {
 
   private void submitMoves(
       Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
+    if (state.slowStart == null) {
+      Plan plan = planMoves(topic, state, ranges, mayShrink);
+      if (plan.isEmpty()) {
+        return;
+      }
+      state.layoutNanos = services.getElapsedNanos();
+      state.slowStart =
+          new SlowStart(plan.moves(), ranges, placement, services.brokers().getView());
+    }
+    state.balanceNanos = services.getElapsedNanos();
+    planner.submitPlan(topic, state.slowStart.takeStep(ranges), 0);
+  }
+
+  private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
     long nowNanos = services.getElapsedNanos();
     LayoutPolicy policy =
         new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
@@ -102,11 +128,7 @@ final class Autoscaler {
       state.balanceNanos = nowNanos;
       plan = policy.planBalance(ranges);
     }
-    if (!plan.isEmpty()) {
-      state.layoutNanos = nowNanos;
-      state.balanceNanos = nowNanos;
-      planner.submitPlan(topic, plan, 0);
-    }
+    return plan;
   }
 
   private void submitRepartitions(

@@ -6,6 +6,8 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.TopicSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,37 @@ class AutoscalingTest {
     cluster.runForSeconds(150);
     assertThat(topic.getRangeCount()).isEqualTo(1);
     assertOneRunPerLeader(topic, 1);
+  }
+
+  @Test
+  void joiningBrokerTakesItsShareInSteps() {
+    FakeCluster cluster = startLoadedCluster();
+    cluster.addBroker();
+    List<Double> fractions = new ArrayList<>();
+
+    for (int second = 0; second < 10; second++) {
+      cluster.runForSeconds(1);
+      fractions.add(getLedFraction(cluster.getTopic(), 3));
+    }
+
+    List<Double> steps = fractions.stream().filter(fraction -> fraction > 0).distinct().toList();
+    assertThat(steps).hasSize(5).isSorted();
+    assertThat(steps.getFirst()).isLessThan(0.25 / 8);
+    assertThat(steps.getLast()).isBetween(0.24, 0.26);
+    assertOneRunPerLeader(cluster.getTopic(), 4);
+  }
+
+  @Test
+  void brokerFailureDuringTheStepsLeavesNoFragments() {
+    FakeCluster cluster = startLoadedCluster();
+    cluster.addBroker();
+    cluster.runForSeconds(2.5);
+    assertThat(getLedFraction(cluster.getTopic(), 3)).isStrictlyBetween(0.0, 0.2);
+
+    cluster.brokers.get(3).setAlive(false);
+    cluster.runForSeconds(30);
+
+    assertOneRunPerLeader(cluster.getTopic(), 3);
   }
 
   @Test
@@ -154,6 +187,21 @@ class AutoscalingTest {
 
       assertThat(cluster.getTopic().getActiveRuns()).hasSizeLessThanOrEqualTo(9);
     }
+  }
+
+  private static FakeCluster startLoadedCluster() {
+    FakeCluster cluster = new FakeCluster(3);
+    cluster.createTopic(48);
+    cluster.setUniformTraffic(60_000);
+    cluster.runForSeconds(30);
+    return cluster;
+  }
+
+  private static double getLedFraction(Topic topic, int brokerId) {
+    return topic.getActiveRuns().stream()
+        .filter(run -> topic.getOwner(run.interval().first()).getLeaderId() == brokerId)
+        .mapToDouble(run -> FakeCluster.getWidthFraction(run.interval()))
+        .sum();
   }
 
   private static void assertOneRunPerLeader(Topic topic, int expectedCount) {
