@@ -1,0 +1,307 @@
+package io.rangelog.broker.consumergroup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.coordinator.CoordinatorConfig;
+import io.rangelog.broker.coordinator.RangeBudget;
+import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.metadata.Effects;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.WorkerAssignment;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Requests that the client library never sends, against a shard with one Raft member. */
+class GroupShardTest {
+  private static final String TOPIC = "topic";
+  private static final long TOPIC_ID = 7;
+  private static final HashInterval UPPER_HALF = HashInterval.ALL.getUpperHalf();
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final EventLoop loop = scheduler.createProcess("broker").createLoop("control");
+  private StatusCode routesStatus = StatusCode.UNAVAILABLE;
+  private boolean hasQuorum = true;
+  private final GroupShard<Effects> shard = createShard(createTopicShard());
+  private final ShardCoordinator coordinator = shard.startCoordinator(new Context());
+
+  @Test
+  void logAndSnapshotWithoutGroupsAreThoseOfTheTopics() {
+    TopicShard topics = createTopicShard();
+    byte[] command =
+        Command.newBuilder()
+            .setFormatVersion(ShardMetadata.FORMAT_VERSION)
+            .setElapsedNanos(123)
+            .build()
+            .toByteArray();
+    topics.apply(command);
+    GroupShard<Effects> replayed = createShard(createTopicShard());
+    GroupShard<Effects> restored = createShard(createTopicShard());
+
+    replayed.apply(command);
+    restored.restoreSnapshot(topics.createSnapshot());
+
+    assertThat(replayed.createSnapshot()).isEqualTo(topics.createSnapshot());
+    assertThat(restored.createSnapshot()).isEqualTo(topics.createSnapshot());
+  }
+
+  @Test
+  void snapshotRestoresAGroupInTheMiddleOfAMove() {
+    WorkerAssignment first = joinGroup("group").getAssignment();
+    joinGroup("group");
+    runFor(Duration.ofMillis(500));
+    GroupResponse expected = sendHeartbeat(createHeartbeat(first));
+    assertThat(expected.getAssignment().getRevokedList()).containsExactly(UPPER_HALF.toProto());
+
+    GroupShard<Effects> restored = createShard(createTopicShard());
+    restored.restoreSnapshot(shard.createSnapshot());
+
+    assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
+    ControlRequest request =
+        createRequest("group", GroupRequest.newBuilder().setHeartbeat(createHeartbeat(first)));
+    assertThat(sendRequest(restored.startCoordinator(new Context()), request).getGroupResponse())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void workerCommitsOnlyItsOwnKeysAndNeverBackward() {
+    WorkerAssignment first = joinGroup("group").getAssignment();
+    WorkerAssignment second = joinGroup("group").getAssignment();
+    runFor(Duration.ofMillis(500));
+    // The first release names an old generation, and is ignored.
+    first = sendHeartbeat(createHeartbeat(first).setRelease(true)).getAssignment();
+    assertThat(first.getRevokedList()).isNotEmpty();
+    sendHeartbeat(createHeartbeat(first).setRelease(true).setCursor(createCursor(5)));
+
+    sendHeartbeat(createHeartbeat(second).setCursor(createCursor(9)));
+    sendHeartbeat(createHeartbeat(first).setCursor(createCursor(3)));
+
+    IntervalMap<Long> line =
+        CursorCodec.decode(describeGroup("group").getGroups(0).getCursor().toByteArray())
+            .positions();
+    assertThat(line.getEntries())
+        .containsExactly(
+            new IntervalMap.Entry<>(UPPER_HALF.getBuddy(), 5L),
+            new IntervalMap.Entry<>(UPPER_HALF, 9L));
+  }
+
+  @Test
+  void repeatedJoinAddsOneWorkerAndDoesNotRecreateADeletedGroup() {
+    ControlRequest join = createJoin("group").toBuilder().setIdempotencyKey(42).build();
+    WorkerAssignment worker = sendRequest(join).getAssignment();
+    assertThat(sendRequest(join).getAssignment()).isEqualTo(worker);
+    sendHeartbeat(createHeartbeat(worker).setLeave(true));
+    sendRequest(
+        createRequest(
+            "group",
+            GroupRequest.newBuilder().setDelete(GroupRequest.Delete.getDefaultInstance())));
+
+    assertThat(sendRequest(join).getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_FENCED);
+    assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
+    assertThat(joinGroup("group").getAssignment().getGeneration())
+        .isGreaterThan(worker.getGeneration());
+  }
+
+  @Test
+  void coordinatorWithoutAQuorumAnswersNoHeartbeat() {
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+    List<ControlResponse> responses = new ArrayList<>();
+    hasQuorum = false;
+
+    coordinator.onRequest(
+        createRequest("group", GroupRequest.newBuilder().setHeartbeat(createHeartbeat(worker))),
+        responses::add);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(responses).isEmpty();
+  }
+
+  @Test
+  void groupIsDroppedWithItsTopicButNotWhileTheTopicIsUnavailable() {
+    joinGroup("group");
+    runFor(Duration.ofSeconds(20));
+    assertThat(describeGroup("group").getGroupsList()).hasSize(1);
+
+    routesStatus = StatusCode.TOPIC_NOT_FOUND;
+    runFor(Duration.ofSeconds(6));
+
+    assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
+  }
+
+  @Test
+  void requestThatNamesAnotherTopicDoesNotReachTheGroup() {
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+    ControlRequest leave =
+        createRequest(
+            "group",
+            GroupRequest.newBuilder().setHeartbeat(createHeartbeat(worker).setLeave(true)));
+
+    GroupResponse response = sendRequest(leave.toBuilder().setTopicName("other").build());
+
+    assertThat(response.getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_FENCED);
+    assertThat(describeGroup("group").getGroups(0).getWorkersList()).hasSize(1);
+  }
+
+  @Test
+  void groupCountAndCursorSizeAreBounded() {
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+    IntervalMap<Long> line = new IntervalMap<>();
+    for (long hash = 0; hash <= GroupLimits.MAX_CURSOR_STEPS_PER_GROUP; hash++) {
+      line.put(new HashInterval(hash, hash), 2 + hash % 2);
+    }
+    assertThat(sendHeartbeat(createHeartbeat(worker).setCursor(encodeLine(line))).getMessage())
+        .isEqualTo("the limit is 16384 cursor steps per group");
+
+    for (int i = 1; i < GroupLimits.MAX_GROUPS_PER_SHARD; i++) {
+      coordinator.onRequest(createJoin("group" + i), _ -> {});
+    }
+    assertThat(joinGroup("excess").getMessage()).isEqualTo("the limit is 1024 groups per shard");
+    assertThat(joinGroup("group").hasAssignment()).isTrue();
+  }
+
+  @Test
+  void invalidRequestsChangeNothing() {
+    IntervalMap<Long> slice = new IntervalMap<>();
+    slice.put(UPPER_HALF, 1L);
+    GroupRequest.Join valid = createJoin("group").getGroupRequest().getJoin();
+    List<ControlRequest> requests = new ArrayList<>();
+    for (GroupRequest.Join.Builder join :
+        List.of(
+            valid.toBuilder().setSessionTimeoutMillis(0),
+            valid.toBuilder().setWorkerName("line\nbreak"),
+            valid.toBuilder().setStartCursor(encodeLine(slice)),
+            valid.toBuilder().setStartCursor(ByteString.copyFromUtf8("damaged")))) {
+      requests.add(createRequest("group", GroupRequest.newBuilder().setJoin(join)));
+    }
+    requests.add(createJoin(""));
+    requests.add(createJoin("g".repeat(250)));
+    requests.add(createJoin("group").toBuilder().setTopicName("other").build());
+    requests.add(createJoin("group").toBuilder().setShard(0).build());
+    requests.add(createRequest("group", GroupRequest.newBuilder()));
+
+    assertThat(requests)
+        .extracting(request -> sendRequest(coordinator, request).getFailure().getCode())
+        .containsOnly(StatusCode.INVALID_ARGUMENT);
+    assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
+  }
+
+  private static TopicShard createTopicShard() {
+    return new TopicShard(0, CoordinatorConfig.createDefault(), RangeBudget.createDefault());
+  }
+
+  private GroupShard<Effects> createShard(TopicShard topics) {
+    return new GroupShard<>(
+        topics, (_, responder) -> responder.accept(Failures.createResponse(routesStatus, "")));
+  }
+
+  private GroupResponse joinGroup(String group) {
+    return sendRequest(createJoin(group));
+  }
+
+  private GroupResponse describeGroup(String group) {
+    return sendRequest(
+        createRequest(
+            group,
+            GroupRequest.newBuilder().setDescribe(GroupRequest.Describe.getDefaultInstance())));
+  }
+
+  private GroupResponse sendHeartbeat(GroupRequest.Heartbeat.Builder heartbeat) {
+    return sendRequest(createRequest("group", GroupRequest.newBuilder().setHeartbeat(heartbeat)));
+  }
+
+  private GroupResponse sendRequest(ControlRequest request) {
+    return sendRequest(coordinator, request).getGroupResponse();
+  }
+
+  private ControlResponse sendRequest(ShardCoordinator target, ControlRequest request) {
+    List<ControlResponse> responses = new ArrayList<>();
+    target.onRequest(request, responses::add);
+    scheduler.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(1).toNanos());
+    return responses.getFirst();
+  }
+
+  private void runFor(Duration duration) {
+    scheduler.runFor(duration.toNanos());
+  }
+
+  private static GroupRequest.Heartbeat.Builder createHeartbeat(WorkerAssignment worker) {
+    return GroupRequest.Heartbeat.newBuilder()
+        .setWorkerId(worker.getWorkerId())
+        .setGeneration(worker.getGeneration());
+  }
+
+  private static ControlRequest createJoin(String group) {
+    GroupRequest.Join.Builder join =
+        GroupRequest.Join.newBuilder()
+            .setSessionTimeoutMillis(3000)
+            .setStartCursor(createCursor(1));
+    return createRequest(group, GroupRequest.newBuilder().setJoin(join));
+  }
+
+  private static ControlRequest createRequest(String group, GroupRequest.Builder body) {
+    return ControlRequest.newBuilder()
+        .setTopicName(TOPIC)
+        .setGroupRequest(body.setTopicId(TOPIC_ID).setGroupName(group))
+        .build();
+  }
+
+  private static ByteString createCursor(long position) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, position);
+    return encodeLine(line);
+  }
+
+  private static ByteString encodeLine(IntervalMap<Long> line) {
+    return ByteString.copyFrom(
+        CursorCodec.encode(new TopicCursor(TOPIC_ID, TopicCursor.hashTopicName(TOPIC), line)));
+  }
+
+  private final class Context implements ShardContext<GroupShard.Result<Effects>> {
+    @Override
+    public EventLoop getLoop() {
+      return loop;
+    }
+
+    @Override
+    public List<BrokerInfo> getBrokers() {
+      return List.of();
+    }
+
+    @Override
+    public void propose(byte[] command, Consumer<GroupShard.Result<Effects>> onApplied) {
+      confirmLeadership(() -> onApplied.accept(shard.apply(command)));
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+      if (hasQuorum) {
+        loop.execute(callback);
+      }
+    }
+
+    @Override
+    public void sendCommands(int brokerId, StreamCommands commands) {}
+  }
+}

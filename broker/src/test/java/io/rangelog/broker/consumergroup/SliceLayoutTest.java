@@ -1,0 +1,101 @@
+package io.rangelog.broker.consumergroup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Routes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SliceLayoutTest {
+  @Test
+  void joinMovesOnlyTheShareOfTheNewWorker() {
+    SliceLayout layout = createLayout(6, 16);
+    List<IntervalSet> slices = layout.rebalanceSlices(Collections.nCopies(7, IntervalSet.EMPTY));
+    List<IntervalSet> before = new ArrayList<>(slices);
+    before.add(IntervalSet.EMPTY);
+
+    List<IntervalSet> after = layout.rebalanceSlices(before);
+
+    assertPartition(after, 0.001);
+    assertThat(IntStream.range(0, 7)).allMatch(i -> before.get(i).containsAll(after.get(i)));
+  }
+
+  @Test
+  void leaveMovesOnlyTheKeysOfTheLeavingWorker() {
+    SliceLayout layout = createLayout(6, 16);
+    List<IntervalSet> before =
+        layout.rebalanceSlices(Collections.nCopies(8, IntervalSet.EMPTY)).subList(1, 8);
+
+    List<IntervalSet> after = layout.rebalanceSlices(before);
+
+    assertPartition(after, 0.001);
+    assertThat(IntStream.range(0, 7)).allMatch(i -> after.get(i).containsAll(before.get(i)));
+  }
+
+  @Test
+  void slicesFollowBrokersWhoseRunsAreInterleaved() {
+    SliceLayout layout = createLayout(8, 64);
+    List<IntervalSet> contiguous =
+        SliceLayout.WITHOUT_ROUTES.rebalanceSlices(Collections.nCopies(4, IntervalSet.EMPTY));
+    assertThat(layout.countConnections(contiguous)).isEqualTo(32);
+
+    List<IntervalSet> aligned = layout.alignSlices(contiguous);
+
+    assertPartition(aligned, 0);
+    assertThat(layout.countConnections(aligned)).isEqualTo(8);
+    assertThat(layout.alignSlices(aligned)).isEqualTo(aligned);
+  }
+
+  @Test
+  void randomChangesKeepSlicesBalancedAndFew() {
+    RandomGenerator random = new SplittableRandom(1);
+    List<IntervalSet> slices = new ArrayList<>(List.of(IntervalSet.ALL));
+    for (int step = 0; step < 500; step++) {
+      SliceLayout layout = createLayout(1 + random.nextInt(20), 1 << random.nextInt(7));
+      if (slices.size() > 1 && random.nextInt(80) < slices.size()) {
+        slices.remove(random.nextInt(slices.size()));
+      } else {
+        slices.add(IntervalSet.EMPTY);
+      }
+      slices = new ArrayList<>(layout.rebalanceSlices(slices));
+
+      assertPartition(slices, 0.13);
+      assertPartition(layout.alignSlices(slices), 0.13);
+      assertThat(slices.stream().mapToInt(slice -> slice.getIntervals().size()).sum())
+          .isLessThanOrEqualTo(4 * (64 + slices.size()));
+    }
+  }
+
+  /** Run i of {@code runCount}, which is a power of two, is on broker i mod {@code brokerCount}. */
+  private static SliceLayout createLayout(int brokerCount, int runCount) {
+    long lastOffset = Long.divideUnsigned(-1, runCount);
+    Routes.Builder routes = Routes.newBuilder();
+    for (int i = 0; i < runCount; i++) {
+      long first = i * (lastOffset + 1);
+      routes
+          .addRunsBuilder()
+          .setInterval(new HashInterval(first, first + lastOffset).toProto())
+          .setLeaderAddress("broker" + i % brokerCount);
+    }
+    return new SliceLayout(routes.build());
+  }
+
+  private static void assertPartition(List<IntervalSet> slices, double maxImbalance) {
+    IntervalSet union = IntervalSet.EMPTY;
+    for (IntervalSet slice : slices) {
+      assertThat(union.intersect(slice)).isEmpty();
+      assertThat(SliceLayout.computeKeyShare(slice) * slices.size())
+          .isCloseTo(1, within(maxImbalance));
+      union = union.union(slice);
+    }
+    assertThat(union).isEqualTo(IntervalSet.ALL);
+  }
+}

@@ -1,0 +1,76 @@
+package io.rangelog.client.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Lines;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointClaimTest {
+  private static final GroupId GROUP = new GroupId("topic", 1, "group");
+  private static final HashInterval LOWER = HashInterval.ALL.getLowerHalf();
+  private static final HashInterval UPPER = HashInterval.ALL.getUpperHalf();
+  private static final long CLUSTER_POSITION = 50;
+
+  @Test
+  void claimSplitsAnOlderCheckpointAndCanBeRepeated() {
+    CheckpointClaim claim = createClaim(2, UPPER);
+
+    List<Checkpoint> updated = claim.apply(List.of(createCheckpoint(1, HashInterval.ALL, 10)));
+
+    assertThat(updated)
+        .containsExactly(createCheckpoint(1, LOWER, 10), createCheckpoint(2, UPPER, 10));
+    assertThat(claim.getResult()).isEqualTo(createCheckpoint(2, UPPER, 10));
+    assertThat(claim.apply(updated)).isEqualTo(updated);
+  }
+
+  @Test
+  void claimMergesStoredKeysWithKeysThatOnlyTheClusterKnows() {
+    List<Checkpoint> updated =
+        createClaim(2, HashInterval.ALL).apply(List.of(createCheckpoint(1, LOWER, 10)));
+
+    IntervalMap<Long> expected =
+        Lines.mergeLines(createLine(LOWER, 10), createLine(UPPER, CLUSTER_POSITION));
+    assertThat(updated).containsExactly(new Checkpoint(2, GROUP.toCursor(expected)));
+  }
+
+  @Test
+  void lateClaimOfAReplacedWorkerChangesNothing() {
+    List<Checkpoint> stored =
+        List.of(createCheckpoint(1, LOWER, 10), createCheckpoint(3, UPPER, 20));
+    CheckpointClaim claim = createClaim(2, HashInterval.ALL);
+
+    assertThat(claim.apply(stored)).isEqualTo(stored);
+    assertThat(claim.getResult()).isNull();
+  }
+
+  @Test
+  void checkpointOfADeletedTopicIsAnError() {
+    Checkpoint stale =
+        new Checkpoint(1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10)));
+
+    assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(stale)))
+        .hasMessageStartingWith("CURSOR_TOPIC_DELETED");
+  }
+
+  private static CheckpointClaim createClaim(long generation, HashInterval keys) {
+    return new CheckpointClaim(
+        GROUP,
+        new Assignment(1, generation, createLine(keys, CLUSTER_POSITION), IntervalSet.EMPTY, 0));
+  }
+
+  private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {
+    return new Checkpoint(generation, GROUP.toCursor(createLine(keys, position)));
+  }
+
+  private static IntervalMap<Long> createLine(HashInterval keys, long position) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(keys, position);
+    return line;
+  }
+}
