@@ -69,11 +69,9 @@ final class DefaultClient implements RangelogClient {
     GroupContext groupContext =
         new GroupContext(
             firstLoop.context(),
-            firstLoop.control(),
-            sender.getBarrierRequester(),
-            this::openConsumer);
+            firstLoop.control(), calls, sender.getBarrierRequester(), this::openConsumer);
     this.groupJoiner = new GroupJoiner(groupContext);
-    this.groupAdmin = new GroupAdminClient(groupContext, calls, admin);
+    this.groupAdmin = new GroupAdminClient(groupContext, admin);
     this.stopThreads = stopThreads;
     loops.get(0).execute(sender::start);
   }

@@ -23,12 +23,12 @@ public final class GroupAdminClient implements GroupAdmin {
   private static final long MIN_PROBED_AGE_IN_LIST_NANOS = 3_000_000_000L;
 
   private final GroupContext context;
-  private final PendingCalls calls;
+  
   private final Admin admin;
 
-  public GroupAdminClient(GroupContext context, PendingCalls calls, Admin admin) {
+  public GroupAdminClient(GroupContext context,  Admin admin) {
     this.context = context;
-    this.calls = calls;
+    
     this.admin = admin;
   }
 
@@ -122,7 +122,7 @@ public final class GroupAdminClient implements GroupAdmin {
   private <T> CompletableFuture<T> submitCall(
       String topic, Function<TopicState, CompletableFuture<T>> operation) {
     Objects.requireNonNull(topic, "topic");
-    return calls.submitCall(
+    return context.calls().submitCall(
         future -> {
           var unused =
               admin

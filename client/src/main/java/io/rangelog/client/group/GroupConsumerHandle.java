@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.CheckpointTransaction;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of a worker that runs on application threads. Thread-safe. */
 final class GroupConsumerHandle implements GroupConsumer {
   private final EventLoop loop;
+private final PendingCalls calls;
   private final GroupId group;
   private final Worker worker;
   private final GroupSession session;
@@ -29,12 +31,12 @@ final class GroupConsumerHandle implements GroupConsumer {
   private final AtomicReference<@Nullable Runnable> readinessCallback = new AtomicReference<>();
 
   GroupConsumerHandle(
-      EventLoop loop,
-      GroupId group,
+      GroupContext context, GroupId group,
       Worker worker,
       GroupSession session,
       @Nullable CheckpointStore store) {
-    this.loop = loop;
+    this.loop = context.getLoop();
+this.calls = context.calls();
     this.group = group;
     this.worker = worker;
     this.session = session;
@@ -51,13 +53,8 @@ final class GroupConsumerHandle implements GroupConsumer {
       if (!batch.isEmpty() || elapsedNanos >= timeoutNanos || isAtEnd()) {
         return batch;
       }
-      try {
-        Futures.awaitSignal(worker.requestReadiness(), timeoutNanos - elapsedNanos);
-      } finally {
-        if (readinessCallback.get() == null) {
-          worker.cancelReadiness();
-        }
-      }
+      CompletableFuture<Void> readiness = worker.requestReadiness();
+try { Futures.awaitSignal(readiness, timeoutNanos - elapsedNanos); } finally { if (!readiness.isDone()) { worker.signalReadiness(); } }
     }
   }
 
@@ -101,9 +98,7 @@ final class GroupConsumerHandle implements GroupConsumer {
     } catch (RangelogException e) {
       return CompletableFuture.failedFuture(e);
     }
-    CompletableFuture<Boolean> future = new CompletableFuture<>();
-    loop.execute(() -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
-    return future;
+    return calls.submitCall(future -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
   }
 
   @Override

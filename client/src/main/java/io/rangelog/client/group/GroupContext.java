@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.common.PendingCalls;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -21,7 +22,7 @@ import java.util.function.BiFunction;
  */
 public record GroupContext(
     LoopContext loopContext,
-    ControlClient control,
+    ControlClient control, PendingCalls calls,
     BarrierRequester barriers,
     BiFunction<ResolvedStart, ConsumerOptions, Consumer> consumerFactory) {
   EventLoop getLoop() {

@@ -85,7 +85,7 @@ public final class GroupJoiner {
           var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
           GroupConsumer consumer =
               new GroupConsumerHandle(
-                  context.getLoop(), group, worker, session, options.checkpointStore());
+                  context, group, worker, session, options.checkpointStore());
           if (!future.complete(consumer)) {
             var unusedClose = consumer.closeAsync();
           }

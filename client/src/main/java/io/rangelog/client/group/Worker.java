@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * application code runs under its lock, so a slow application cannot delay heartbeats.
  */
 final class Worker {
+/**
+ * An application that waits for records is woken this often, so that it commits the progress of a
+ * slice without records. Its stored cursor would otherwise expire with the records of other keys.
+ */
+private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
+
   /** What a heartbeat has to tell the coordinator. */
   record Progress(Assignment assignment, IntervalMap<Long> committedLine, boolean canRelease) {}
 
@@ -71,20 +77,17 @@ final class Worker {
     return hasLease() ? reader.readBatch(maxRecordCount) : reader.createEmptyBatch();
   }
 
-  /** Returns a future that completes, on the loop, when a poll is worth trying. */
+  /** Returns a future that completes when a poll is worth trying. */
   synchronized CompletableFuture<Void> requestReadiness() {
-    if (readiness == null) {
+    if (failure != null) { return CompletableFuture.completedFuture(null); }
+if (readiness == null) {
       readiness = new CompletableFuture<>();
     }
     watchReadiness();
     return readiness;
   }
 
-  /** Says that the application has stopped waiting for {@link #requestReadiness}. */
-  synchronized void cancelReadiness() {
-    readiness = null;
-    lastPollNanos = loop.getMonotonicNanos();
-  }
+  
 
   synchronized boolean isCurrent(WorkerBatch batch) {
     checkFailure();
@@ -145,9 +148,9 @@ final class Worker {
         revocationStartNanos = loop.getMonotonicNanos();
       }
       claimRefused = false;
-      reader.setAssignment(Assignment.fromProto(assignment));
-    }
-    watchReadiness();
+      reader.setAssignment(Assignment.fromProto(assignment)); }
+if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) { loop.execute(this::signalReadiness); }
+watchReadiness();
   }
 
   /** Drops all keys. Earlier batches can no longer be committed. */
@@ -172,7 +175,7 @@ final class Worker {
       return;
     }
     Consumer consumer = reader.getConsumer();
-    if (failure != null || canClaim() || reader.needsRewind()) {
+    if (canClaim() || reader.needsRewind()) {
       loop.execute(this::signalReadiness);
     } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {
       // A consumer at its end is always ready, which would make a waiting application spin.
@@ -180,14 +183,15 @@ final class Worker {
     }
   }
 
-  private void signalReadiness() {
+  /** Wakes whoever waits, and restarts the processing timeout. */
+void signalReadiness() {
     CompletableFuture<Void> signalled;
     synchronized (this) {
       signalled = readiness;
       if (signalled == null) {
         return;
       }
-      cancelReadiness();
+      readiness = null; lastPollNanos = loop.getMonotonicNanos();
     }
     signalled.complete(null);
   }

@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.rangelog.client.Cursor;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,11 +60,11 @@ class ConsumerGroupTest {
     assertThat(describeGroup().workers()).allMatch(worker -> worker.keyShare() == 0.5).hasSize(2);
   }
 
-  @SeededTest
-  void keysOfADeadWorkerFlowWithinFiveSeconds(long seed) {
+  @ParameterizedTest @ValueSource(ints = {0, 330, 660})
+void keysOfADeadWorkerFlowWithinFiveSeconds(int phaseMillis) {
     TestWorker survivor = new TestWorker(run, DEFAULTS);
     TestWorker victim = new TestWorker(run, DEFAULTS);
-    run.runFor(REBALANCE_TIME.plusMillis(seed * 370));
+    run.runFor(REBALANCE_TIME.plusMillis(phaseMillis));
     SentRecord uncommitted = producer.sendAndWait(Keys.UPPER);
     victim.waitForBatch();
 
@@ -109,6 +112,23 @@ class ConsumerGroupTest {
   }
 
   @Test
+void waitingWorkerWithoutRecordsIsWokenToCommitItsProgress() {
+TestWorker busy = new TestWorker(run, DEFAULTS);
+TestWorker idle = new TestWorker(run, DEFAULTS);
+run.runFor(REBALANCE_TIME);
+producer.sendAndWait(Keys.LOWER);
+busy.commit(busy.waitForBatch());
+Cursor cursorBefore = describeGroup().cursor();
+CompletableFuture<Void> readiness = new CompletableFuture<>();
+
+idle.getConsumer().notifyWhenReady(() -> readiness.complete(null));
+run.await(readiness);
+
+assertThat(idle.commit(idle.getConsumer().pollNow())).isTrue();
+assertThat(describeGroup().cursor()).isNotEqualTo(cursorBefore);
+}
+
+@Test
   void workersKeepTheirKeysThroughTheLossOfTheCoordinator() {
     TestWorker worker = new TestWorker(run, DEFAULTS);
     producer.sendAndWait(Keys.LOWER);
