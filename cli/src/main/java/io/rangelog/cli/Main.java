@@ -1,6 +1,7 @@
 package io.rangelog.cli;
 
 import io.rangelog.cli.admin.ClusterCommand;
+import io.rangelog.cli.admin.GroupCommand;
 import io.rangelog.cli.admin.TopicCommand;
 import io.rangelog.cli.broker.BrokerCommand;
 import io.rangelog.cli.broker.TokenCommand;
@@ -39,6 +40,7 @@ public final class Main {
         .addSubcommand(new DemoCommand(streams))
         .addSubcommand(new ClusterCommand(streams))
         .addSubcommand(new TopicCommand(streams))
+        .addSubcommand(new GroupCommand(streams))
         .addSubcommand(new ProduceCommand(streams))
         .addSubcommand(new ConsumeCommand(streams))
         .addSubcommand(new CursorCommand(streams))

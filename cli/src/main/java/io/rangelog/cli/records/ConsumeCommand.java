@@ -3,12 +3,13 @@ package io.rangelog.cli.records;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -30,7 +31,8 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "earliest|latest|ISO-TIME",
-      description = "Where to start unless the cursor file exists (default: earliest).")
+      description =
+          "Where to start unless the cursor file or the group exists (default: earliest).")
   private String from = "earliest";
 
   @Option(
@@ -38,6 +40,13 @@ public final class ConsumeCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Resume from FILE if it exists, and keep it after the last printed record.")
   private @Nullable Path cursorFile;
+
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description =
+          "Share the topic with the other workers of GROUP, and keep the cursor in the cluster.")
+  private @Nullable String group;
 
   @Option(names = "--max-records", paramLabel = "N", description = "Stop after N records.")
   private long maxRecordCount = Long.MAX_VALUE;
@@ -70,6 +79,9 @@ public final class ConsumeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--max-records must be at least 0, but is " + maxRecordCount);
     }
+    if (group != null && cursorFile != null) {
+      throw new IllegalArgumentException("--group and --cursor-file exclude each other");
+    }
     StartPosition start = StartPositions.parseStartPosition("--from", from);
     // A file whose existence cannot be determined must fail instead of causing a fresh start.
     if (cursorFile != null && !Files.notExists(cursorFile)) {
@@ -78,13 +90,27 @@ public final class ConsumeCommand implements Callable<Integer> {
     ConsumerOptions options =
         ConsumerOptions.createDefault().withStopAtEnd(untilEnd).withCompression(compression);
     try (RangelogClient client =
-            RangelogClient.connect(clientOptions.createConfigBuilder().setRack(rack).build());
-        Consumer consumer = client.createConsumer(topic, start, options)) {
-      ConsumeLoop loop = new ConsumeLoop(consumer, streams, includeAppendTime, cursorFile);
+        RangelogClient.connect(clientOptions.createConfigBuilder().setRack(rack).build())) {
+      ConsumeLoop loop =
+          new ConsumeLoop(openSource(client, start, options), streams, includeAppendTime);
       try (SignalHook _ = new SignalHook(loop::stopAfterSignal)) {
         loop.printRecords(maxRecordCount);
       }
     }
     return ExitCode.OK;
+  }
+
+  private RecordSource openSource(
+      RangelogClient client, StartPosition start, ConsumerOptions options) {
+    if (group == null) {
+      return new CursorFileSource(
+          client.createConsumer(topic, start, options), streams, cursorFile);
+    }
+    GroupOptions groupOptions =
+        GroupOptions.createDefault()
+            .withStart(start)
+            .withConsumerOptions(options)
+            .withWorkerName(ManagementFactory.getRuntimeMXBean().getName());
+    return new GroupSource(client.joinGroup(topic, group, groupOptions), streams);
   }
 }

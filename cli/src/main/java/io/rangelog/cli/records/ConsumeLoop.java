@@ -1,16 +1,10 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.StandardStreams;
-import io.rangelog.client.Consumer;
-import io.rangelog.client.Cursor;
-import io.rangelog.client.RecordBatch;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Prints batches, and saves the cursor of the last batch that was written completely. */
 final class ConsumeLoop {
@@ -21,36 +15,28 @@ final class ConsumeLoop {
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
   private static final long SIGNAL_TIMEOUT_SECONDS = 10;
 
-  private final Consumer consumer;
+  private final RecordSource source;
   private final StandardStreams streams;
   private final RecordPrinter printer;
-  private final @Nullable Path cursorFile;
+
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
-  private volatile Supplier<Cursor> printedCursor;
-  private @Nullable Cursor savedCursor;
 
-  ConsumeLoop(
-      Consumer consumer,
-      StandardStreams streams,
-      boolean includeAppendTime,
-      @Nullable Path cursorFile) {
-    this.consumer = consumer;
+  ConsumeLoop(RecordSource source, StandardStreams streams, boolean includeAppendTime) {
+    this.source = source;
     this.streams = streams;
     this.printer = new RecordPrinter(streams.output(), includeAppendTime);
-    this.cursorFile = cursorFile;
-    Cursor startCursor = consumer.getCursor();
-    this.printedCursor = () -> startCursor;
   }
 
+  /** Closes the source before a signal may end the process, so that a worker leaves its group. */
   void printRecords(long maxRecordCount) throws IOException {
-    try {
+    try (source) {
       // Fixes the meaning of "latest", and detects an unwritable file before anything is printed.
-      saveCursor();
+      source.saveProgress();
       try {
         printBatches(maxRecordCount);
       } finally {
-        saveCursor();
+        source.saveProgress();
       }
     } finally {
       finished.countDown();
@@ -62,7 +48,7 @@ final class ConsumeLoop {
     stopRequested = true;
     try {
       if (!finished.await(SIGNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        saveCursor();
+        source.saveProgress();
       }
     } catch (IOException e) {
       streams.error().println("IO_ERROR: " + e.getMessage());
@@ -74,29 +60,13 @@ final class ConsumeLoop {
   private void printBatches(long maxRecordCount) throws IOException {
     long remainingCount = maxRecordCount;
     long lastSaveNanos = System.nanoTime();
-    while (remainingCount > 0 && !stopRequested && !consumer.isAtEnd()) {
-      RecordBatch batch =
-          consumer.poll(POLL_TIMEOUT, (int) Math.min(remainingCount, MAX_BATCH_RECORD_COUNT));
-      printer.printRecords(batch);
-      printedCursor = batch::getCursor;
-      remainingCount -= batch.getRecordCount();
+    while (remainingCount > 0 && !stopRequested && !source.isAtEnd()) {
+      int maxBatchCount = (int) Math.min(remainingCount, MAX_BATCH_RECORD_COUNT);
+      remainingCount -= source.printBatch(POLL_TIMEOUT, maxBatchCount, printer::printRecords);
       if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL.toNanos()) {
-        saveCursor();
+        source.saveProgress();
         lastSaveNanos = System.nanoTime();
       }
-    }
-  }
-
-  private synchronized void saveCursor() throws IOException {
-    if (cursorFile == null) {
-      return;
-    }
-    Cursor cursor = printedCursor.get();
-    if (!cursor.equals(savedCursor)) {
-      // After a power loss, the cursor must not be ahead of an output file.
-      streams.syncOutput();
-      CursorFiles.writeCursor(cursorFile, cursor);
-      savedCursor = cursor;
     }
   }
 }

@@ -1,0 +1,60 @@
+package io.rangelog.cli.records;
+
+import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RecordBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A plain consumer, whose progress goes to a cursor file if there is one. */
+final class CursorFileSource implements RecordSource {
+  private final Consumer consumer;
+  private final StandardStreams streams;
+  private final @Nullable Path cursorFile;
+  private volatile Supplier<Cursor> printedCursor;
+  private @Nullable Cursor savedCursor;
+
+  CursorFileSource(Consumer consumer, StandardStreams streams, @Nullable Path cursorFile) {
+    this.consumer = consumer;
+    this.streams = streams;
+    this.cursorFile = cursorFile;
+    Cursor startCursor = consumer.getCursor();
+    this.printedCursor = () -> startCursor;
+  }
+
+  @Override
+  public int printBatch(Duration timeout, int maxRecordCount, Printer printer) throws IOException {
+    RecordBatch batch = consumer.poll(timeout, maxRecordCount);
+    printer.printRecords(batch);
+    printedCursor = batch::getCursor;
+    return batch.getRecordCount();
+  }
+
+  @Override
+  public boolean isAtEnd() {
+    return consumer.isAtEnd();
+  }
+
+  @Override
+  public synchronized void saveProgress() throws IOException {
+    if (cursorFile == null) {
+      return;
+    }
+    Cursor cursor = printedCursor.get();
+    if (!cursor.equals(savedCursor)) {
+      // After a power loss, the cursor must not be ahead of an output file.
+      streams.syncOutput();
+      CursorFiles.writeCursor(cursorFile, cursor);
+      savedCursor = cursor;
+    }
+  }
+
+  @Override
+  public void close() {
+    consumer.close();
+  }
+}
