@@ -69,7 +69,10 @@ final class DefaultClient implements RangelogClient {
     GroupContext groupContext =
         new GroupContext(
             firstLoop.context(),
-            firstLoop.control(), calls, sender.getBarrierRequester(), this::openConsumer);
+            firstLoop.control(),
+            calls,
+            sender.getBarrierRequester(),
+            this::openConsumer);
     this.groupJoiner = new GroupJoiner(groupContext);
     this.groupAdmin = new GroupAdminClient(groupContext, admin);
     this.stopThreads = stopThreads;

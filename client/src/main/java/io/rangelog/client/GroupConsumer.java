@@ -35,7 +35,10 @@ public interface GroupConsumer extends AutoCloseable {
   /** Returns prefetched records, or none. It blocks only in a {@link CheckpointStore}. */
   GroupBatch pollNow(int maxRecordCount);
 
-  /** As {@link Consumer#notifyWhenReady}, but the next poll may always be empty. Without records, the callback runs after about 5 s, so that the application commits an empty batch. */
+  /**
+   * As {@link Consumer#notifyWhenReady}, but the next poll may always be empty. Without records,
+   * the callback runs after about 5 s, so that the application commits an empty batch.
+   */
   void notifyWhenReady(Runnable callback);
 
   /**

@@ -5,7 +5,6 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.StartPosition;
-import io.rangelog.client.common.PendingCalls;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
@@ -23,12 +22,12 @@ public final class GroupAdminClient implements GroupAdmin {
   private static final long MIN_PROBED_AGE_IN_LIST_NANOS = 3_000_000_000L;
 
   private final GroupContext context;
-  
+
   private final Admin admin;
 
-  public GroupAdminClient(GroupContext context,  Admin admin) {
+  public GroupAdminClient(GroupContext context, Admin admin) {
     this.context = context;
-    
+
     this.admin = admin;
   }
 
@@ -122,24 +121,26 @@ public final class GroupAdminClient implements GroupAdmin {
   private <T> CompletableFuture<T> submitCall(
       String topic, Function<TopicState, CompletableFuture<T>> operation) {
     Objects.requireNonNull(topic, "topic");
-    return context.calls().submitCall(
-        future -> {
-          var unused =
-              admin
-                  .describeTopicAsync(topic, /* includeRanges= */ false)
-                  .thenCompose(operation)
-                  .whenComplete(
-                      (result, error) -> {
-                        if (error == null) {
-                          future.complete(result);
-                        } else {
-                          future.completeExceptionally(
-                              error instanceof CompletionException && error.getCause() != null
-                                  ? error.getCause()
-                                  : error);
-                        }
-                      });
-        });
+    return context
+        .calls()
+        .submitCall(
+            future -> {
+              var unused =
+                  admin
+                      .describeTopicAsync(topic, /* includeRanges= */ false)
+                      .thenCompose(operation)
+                      .whenComplete(
+                          (result, error) -> {
+                            if (error == null) {
+                              future.complete(result);
+                            } else {
+                              future.completeExceptionally(
+                                  error instanceof CompletionException && error.getCause() != null
+                                      ? error.getCause()
+                                      : error);
+                            }
+                          });
+            });
   }
 
   private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {

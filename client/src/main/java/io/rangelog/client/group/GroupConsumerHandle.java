@@ -1,6 +1,5 @@
 package io.rangelog.client.group;
 
-import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.CheckpointTransaction;
@@ -9,6 +8,7 @@ import io.rangelog.client.Futures;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.PendingCalls;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of a worker that runs on application threads. Thread-safe. */
 final class GroupConsumerHandle implements GroupConsumer {
   private final EventLoop loop;
-private final PendingCalls calls;
+  private final PendingCalls calls;
   private final GroupId group;
   private final Worker worker;
   private final GroupSession session;
@@ -31,12 +31,13 @@ private final PendingCalls calls;
   private final AtomicReference<@Nullable Runnable> readinessCallback = new AtomicReference<>();
 
   GroupConsumerHandle(
-      GroupContext context, GroupId group,
+      GroupContext context,
+      GroupId group,
       Worker worker,
       GroupSession session,
       @Nullable CheckpointStore store) {
     this.loop = context.getLoop();
-this.calls = context.calls();
+    this.calls = context.calls();
     this.group = group;
     this.worker = worker;
     this.session = session;
@@ -54,7 +55,13 @@ this.calls = context.calls();
         return batch;
       }
       CompletableFuture<Void> readiness = worker.requestReadiness();
-try { Futures.awaitSignal(readiness, timeoutNanos - elapsedNanos); } finally { if (!readiness.isDone()) { worker.signalReadiness(); } }
+      try {
+        Futures.awaitSignal(readiness, timeoutNanos - elapsedNanos);
+      } finally {
+        if (!readiness.isDone()) {
+          worker.signalReadiness();
+        }
+      }
     }
   }
 
@@ -98,7 +105,8 @@ try { Futures.awaitSignal(readiness, timeoutNanos - elapsedNanos); } finally { i
     } catch (RangelogException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return calls.submitCall(future -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
+    return calls.submitCall(
+        future -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.rangelog.client.group;
 
-import io.rangelog.client.common.PendingCalls;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -8,6 +7,7 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
@@ -22,7 +22,8 @@ import java.util.function.BiFunction;
  */
 public record GroupContext(
     LoopContext loopContext,
-    ControlClient control, PendingCalls calls,
+    ControlClient control,
+    PendingCalls calls,
     BarrierRequester barriers,
     BiFunction<ResolvedStart, ConsumerOptions, Consumer> consumerFactory) {
   EventLoop getLoop() {

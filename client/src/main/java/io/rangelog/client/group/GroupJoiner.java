@@ -84,8 +84,7 @@ public final class GroupJoiner {
           sessions.add(session);
           var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
           GroupConsumer consumer =
-              new GroupConsumerHandle(
-                  context, group, worker, session, options.checkpointStore());
+              new GroupConsumerHandle(context, group, worker, session, options.checkpointStore());
           if (!future.complete(consumer)) {
             var unusedClose = consumer.closeAsync();
           }

@@ -145,7 +145,10 @@ final class SliceReader {
   }
 
   boolean isAtEnd() {
-    return consumer != null && consumer.isAtEnd() && !needsRewind() && assignment.revokedKeys().isEmpty();
+    return consumer != null
+        && consumer.isAtEnd()
+        && !needsRewind()
+        && assignment.revokedKeys().isEmpty();
   }
 
   void closeConsumer() {

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * application code runs under its lock, so a slow application cannot delay heartbeats.
  */
 final class Worker {
-/**
- * An application that waits for records is woken this often, so that it commits the progress of a
- * slice without records. Its stored cursor would otherwise expire with the records of other keys.
- */
-private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
+  /**
+   * An application that waits for records is woken this often, so that it commits the progress of a
+   * slice without records. Its stored cursor would otherwise expire with the records of other keys.
+   */
+  private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
 
   /** What a heartbeat has to tell the coordinator. */
   record Progress(Assignment assignment, IntervalMap<Long> committedLine, boolean canRelease) {}
@@ -79,15 +79,15 @@ private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
 
   /** Returns a future that completes when a poll is worth trying. */
   synchronized CompletableFuture<Void> requestReadiness() {
-    if (failure != null) { return CompletableFuture.completedFuture(null); }
-if (readiness == null) {
+    if (failure != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (readiness == null) {
       readiness = new CompletableFuture<>();
     }
     watchReadiness();
     return readiness;
   }
-
-  
 
   synchronized boolean isCurrent(WorkerBatch batch) {
     checkFailure();
@@ -148,9 +148,12 @@ if (readiness == null) {
         revocationStartNanos = loop.getMonotonicNanos();
       }
       claimRefused = false;
-      reader.setAssignment(Assignment.fromProto(assignment)); }
-if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) { loop.execute(this::signalReadiness); }
-watchReadiness();
+      reader.setAssignment(Assignment.fromProto(assignment));
+    }
+    if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) {
+      loop.execute(this::signalReadiness);
+    }
+    watchReadiness();
   }
 
   /** Drops all keys. Earlier batches can no longer be committed. */
@@ -184,14 +187,15 @@ watchReadiness();
   }
 
   /** Wakes whoever waits, and restarts the processing timeout. */
-void signalReadiness() {
+  void signalReadiness() {
     CompletableFuture<Void> signalled;
     synchronized (this) {
       signalled = readiness;
       if (signalled == null) {
         return;
       }
-      readiness = null; lastPollNanos = loop.getMonotonicNanos();
+      readiness = null;
+      lastPollNanos = loop.getMonotonicNanos();
     }
     signalled.complete(null);
   }

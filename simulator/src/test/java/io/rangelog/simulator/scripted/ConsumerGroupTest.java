@@ -1,13 +1,11 @@
 package io.rangelog.simulator.scripted;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.rangelog.client.Cursor;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupBatch;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The topic has one range, so the first two workers divide it at the middle of the hash space. */
 class ConsumerGroupTest {
@@ -60,8 +60,9 @@ class ConsumerGroupTest {
     assertThat(describeGroup().workers()).allMatch(worker -> worker.keyShare() == 0.5).hasSize(2);
   }
 
-  @ParameterizedTest @ValueSource(ints = {0, 330, 660})
-void keysOfADeadWorkerFlowWithinFiveSeconds(int phaseMillis) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 330, 660})
+  void keysOfADeadWorkerFlowWithinFiveSeconds(int phaseMillis) {
     TestWorker survivor = new TestWorker(run, DEFAULTS);
     TestWorker victim = new TestWorker(run, DEFAULTS);
     run.runFor(REBALANCE_TIME.plusMillis(phaseMillis));
@@ -112,23 +113,23 @@ void keysOfADeadWorkerFlowWithinFiveSeconds(int phaseMillis) {
   }
 
   @Test
-void waitingWorkerWithoutRecordsIsWokenToCommitItsProgress() {
-TestWorker busy = new TestWorker(run, DEFAULTS);
-TestWorker idle = new TestWorker(run, DEFAULTS);
-run.runFor(REBALANCE_TIME);
-producer.sendAndWait(Keys.LOWER);
-busy.commit(busy.waitForBatch());
-Cursor cursorBefore = describeGroup().cursor();
-CompletableFuture<Void> readiness = new CompletableFuture<>();
+  void waitingWorkerWithoutRecordsIsWokenToCommitItsProgress() {
+    TestWorker busy = new TestWorker(run, DEFAULTS);
+    TestWorker idle = new TestWorker(run, DEFAULTS);
+    run.runFor(REBALANCE_TIME);
+    producer.sendAndWait(Keys.LOWER);
+    busy.commit(busy.waitForBatch());
+    Cursor cursorBefore = describeGroup().cursor();
+    CompletableFuture<Void> readiness = new CompletableFuture<>();
 
-idle.getConsumer().notifyWhenReady(() -> readiness.complete(null));
-run.await(readiness);
+    idle.getConsumer().notifyWhenReady(() -> readiness.complete(null));
+    run.await(readiness);
 
-assertThat(idle.commit(idle.getConsumer().pollNow())).isTrue();
-assertThat(describeGroup().cursor()).isNotEqualTo(cursorBefore);
-}
+    assertThat(idle.commit(idle.getConsumer().pollNow())).isTrue();
+    assertThat(describeGroup().cursor()).isNotEqualTo(cursorBefore);
+  }
 
-@Test
+  @Test
   void workersKeepTheirKeysThroughTheLossOfTheCoordinator() {
     TestWorker worker = new TestWorker(run, DEFAULTS);
     producer.sendAndWait(Keys.LOWER);
