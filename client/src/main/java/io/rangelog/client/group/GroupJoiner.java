@@ -45,7 +45,7 @@ public final class GroupJoiner {
         .sendRequest(
             ControlRequest.newBuilder()
                 .setTopicName(topic)
-                .setGetRoutes(GetRoutes.getDefaultInstance()),
+                .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
             response -> {
               GroupId group = new GroupId(topic, response.getRoutes().getTopicId(), name);
               startWorker(group, options, null, future);
