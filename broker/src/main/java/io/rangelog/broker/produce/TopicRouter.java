@@ -11,8 +11,10 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
@@ -29,8 +31,7 @@ final class TopicRouter implements LeaderListener {
 
   private record Moved(String leaderAddress) implements Route {}
 
-  private record HeldRecord(
-      ProduceConnection connection, IncomingRecord record, long heldAtNanos) {}
+  private record HeldRecord(IncomingRecord record, long heldAtNanos) {}
 
   private final long topicId;
   private final ProduceService service;
@@ -38,8 +39,9 @@ final class TopicRouter implements LeaderListener {
   private final IntervalMap<Route> successors = new IntervalMap<>();
   private IntervalMap<Route> routes = new IntervalMap<>();
 
-  // In arrival order. A key has held records only while its route is Held.
-  private List<HeldRecord> heldRecords = new ArrayList<>();
+  // In arrival order. A key has held records only while its route is Held. They are kept per
+  // connection, so that rejecting each of n clients does not visit the records of all n.
+  private Map<ProduceConnection, List<HeldRecord>> heldRecords = new LinkedHashMap<>();
   private long tickedNanos;
   private long lastEndNanos;
 
@@ -74,11 +76,14 @@ final class TopicRouter implements LeaderListener {
 
   void onTick(long holdTimeoutNanos) {
     tickedNanos += DataPlaneConfig.TICK_NANOS;
-    while (!heldRecords.isEmpty()
-        && tickedNanos - heldRecords.getFirst().heldAtNanos() > holdTimeoutNanos) {
-      HeldRecord oldest = heldRecords.getFirst();
-      rejectRoute(oldest.connection(), oldest.record().getKeyHash(), "");
-    }
+    heldRecords.forEach(
+        (connection, records) -> {
+          while (!records.isEmpty()
+              && tickedNanos - records.getFirst().heldAtNanos() > holdTimeoutNanos) {
+            rejectRoute(connection, records.getFirst().record().getKeyHash(), "");
+          }
+        });
+    heldRecords.values().removeIf(List::isEmpty);
     if (!successors.isEmpty() && tickedNanos - lastEndNanos > SUCCESSOR_TIMEOUT_NANOS) {
       successors.put(HashInterval.ALL, null);
       rebuildRoutes();
@@ -128,7 +133,9 @@ final class TopicRouter implements LeaderListener {
       case Open(StreamLeader leader) when !leader.isStalled() ->
           leader.appendRecord(connection, record);
       case Held _ when service.hasRoomToHold() -> {
-        heldRecords.add(new HeldRecord(connection, record.copy(), heldAtNanos));
+        heldRecords
+            .computeIfAbsent(connection, _ -> new ArrayList<>())
+            .add(new HeldRecord(record.copy(), heldAtNanos));
         service.addHeldBytes(record.getLength());
       }
       case Moved(String leaderAddress) ->
@@ -145,12 +152,18 @@ final class TopicRouter implements LeaderListener {
     for (StreamLeader leader : leaders) {
       routes.put(leader.getOpenIntervals(), new Open(leader));
     }
-    List<HeldRecord> previouslyHeld = heldRecords;
-    heldRecords = new ArrayList<>();
-    previouslyHeld.forEach(held -> service.addHeldBytes(-held.record().getLength()));
-    for (HeldRecord held : previouslyHeld) {
-      if (!held.connection().isRejected(topicId, held.record().getKeyHash())) {
-        routeRecord(held.connection(), held.record(), held.heldAtNanos());
+    Map<ProduceConnection, List<HeldRecord>> previouslyHeld = heldRecords;
+    heldRecords = new LinkedHashMap<>();
+    for (List<HeldRecord> records : previouslyHeld.values()) {
+      records.forEach(held -> service.addHeldBytes(-held.record().getLength()));
+    }
+    previouslyHeld.forEach(this::routeHeldRecords);
+  }
+
+  private void routeHeldRecords(ProduceConnection connection, List<HeldRecord> records) {
+    for (HeldRecord held : records) {
+      if (!connection.isRejected(topicId, held.record().getKeyHash())) {
+        routeRecord(connection, held.record(), held.heldAtNanos());
       }
     }
   }
@@ -161,11 +174,13 @@ final class TopicRouter implements LeaderListener {
 
   private void reject(ProduceConnection connection, IntervalSet intervals, String leaderAddress) {
     connection.reject(topicId, intervals, leaderAddress);
-    heldRecords.removeIf(
+    List<HeldRecord> records = heldRecords.get(connection);
+    if (records == null) {
+      return;
+    }
+    records.removeIf(
         held -> {
-          boolean rejected =
-              held.connection().equals(connection)
-                  && intervals.contains(held.record().getKeyHash());
+          boolean rejected = intervals.contains(held.record().getKeyHash());
           if (rejected) {
             service.addHeldBytes(-held.record().getLength());
           }

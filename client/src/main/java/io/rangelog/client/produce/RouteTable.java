@@ -4,6 +4,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Routes;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -77,6 +78,14 @@ final class RouteTable {
 
   Route getRoute(long keyHash) {
     return Objects.requireNonNull(routes.get(keyHash));
+  }
+
+  HashInterval getIntervalAt(long keyHash) {
+    return routes.getIntervalAt(keyHash);
+  }
+
+  List<Route> listRoutes(HashInterval interval) {
+    return routes.getEntries(interval).stream().map(IntervalMap.Entry::value).toList();
   }
 
   IntervalSet findUnavailableIntervals(long nowNanos) {

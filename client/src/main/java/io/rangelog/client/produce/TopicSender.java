@@ -17,7 +17,6 @@ import io.rangelog.protocol.proto.Routes;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +43,7 @@ final class TopicSender {
   private final Backoff refreshBackoff;
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
-  private List<PendingRecord> waitingRecords = new ArrayList<>();
-  private long waitingBytes;
+  private final WaitingRecords waitingRecords = new WaitingRecords();
   private boolean refreshing;
   private long refreshStartNanos;
 
@@ -79,7 +77,7 @@ final class TopicSender {
   }
 
   long getWaitingBytes() {
-    return waitingBytes;
+    return waitingRecords.getSizeBytes();
   }
 
   void dispatchRecord(PendingRecord record) {
@@ -93,6 +91,11 @@ final class TopicSender {
       return;
     }
     addWaitingRecord(record);
+    prepareRoute(route);
+  }
+
+  /** Starts the next step toward a connection for a route that has waiting records. */
+  private void prepareRoute(Route route) {
     if (route.phase() == Phase.SUSPENDED) {
       if (!route.needsProbe()) {
         // Frequent handoffs of different intervals must not add up to a long backoff.
@@ -170,31 +173,24 @@ final class TopicSender {
 
   /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */
   long shedUnavailableRecords(long targetBytes, long nowNanos) {
-    SendFailure failure = null;
-    long freedBytes = 0;
-    int index = waitingRecords.size();
-    while (index > 0 && freedBytes < targetBytes) {
-      PendingRecord record = waitingRecords.get(--index);
-      if (routes.getRoute(record.keyHash).isUnavailable(nowNanos)) {
-        if (failure == null) {
-          failure =
-              SendFailure.create(
-                  ErrorCode.KEY_UNAVAILABLE,
-                  "the key is unavailable in topic '"
-                      + name
-                      + "', and waiting records fill half of the send buffer");
-        }
-        freedBytes += record.getBufferBytes();
-        unresolvedRecords.failRecord(record, failure);
-      }
+    if (targetBytes <= 0) {
+      return 0;
     }
-    removeFailedRecords(waitingRecords.subList(index, waitingRecords.size()));
-    return freedBytes;
+    SendFailure failure =
+        SendFailure.create(
+            ErrorCode.KEY_UNAVAILABLE,
+            "the key is unavailable in topic '"
+                + name
+                + "', and waiting records fill half of the send buffer");
+    return waitingRecords.shedRecords(
+        targetBytes,
+        record -> routes.getRoute(record.keyHash).isUnavailable(nowNanos),
+        record -> unresolvedRecords.failRecord(record, failure));
   }
 
   /** Must follow the failure of waiting records, before the next loop task. */
   void removeFailedRecords() {
-    removeFailedRecords(waitingRecords);
+    waitingRecords.removeFailedRecords();
   }
 
   /** Fails all present and later records. */
@@ -205,36 +201,37 @@ final class TopicSender {
     connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
   }
 
-  private void removeFailedRecords(List<PendingRecord> records) {
-    for (PendingRecord record : records) {
-      waitingBytes -= record.resolved ? record.getBufferBytes() : 0;
-    }
-    records.removeIf(record -> record.resolved);
-  }
-
   private void addWaitingRecord(PendingRecord record) {
-    waitingRecords.add(record);
-    waitingBytes += record.getBufferBytes();
+    waitingRecords.addRecord(routes.getIntervalAt(record.keyHash), record);
   }
 
   private void resumeWaitingRecords() {
     endedProbes.forEach(probe -> routes.endProbe(probe.interval(), probe.acknowledged()));
     endedProbes.clear();
     routes.bindReadyRoutes(connections::isOpen);
-    List<PendingRecord> records = waitingRecords;
-    waitingRecords = new ArrayList<>();
-    waitingBytes = 0;
-    // Records that were taken back were added after later records of their keys.
-    records.sort(Comparator.comparingLong(record -> record.sendIndex));
+    List<PendingRecord> records =
+        waitingRecords.takeRecords(
+            interval -> routes.listRoutes(interval).stream().anyMatch(this::acceptsRecord));
+    for (HashInterval interval : waitingRecords.listIntervals()) {
+      routes.listRoutes(interval).forEach(this::prepareRoute);
+    }
     for (PendingRecord record : records) {
       Route route = routes.getRoute(record.keyHash);
-      if (route.phase() == Phase.READY && connections.isOpen(route.address())) {
+      if (acceptsProbe(route)) {
         record.probedInterval = routes.startProbe(record.keyHash);
         connections.getOrConnect(route.address()).enqueueRecord(record);
       } else {
         dispatchRecord(record);
       }
     }
+  }
+
+  private boolean acceptsRecord(Route route) {
+    return route.phase() == Phase.BOUND || acceptsProbe(route);
+  }
+
+  private boolean acceptsProbe(Route route) {
+    return route.phase() == Phase.READY && connections.isOpen(route.address());
   }
 
   private void scheduleRefresh() {
@@ -275,8 +272,9 @@ final class TopicSender {
     } else if (isAccessRefusal(error.getCode())) {
       // Later records try again, because the brokers' files can change.
       SendFailure failure = SendFailure.create(error.getCode(), error.getDetail());
-      waitingRecords.forEach(record -> unresolvedRecords.failRecord(record, failure));
-      removeFailedRecords();
+      waitingRecords
+          .takeRecords(interval -> true)
+          .forEach(record -> unresolvedRecords.failRecord(record, failure));
     } else {
       routes.retryLastLeaders();
       resumeTask.request();
