@@ -92,7 +92,8 @@ public final class Broker {
             config,
             runtime,
             storage,
-            shard -> new TopicShard(shard, config.coordinator(), rangeBudget),
+            shard ->
+                new TopicShard(shard, config.coordinator(), rangeBudget, runtime.controlLoop()),
             tokens)
         .listenAndJoin();
   }

@@ -5,6 +5,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.ClusterView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +24,11 @@ final class RepairDriver {
 
   private record BrokerCondition(ReplicaId replica, boolean alive, boolean usable, boolean lost) {}
 
+  /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
+  private static final int MAX_STREAMS_PER_TASK = 2048;
+
+  private static final long TASK_INTERVAL_NANOS = 5_000_000;
+
   private final Services services;
   private final MaintenanceConfig config;
   private final TreeSet<Candidate> candidates =
@@ -30,6 +36,8 @@ final class RepairDriver {
           Comparator.comparingInt(Candidate::survivingCount)
               .thenComparingLong(Candidate::streamId));
   private final Map<Long, Long> startNanosByStreamId = new LinkedHashMap<>();
+  private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
+  private final PollTimer pollTimer;
 
   /** The history is scanned only when these change. */
   private List<BrokerCondition> scannedConditions = List.of();
@@ -37,6 +45,7 @@ final class RepairDriver {
   RepairDriver(Services services) {
     this.services = services;
     this.config = services.config().maintenance();
+    this.pollTimer = new PollTimer(services.loop(), TASK_INTERVAL_NANOS, this::advanceRepairs);
   }
 
   void onStreamChanged(ClosedStream stream) {
@@ -47,16 +56,18 @@ final class RepairDriver {
       startNanosByStreamId.remove(stream.streamId());
     }
     addIfDegraded(stream);
-    startRepairs();
+    if (unscannedStreams.isEmpty()) {
+      startRepairs();
+    }
   }
 
   void onInterval() {
     List<BrokerCondition> conditions = getConditions();
-    if (!conditions.equals(scannedConditions)) {
+    if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
       scannedConditions = conditions;
       candidates.clear();
       for (Topic topic : services.metadata().getTopics()) {
-        topic.getClosedStreams().forEach(this::addIfDegraded);
+        unscannedStreams.addAll(topic.getClosedStreams());
       }
     }
     // A copy that is stuck or was deleted must not hold its slot.
@@ -98,12 +109,28 @@ final class RepairDriver {
   }
 
   private void startRepairs() {
-    // A candidate may be dropped for a condition that is over by the next scan, which must then
-    // run.
-    if (!candidates.isEmpty() && !getConditions().equals(scannedConditions)) {
+    if (advanceRepairs()) {
+      pollTimer.ensureScheduled();
+    }
+  }
+
+  /** Does a bounded part of the scan, then of the planning. Returns whether more can be done. */
+  private boolean advanceRepairs() {
+    // A candidate may be missed or dropped for a condition that is over by the next scan, which
+    // must then run.
+    if (!(unscannedStreams.isEmpty() && candidates.isEmpty())
+        && !getConditions().equals(scannedConditions)) {
       scannedConditions = List.of();
     }
+    int remainingCount = MAX_STREAMS_PER_TASK;
+    // A stream that has changed since the start of the scan was added at that change.
+    for (; remainingCount > 0 && !unscannedStreams.isEmpty(); remainingCount--) {
+      addIfDegraded(unscannedStreams.remove());
+    }
     while (startNanosByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
+      if (remainingCount-- == 0) {
+        return true;
+      }
       ClosedStream stream = services.metadata().findClosedStream(candidates.removeFirst().streamId);
       if (stream == null) {
         continue;
@@ -123,6 +150,7 @@ final class RepairDriver {
                             .addAllReplicas(ReplicaId.toProtos(replicas))));
       }
     }
+    return !unscannedStreams.isEmpty();
   }
 
   private List<ReplicaId> planReplicas(ClosedStream stream) {

@@ -5,54 +5,119 @@ import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
-import io.rangelog.broker.metadata.SnapshotCodec;
+import io.rangelog.broker.metadata.SnapshotDecoder;
+import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.protocol.Messages;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
-/** One member's copy of a topic shard. */
+/**
+ * One member's copy of a topic shard. A large snapshot is restored over many tasks, because the
+ * control loop may lead other shards meanwhile. Commands wait behind it, which only a follower's
+ * do: whatever reads the state finishes the restore first.
+ */
 public final class TopicShard implements ShardStateMachine<Effects> {
+  private static final int MAX_RESTORE_STEPS_PER_TASK = 2048;
+
+  /** A deferred command counts as one step per this many bytes. */
+  private static final int COMMAND_BYTES_PER_STEP = 32;
+
+  private static final long RESTORE_TASK_INTERVAL_NANOS = 1_000_000;
+  private static final int MAX_DEFERRED_COMMAND_COUNT = 1 << 20;
+
   private final CoordinatorConfig config;
   private final RangeBudget rangeBudget;
+  private final PollTimer restoreTimer;
+  private final ArrayDeque<byte[]> deferredCommands = new ArrayDeque<>();
   private ShardMetadata metadata;
+
+  /** Set until the snapshot and all deferred commands are in {@link #metadata}. */
+  private @Nullable SnapshotDecoder decoder;
+
+  /** Set while the state equals an undecoded snapshot, which Raft stores right after installing. */
+  private byte @Nullable [] currentSnapshot;
+
   // Negative if the metadata has changed since the ranges were counted.
   private long rangeCount;
 
   /** All shards of one broker share {@code rangeBudget}. */
-  public TopicShard(int shard, CoordinatorConfig config, RangeBudget rangeBudget) {
+  public TopicShard(
+      int shard, CoordinatorConfig config, RangeBudget rangeBudget, EventLoop controlLoop) {
     this.config = config;
     this.rangeBudget = rangeBudget;
     this.metadata = new ShardMetadata(shard);
+    this.restoreTimer =
+        new PollTimer(controlLoop, RESTORE_TASK_INTERVAL_NANOS, this::advanceRestore);
     rangeBudget.addShard(shard, this::countRanges);
   }
 
   /** Returns the live state. {@link #restoreSnapshot} replaces the object. */
   public ShardMetadata getMetadata() {
+    while (decoder != null) {
+      advanceRestore();
+    }
     return metadata;
   }
 
   @Override
   public Effects apply(byte[] command) {
+    currentSnapshot = null;
+    if (decoder != null && deferredCommands.size() < MAX_DEFERRED_COMMAND_COUNT) {
+      deferredCommands.add(command);
+      return Effects.createEmpty();
+    }
     rangeCount = -1;
-    return metadata.apply(Messages.parse(Command.parser(), command));
+    return getMetadata().apply(Messages.parse(Command.parser(), command));
   }
 
   @Override
   public byte[] createSnapshot() {
-    return SnapshotCodec.encode(metadata);
+    return currentSnapshot != null
+        ? currentSnapshot.clone()
+        : SnapshotEncoder.encode(getMetadata());
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    rangeCount = -1;
-    metadata = SnapshotCodec.decode(metadata.getShard(), snapshot);
+    decoder = new SnapshotDecoder(metadata.getShard(), snapshot);
+    metadata = decoder.getMetadata();
+    currentSnapshot = snapshot;
+    deferredCommands.clear();
+    if (advanceRestore()) {
+      restoreTimer.ensureScheduled();
+    }
   }
 
   @Override
   public ShardCoordinator startCoordinator(ShardContext<Effects> context) {
-    TopicCoordinator coordinator = new TopicCoordinator(context, config, metadata, rangeBudget);
+    TopicCoordinator coordinator =
+        new TopicCoordinator(context, config, getMetadata(), rangeBudget);
     coordinator.start();
     return coordinator;
+  }
+
+  /** Does a bounded part of the restore, and returns whether any is left. */
+  private boolean advanceRestore() {
+    rangeCount = -1;
+    for (int stepCount = 0;
+        decoder != null && stepCount < MAX_RESTORE_STEPS_PER_TASK;
+        stepCount++) {
+      if (decoder.decodeNext()) {
+        continue;
+      }
+      byte[] command = deferredCommands.poll();
+      if (command != null) {
+        metadata.apply(Messages.parse(Command.parser(), command));
+        stepCount += command.length / COMMAND_BYTES_PER_STEP;
+      } else {
+        decoder = null;
+        currentSnapshot = null;
+      }
+    }
+    return decoder != null;
   }
 
   private long countRanges() {

@@ -20,7 +20,7 @@ public record Effects(
   /** A stream that was removed from the metadata. */
   public record DeletedStream(long streamId, List<ReplicaId> replicas, boolean wasOpen) {}
 
-  static Effects createEmpty() {
+  public static Effects createEmpty() {
     return new Effects(
         new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>(), new ArrayList<>());
   }

@@ -38,7 +38,8 @@ final class HistoryChanges {
         && stream.replicas().equals(ReplicaId.fromProtos(change.getExpectedReplicasList()))) {
       updateStream(
           stream.withReplicas(
-              ReplicaId.fromProtos(change.getReplicasList()), stream.completeReplicas()));
+              metadata.replicaLists.internList(ReplicaId.fromProtos(change.getReplicasList())),
+              stream.completeReplicas()));
     }
   }
 

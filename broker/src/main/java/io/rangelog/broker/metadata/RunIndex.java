@@ -6,8 +6,6 @@ import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +20,33 @@ final class RunIndex {
 
   private static final class Node {
     final HashInterval interval;
-    final TreeMap<Long, Run> runsByEnd = new TreeMap<>();
+
+    /** In position order. A list takes a tenth of a tree's memory, and runs arrive in order. */
+    final List<Run> runs = new ArrayList<>(0);
+
     @Nullable Node lower;
     @Nullable Node upper;
 
     Node(HashInterval interval) {
       this.interval = interval;
+    }
+
+    /** Returns the index of the first run that ends above {@code position}, or the run count. */
+    int findIndexAbove(long position) {
+      int lowIndex = 0;
+      int highIndex = runs.size();
+      if (highIndex > 0 && runs.getLast().endPosition() <= position) {
+        return highIndex;
+      }
+      while (lowIndex < highIndex) {
+        int middleIndex = (lowIndex + highIndex) >>> 1;
+        if (runs.get(middleIndex).endPosition() > position) {
+          highIndex = middleIndex;
+        } else {
+          lowIndex = middleIndex + 1;
+        }
+      }
+      return lowIndex;
     }
   }
 
@@ -49,10 +68,12 @@ final class RunIndex {
         break;
       }
     }
-    Run previous = node.runsByEnd.put(run.endPosition(), run);
-    if (previous != null) {
-      throw new IllegalStateException("I1 violated: " + run + " overlaps " + previous);
+    int index = node.findIndexAbove(run.endPosition());
+    if (index > 0 && node.runs.get(index - 1).endPosition() == run.endPosition()) {
+      throw new IllegalStateException(
+          "I1 violated: " + run + " overlaps " + node.runs.get(index - 1));
     }
+    node.runs.add(index, run);
   }
 
   void remove(Run run) {
@@ -100,9 +121,9 @@ final class RunIndex {
       return;
     }
     collectCandidates(node.lower, search, candidates);
-    Map.Entry<Long, Run> next = node.runsByEnd.higherEntry(search.position());
-    if (next != null) {
-      candidates.add(next.getValue());
+    int index = node.findIndexAbove(search.position());
+    if (index < node.runs.size()) {
+      candidates.add(node.runs.get(index));
     }
     collectCandidates(node.upper, search, candidates);
   }
@@ -112,9 +133,12 @@ final class RunIndex {
     if (node == null || !node.interval.contains(run.interval())) {
       return node;
     }
-    node.runsByEnd.remove(run.endPosition(), run);
+    int index = node.findIndexAbove(run.endPosition()) - 1;
+    if (index >= 0 && node.runs.get(index).equals(run)) {
+      node.runs.remove(index);
+    }
     node.lower = removeFromSubtree(node.lower, run);
     node.upper = removeFromSubtree(node.upper, run);
-    return node.runsByEnd.isEmpty() && node.lower == null && node.upper == null ? null : node;
+    return node.runs.isEmpty() && node.lower == null && node.upper == null ? null : node;
   }
 }

@@ -25,6 +25,7 @@ public final class ShardMetadata {
   final Map<Long, Topic> topicsById = new HashMap<>();
   final Map<Long, Topic> topicsByStreamId = new HashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
+  final ReplicaLists replicaLists = new ReplicaLists();
   long elapsedNanos;
   long lastStreamNumber;
   long lastOperationId;

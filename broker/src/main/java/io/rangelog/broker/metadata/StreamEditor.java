@@ -111,7 +111,7 @@ final class StreamEditor {
         new ClosedStream(
             stream.getStreamId(),
             topic.getTopicId(),
-            stream.getReplicas(),
+            metadata.replicaLists.internList(stream.getReplicas()),
             List.of(),
             /* replicaListVersion= */ 0,
             stream.getLeaderIncarnation(),

@@ -63,7 +63,7 @@ final class FakeCluster {
 
   private final CoordinatorConfig config = CoordinatorConfig.createDefault();
   private final EventLoop loop;
-  private TopicShard shard = new TopicShard(3, config, rangeBudget);
+  private TopicShard shard;
   private ShardCoordinator coordinator;
   private int term;
   private long lastIdempotencyKey;
@@ -77,6 +77,7 @@ final class FakeCluster {
     random = scheduler.splitRandom();
     process = scheduler.createProcess("coordinator");
     loop = process.createLoop("control");
+    shard = new TopicShard(3, config, rangeBudget, loop);
     for (int i = 0; i < brokerCount; i++) {
       brokers.add(new FakeBroker(this, i));
     }
@@ -121,7 +122,7 @@ final class FakeCluster {
   void replaceCoordinator() {
     coordinator.stop();
     byte[] snapshot = shard.createSnapshot();
-    shard = new TopicShard(3, config, rangeBudget);
+    shard = new TopicShard(3, config, rangeBudget, loop);
     shard.restoreSnapshot(snapshot);
     coordinator = shard.startCoordinator(new Context(++term));
   }

@@ -11,6 +11,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ class RandomCommandTest {
     random = new SplittableRandom(seed);
     fixture = new MetadataFixture(random.nextInt(1, 12));
     topic = fixture.getTopic();
-    ShardMetadata follower = SnapshotCodec.decode(MetadataFixture.SHARD, encodeState());
+    ShardMetadata follower = copyState(false);
     for (int step = 0; step < STEP_COUNT; step++) {
       int commandCount = fixture.commands.size();
       applyRandomChange();
@@ -51,8 +52,8 @@ class RandomCommandTest {
         follower.apply(command);
       }
       if (step % 10 == 0) {
-        assertThat(SnapshotCodec.encode(follower)).isEqualTo(encodeState());
-        follower = SnapshotCodec.decode(MetadataFixture.SHARD, encodeState());
+        assertThat(SnapshotEncoder.encode(follower)).isEqualTo(encodeState());
+        follower = copyState(step % 20 == 0);
         for (Topic copy : List.of(topic, follower.findTopic(MetadataFixture.TOPIC_ID))) {
           MetadataAssertions.assertConsistent(copy, deletedRuns);
           assertLocationsMatchModel(copy);
@@ -65,13 +66,24 @@ class RandomCommandTest {
   void unknownFormatVersionIsRefused() {
     byte[] snapshot = Snapshot.newBuilder().setFormatVersion(2).build().toByteArray();
 
-    assertThatThrownBy(() -> SnapshotCodec.decode(0, snapshot))
+    assertThatThrownBy(() -> new SnapshotDecoder(0, snapshot))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("format version 2");
   }
 
+  private ShardMetadata copyState(boolean usesGeneratedEncoding) {
+    byte[] snapshot = encodeState();
+    // Earlier versions wrote the field order and the packing of the generated classes.
+    if (usesGeneratedEncoding) {
+      snapshot = Messages.parse(Snapshot.parser(), snapshot).toByteArray();
+    }
+    SnapshotDecoder decoder = new SnapshotDecoder(MetadataFixture.SHARD, snapshot);
+    while (decoder.decodeNext()) {}
+    return decoder.getMetadata();
+  }
+
   private byte[] encodeState() {
-    return SnapshotCodec.encode(fixture.metadata);
+    return SnapshotEncoder.encode(fixture.metadata);
   }
 
   private void applyRandomChange() {

@@ -110,7 +110,11 @@ public final class SimulatedCluster {
                 shardObserver.observeShard(
                     brokerId,
                     shard,
-                    new TopicShard(shard, config.coordinator(), RangeBudget.createDefault())));
+                    new TopicShard(
+                        shard,
+                        config.coordinator(),
+                        RangeBudget.createDefault(),
+                        runtime.controlLoop())));
     return new RunningBroker(broker, storage, runtime.dataLoop());
   }
 

@@ -143,7 +143,10 @@ final class ScaleCluster {
             LogStorage.open(config.storage(), disk, runtime.dataLoop()),
             shard ->
                 shards.computeIfAbsent(
-                    shard, _ -> new TopicShard(shard, config.coordinator(), budget)));
+                    shard,
+                    _ ->
+                        new TopicShard(
+                            shard, config.coordinator(), budget, runtime.controlLoop())));
     processesById.put(brokerId, new BrokerProcess(process, broker, shards));
   }
 

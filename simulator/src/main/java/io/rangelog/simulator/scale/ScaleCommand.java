@@ -95,6 +95,21 @@ public final class ScaleCommand {
     printLine("Records verified: " + createRun().runChurn(dayCount));
   }
 
+  @Command(name = "history", description = "Times a shard with a synthetic history, three times.")
+  void measureHistory(
+      @Option(
+              names = "--closed-streams",
+              defaultValue = "" + SyntheticHistory.WEEK_STREAM_COUNT,
+              description = "The default is a week at the peak.")
+          int closedStreamCount) {
+    LogCapture.setSink(null);
+    byte[] snapshot = HistoryRun.createSnapshot(closedStreamCount);
+    printLine("Snapshot bytes: " + snapshot.length);
+    for (int repetition = 0; repetition < 3; repetition++) {
+      printLine(new HistoryRun().measureShard(snapshot).toString());
+    }
+  }
+
   private ScaleRun createRun() {
     ClusterShape shape;
     try {
