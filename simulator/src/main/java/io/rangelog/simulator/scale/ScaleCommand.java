@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scale;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import io.rangelog.simulator.trace.LogCapture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -108,6 +110,14 @@ public final class ScaleCommand {
     for (int repetition = 0; repetition < 3; repetition++) {
       printLine(new HistoryRun().measureShard(snapshot).toString());
     }
+  }
+
+  @Command(name = "write-history", description = "Writes the data of bin/measure-restart.")
+  void writeHistory(@CommandLine.Parameters(paramLabel = "DATA_DIRECTORY") Path dataDirectory)
+      throws IOException {
+    LogCapture.setSink(null);
+    byte[] snapshot = HistoryRun.createSnapshot(SyntheticHistory.WEEK_STREAM_COUNT);
+    printLine("Streams written: " + HistoryDirectory.writeHistory(dataDirectory, snapshot));
   }
 
   private ScaleRun createRun() {
