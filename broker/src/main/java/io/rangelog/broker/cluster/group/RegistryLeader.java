@@ -17,6 +17,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,12 @@ final class RegistryLeader implements GroupService.Role {
   /** Brokers tend to join in bursts, and one plan for all of them moves fewer members. */
   private static final long PLANNING_DELAY_NANOS = 1_000_000_000;
 
+  /**
+   * Every broker fetches and writes each version whole, so a large registry changes less often. The
+   * pause after a change is one tick per this many brokers: 1 s at 1,000.
+   */
+  private static final int BROKERS_PER_PAUSE_TICK = 50;
+
   private final LocalBroker local;
   private final PeerLinks links;
   private final BrokerDirectory directory;
@@ -43,6 +50,7 @@ final class RegistryLeader implements GroupService.Role {
   private boolean proposing;
   private long nextPlanningNanos;
   private EventLoop.Timer reviewTimer;
+  private EventLoop.@Nullable Timer pauseTimer;
 
   RegistryLeader(GroupEnvironment environment, RaftNode<ClusterState> node, ClusterState state) {
     this.local = environment.local();
@@ -73,6 +81,9 @@ final class RegistryLeader implements GroupService.Role {
   @Override
   public void stop() {
     reviewTimer.cancel();
+    if (pauseTimer != null) {
+      pauseTimer.cancel();
+    }
   }
 
   private void registerBroker(RegistrationRequest request) {
@@ -163,6 +174,16 @@ final class RegistryLeader implements GroupService.Role {
 
   private void onApplied(ClusterState applied) {
     state = applied;
+    int tickCount = applied.getBrokersCount() / BROKERS_PER_PAUSE_TICK;
+    if (tickCount == 0) {
+      resumeProposals();
+    } else {
+      pauseTimer =
+          local.getLoop().schedule(tickCount * LocalBroker.TICK_NANOS, this::resumeProposals);
+    }
+  }
+
+  private void resumeProposals() {
     proposing = false;
     proposeChanges(state.toBuilder());
   }

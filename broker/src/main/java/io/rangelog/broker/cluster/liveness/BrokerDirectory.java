@@ -60,6 +60,10 @@ public final class BrokerDirectory {
       this.changedNanos = nowNanos;
     }
 
+    boolean mayHaveSlowDisk() {
+      return slowDiskNanos > 0 || load.writeDelayNanos() > BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS;
+    }
+
     String getRegisteredAddress() {
       return registration.getEndpoint().getAddress();
     }
@@ -70,6 +74,9 @@ public final class BrokerDirectory {
   private final Runnable onChange;
   private final RelayRoutes relays;
   private final Map<Integer, Entry> entries = new TreeMap<>();
+
+  /** Omits brokers that are alive by gossip alone and not slow, so a tick does not visit all. */
+  private final Map<Integer, Entry> reviewedEntries = new TreeMap<>();
 
   /**
    * Creates an empty directory.
@@ -245,7 +252,7 @@ public final class BrokerDirectory {
 
   public void tick() {
     if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
-      entries.values().forEach(this::reviewDirectEvidence);
+      List.copyOf(reviewedEntries.values()).forEach(this::reviewDirectEvidence);
       reviewRelayRoutes();
       reviewWriteDelays();
     }
@@ -254,7 +261,7 @@ public final class BrokerDirectory {
   /** Gossip suspects a broker that has really failed, so such a failure causes no probes. */
   private void reviewRelayRoutes() {
     relays.expireRoutes(REVIEW_INTERVAL_NANOS + local.getTimeouts().peerTimeoutNanos());
-    entries.forEach(
+    reviewedEntries.forEach(
         (brokerId, entry) -> {
           if ((entry.gossiped.serving() || relays.findDestination(brokerId) != null)
               && links.isDown(getAddress(entry))) {
@@ -288,6 +295,9 @@ public final class BrokerDirectory {
   }
 
   private void reviewWriteDelays() {
+    if (reviewedEntries.values().stream().noneMatch(Entry::mayHaveSlowDisk)) {
+      return;
+    }
     long slowDelayNanos =
         BrokerLoad.computeSlowWriteDelayNanos(
             entries.values().stream()
@@ -295,7 +305,7 @@ public final class BrokerDirectory {
                 .map(entry -> entry.load)
                 .toList(),
             BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS);
-    for (Entry entry : entries.values()) {
+    for (Entry entry : reviewedEntries.values()) {
       boolean isSlow = entry.load.writeDelayNanos() > slowDelayNanos;
       entry.slowDiskNanos = isSlow ? entry.slowDiskNanos + REVIEW_INTERVAL_NANOS : 0;
     }
@@ -338,6 +348,12 @@ public final class BrokerDirectory {
       entry.incarnation = alive ? incarnation : entry.incarnation;
       entry.changedNanos = local.getUptimeNanos();
       onChange.run();
+    }
+    int brokerId = entry.registration.getEndpoint().getBrokerId();
+    if (!alive || entry.direct != null || entry.mayHaveSlowDisk()) {
+      reviewedEntries.put(brokerId, entry);
+    } else {
+      reviewedEntries.remove(brokerId);
     }
   }
 

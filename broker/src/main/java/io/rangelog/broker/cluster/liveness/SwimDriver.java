@@ -24,6 +24,8 @@ public final class SwimDriver implements SwimHost {
   private final Consumer<GroupLeader> leaderListener;
   private final SwimNode node;
   private BrokerGossip published;
+  private boolean publishedSlowDisk;
+  private long viewVersion;
 
   /**
    * Must be created only once this disk is registered, or it would displace the broker ID's owner.
@@ -45,18 +47,27 @@ public final class SwimDriver implements SwimHost {
   }
 
   public void setView(ClusterView view) {
-    view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
+    if (viewVersion != view.getVersion()) {
+      viewVersion = view.getVersion();
+      view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
+    }
   }
 
-  /** Publishes this broker's state. A change of anything but the measured load is urgent. */
+  /**
+   * Publishes this broker's state. A change of anything but the measured load is urgent, and so is
+   * the start or end of a slow disk: routine gossip takes 22 s among 1,000 brokers.
+   */
   public void publishState(BrokerLoad load, List<GroupLeader> ledGroups) {
     BrokerGossip gossip = createGossip(load, ledGroups);
-    if (!gossip.equals(published)) {
+    boolean slowDisk = directory.hasSlowDisk(local.getBrokerId());
+    if (!gossip.equals(published) || slowDisk != publishedSlowDisk) {
       boolean urgent =
-          gossip.getServing() != published.getServing()
+          slowDisk != publishedSlowDisk
+              || gossip.getServing() != published.getServing()
               || load.draining() != published.getLoad().getDraining()
               || !ledGroups.equals(published.getLedGroupsList());
       published = gossip;
+      publishedSlowDisk = slowDisk;
       node.updatePayload(gossip.toByteArray(), urgent);
     }
     directory.observeGossip(local.getBrokerId(), local.getIdentity(), gossip.getServing(), load);

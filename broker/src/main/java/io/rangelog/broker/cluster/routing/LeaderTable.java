@@ -21,9 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest known leader of each Raft group. */
 public final class LeaderTable {
-  private static final long REQUEST_INTERVAL_NANOS = 100_000_000;
+  private static final long MIN_REQUEST_INTERVAL_NANOS = 100_000_000;
+  private static final long MAX_REQUEST_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A new leader announces itself, so the brokers of an isolated rack may ask rarely. */
+  private static final int REQUEST_BACKOFF_DIVISOR = 10;
+
   private static final Comparator<GroupLeader> AGE_ORDER =
       Comparator.comparingLong(GroupLeader::getTerm).thenComparingLong(GroupLeader::getRevision);
+
+  /** The requests for a group whose leader has been unknown since {@code startNanos}. */
+  private record Search(long startNanos, long nextRequestNanos) {}
 
   private final LocalBroker local;
   private final PeerLinks links;
@@ -31,7 +39,7 @@ public final class LeaderTable {
   private final BrokerDirectory directory;
   private final Runnable onChange;
   private final Map<Integer, GroupLeader> leadersByGroup = new TreeMap<>();
-  private final Map<Integer, Long> nextRequestNanosByGroup = new HashMap<>();
+  private final Map<Integer, Search> searchesByGroup = new HashMap<>();
   private long lastRevision;
 
   public LeaderTable(
@@ -59,14 +67,24 @@ public final class LeaderTable {
   public @Nullable GroupLeader findOrRequestLeader(int group) {
     GroupLeader leader = findLeader(group);
     long now = local.getUptimeNanos();
-    if (leader == null && now >= nextRequestNanosByGroup.getOrDefault(group, 0L)) {
-      nextRequestNanosByGroup.put(group, now + REQUEST_INTERVAL_NANOS);
+    if (leader != null) {
+      searchesByGroup.remove(group);
+      return leader;
+    }
+    Search search = searchesByGroup.getOrDefault(group, new Search(now, now));
+    if (now >= search.nextRequestNanos) {
+      long intervalNanos =
+          Math.clamp(
+              (now - search.startNanos) / REQUEST_BACKOFF_DIVISOR,
+              MIN_REQUEST_INTERVAL_NANOS,
+              MAX_REQUEST_INTERVAL_NANOS);
+      searchesByGroup.put(group, new Search(search.startNanos, now + intervalNanos));
       Set<Integer> brokerIds = new TreeSet<>(store.getView().getPlacement(group));
       brokerIds.addAll(getVoterIds(group));
       LeaderRequest request = LeaderRequest.newBuilder().setGroup(group).build();
       brokerIds.forEach(id -> directory.send(id, PeerFrame.newBuilder().setLeaderRequest(request)));
     }
-    return leader;
+    return null;
   }
 
   public void send(GroupLeader leader, LeaderMessage message) {
@@ -97,6 +115,7 @@ public final class LeaderTable {
     if (store.getView().hasGroup(hint.getGroup())
         && (known == null || AGE_ORDER.compare(hint, known) > 0)) {
       leadersByGroup.put(hint.getGroup(), hint);
+      searchesByGroup.remove(hint.getGroup());
       onChange.run();
     }
   }
