@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the load-driven policies of each topic: layout, balance, splits and merges. */
 final class Autoscaler {
+  /** Twice the mean age of a gossiped load, which grows with the cluster (journal/swim.md). */
+  private static final long GOSSIP_NANOS_PER_BROKER = 45_000_000;
+
   /** Everything that the policies' result depends on while a topic has no load. */
   private record IdleInput(long topicChangeCount, List<Integer> leaderCandidateIds) {}
 
@@ -124,11 +127,17 @@ final class Autoscaler {
     LayoutPolicy policy =
         new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
     Plan plan = policy.planLayout(ranges, topic.getCreatedRangeCount(), mayShrink);
-    if (plan.isEmpty() && nowNanos - state.balanceNanos >= placement.balanceIntervalNanos()) {
+    if (plan.isEmpty() && nowNanos - state.balanceNanos >= getBalanceIntervalNanos()) {
       state.balanceNanos = nowNanos;
       plan = policy.planBalance(ranges);
     }
     return plan;
+  }
+
+  private long getBalanceIntervalNanos() {
+    return Math.max(
+        placement.balanceIntervalNanos(),
+        GOSSIP_NANOS_PER_BROKER * services.brokers().getView().getBrokerIds().size());
   }
 
   private void submitRepartitions(

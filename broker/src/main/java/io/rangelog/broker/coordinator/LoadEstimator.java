@@ -1,14 +1,18 @@
 package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.HashInterval;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -104,12 +108,48 @@ final class LoadEstimator {
   }
 
   RangeLoad getLoad(HashInterval range, OpenStream owner, long nowNanos) {
-    Estimate estimate = computeEstimate(range, nowNanos);
+    return convertEstimate(computeEstimate(range, nowNanos), owner);
+  }
+
+  /**
+   * Appends what {@link #getLoad} returns for each of {@code ranges}, which are in hash order. It
+   * walks the estimates beside them, and searches only for a range that was split or merged.
+   */
+  void addLoads(List<Range> ranges, OpenStream owner, long nowNanos, List<RangeLoad> loads) {
+    if (ranges.isEmpty()) {
+      return;
+    }
+    long first = ranges.getFirst().interval().first();
+    long floor = Objects.requireNonNullElse(estimatesByFirst.floorKey(first), first);
+    ArrayDeque<Estimate> estimates =
+        new ArrayDeque<>(
+            estimatesByFirst
+                .subMap(floor, true, ranges.getLast().interval().last(), true)
+                .values());
+    for (Range range : ranges) {
+      HashInterval interval = range.interval();
+      while (!estimates.isEmpty()
+          && Long.compareUnsigned(estimates.getFirst().interval.last(), interval.first()) < 0) {
+        estimates.removeFirst();
+      }
+      Estimate next = estimates.peekFirst();
+      if (next == null || !next.interval.overlaps(interval)) {
+        loads.add(new RangeLoad(interval, owner.getStreamId(), owner.getLeaderId(), 0, 0, 0));
+      } else if (next.interval.equals(interval)) {
+        loads.add(convertEstimate(decayEstimate(next, nowNanos), owner));
+      } else {
+        loads.add(getLoad(interval, owner, nowNanos));
+      }
+    }
+  }
+
+  /** Also drops a negligible estimate. */
+  private RangeLoad convertEstimate(Estimate estimate, OpenStream owner) {
     if (estimate.peakRate < NEGLIGIBLE_RECORDS_PER_SECOND) {
-      estimatesByFirst.remove(range.first());
+      estimatesByFirst.remove(estimate.interval.first());
     }
     return new RangeLoad(
-        range,
+        estimate.interval,
         owner.getStreamId(),
         owner.getLeaderId(),
         estimate.rate,

@@ -51,15 +51,18 @@ final class Planner {
   List<RangeLoad> getPlannableRanges(Topic topic) {
     LoadEstimator estimator = getEstimator(topic);
     long nowNanos = services.getElapsedNanos();
-    List<RangeLoad> ranges = new ArrayList<>();
+    List<RangeLoad> ranges = new ArrayList<>(topic.getRangeCount());
     for (IntervalMap.Entry<Long> run : topic.getActiveRuns()) {
       OpenStream owner = topic.getOwner(run.interval().first());
       if (assignments.isAvailable(owner)) {
-        for (Range range : topic.getRanges(run.interval())) {
-          if (!topic.hasPendingOperation(range.interval())) {
-            ranges.add(estimator.getLoad(range.interval(), owner, nowNanos));
-          }
+        List<Range> runRanges = topic.getRanges(run.interval());
+        if (topic.hasPendingOperation(run.interval())) {
+          runRanges =
+              runRanges.stream()
+                  .filter(each -> !topic.hasPendingOperation(each.interval()))
+                  .toList();
         }
+        estimator.addLoads(runRanges, owner, nowNanos, ranges);
       }
     }
     return ranges;

@@ -29,7 +29,7 @@ public final class LayoutPolicy {
   /** Bounds the cursor. The lower bound of a quiet topic moves the compaction out of the peak. */
   private static final int MAX_RUNS_PER_LEADER = 4;
 
-  private static final int MAX_QUIET_RUNS_PER_LEADER = 2;
+  private static final double MAX_QUIET_RUNS_PER_LEADER = 1.25;
 
   /** One leader's run in the target layout. */
   private record Slot(Move.Target target, double weight) {}
@@ -161,7 +161,7 @@ public final class LayoutPolicy {
     }
     double peakRate = ranges.stream().mapToDouble(RangeLoad::peakRecordsPerSecond).sum();
     boolean isQuiet = peakRate < leaderCount * config.recordsPerSecondPerLeader() * SHRINK_FRACTION;
-    return leaderCount * (isQuiet ? MAX_QUIET_RUNS_PER_LEADER : MAX_RUNS_PER_LEADER);
+    return (int) (leaderCount * (isQuiet ? MAX_QUIET_RUNS_PER_LEADER : MAX_RUNS_PER_LEADER));
   }
 
   private static double[] sumByLeader(List<List<RangeLoad>> runs, double[] runWeights) {

@@ -96,7 +96,7 @@ class LargeClusterPlacementTest {
     cluster.setUniformTraffic(PEAK_RECORDS_PER_SECOND / 10);
     cluster.runForSeconds(60);
 
-    assertThat(topic.getActiveRuns()).hasSizeLessThanOrEqualTo(2 * BROKER_COUNT);
+    assertThat(topic.getActiveRuns()).hasSizeLessThanOrEqualTo(BROKER_COUNT * 5 / 4);
   }
 
   private Topic createBusyTopic() {
