@@ -1,31 +1,30 @@
 package io.rangelog.simulator.scale;
 
-import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.broker.metadata.ClosedStream;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.SnapshotDecoder;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.proto.StoredStream;
+import io.rangelog.consensus.proto.SnapshotHeader;
+import io.rangelog.consensus.proto.StoredRecord;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.file.FileDisk;
-import java.io.IOException;
-import java.util.List;
-import io.rangelog.storage.LogStorage;
-import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.netty.NettyRuntime;
-import java.nio.file.Path;
-import io.rangelog.protocol.RecordView;
-import io.rangelog.broker.metadata.ReplicaId;
-import io.rangelog.broker.metadata.SnapshotDecoder;
+import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
-import io.rangelog.protocol.WireWriter;
-import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.metadata.Run;
-import io.rangelog.broker.proto.StoredStream;
-import io.rangelog.broker.proto.Replica;
-import io.rangelog.consensus.proto.StoredRecord;
-import io.rangelog.consensus.proto.SnapshotHeader;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives a real data directory what broker 0 of a {@link SyntheticHistory} holds: the shard's

@@ -1,8 +1,8 @@
 package io.rangelog.simulator.scale;
 
+import io.rangelog.simulator.trace.LogCapture;
 import java.io.IOException;
 import java.nio.file.Path;
-import io.rangelog.simulator.trace.LogCapture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
