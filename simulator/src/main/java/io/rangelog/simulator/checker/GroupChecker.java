@@ -9,11 +9,9 @@ import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -23,8 +21,8 @@ import java.util.TreeMap;
  *   <li>No generation polls it after a later generation has.
  *   <li>A worker continues after its own last record, or restarts. A restart skips only records
  *       that somebody tried to commit, and repeats none whose commit succeeded.
- *   <li>If it moves away from a worker that has not tried to commit its records, that worker is
- *       replaced, and no commit of its earlier batches succeeds.
+ *   <li>Once a record is polled again, its earlier worker was replaced or rewound, and that
+ *       worker's commit of it does not succeed.
  *   <li>With a checkpoint store, the output is its log, without gaps or repeats.
  * </ul>
  */
@@ -33,11 +31,8 @@ final class GroupChecker {
     final NavigableMap<Long, SentRecord> log = new TreeMap<>();
     String worker = "";
     long generation;
-    int batchNumber;
-    long polledPosition;
 
-    /** Whether {@code worker} has tried to commit {@code polledPosition}. */
-    boolean attempted = true;
+    long polledPosition;
 
     long attemptedPosition;
     long committedPosition;
@@ -47,11 +42,7 @@ final class GroupChecker {
   private final Map<String, KeyState> keys = new HashMap<>();
   private final Map<String, List<Batch>> batchesByWorker = new HashMap<>();
 
-  /** Per worker, the last batch of which it lost a key without a commit. */
-  private final Map<String, Integer> lostBatchNumbers = new HashMap<>();
-
-  /** The batches whose commit began after their worker was replaced. */
-  private final Set<Integer> fencedBatchNumbers = new HashSet<>();
+  private final Map<Integer, Batch> lastBatchesByRecordId = new HashMap<>();
 
   private GroupChecker(GroupHistory group) {
     this.group = group;
@@ -88,50 +79,45 @@ final class GroupChecker {
     batchesByWorker.computeIfAbsent(batch.worker(), _ -> new ArrayList<>()).add(batch);
     for (Delivery delivery : batch.deliveries()) {
       KeyState key = getKey(delivery.record());
-      boolean isSameWorker = key.worker.equals(batch.worker());
+
       if (batch.generation() < key.generation) {
         throw createViolation(
             batch, "returned " + delivery + " after generation " + key.generation + " had its key");
       }
       boolean continues =
-          isSameWorker
+          key.worker.equals(batch.worker())
               && Long.valueOf(delivery.position()).equals(key.log.higherKey(key.polledPosition));
       if (!continues && !group.usesStore()) {
         checkSuccessor(batch, delivery, key.attemptedPosition, nowNanos);
       }
-      if (!isSameWorker && !key.attempted) {
-        lostBatchNumbers.merge(key.worker, key.batchNumber, Math::max);
-      }
+      lastBatchesByRecordId.put(delivery.record().getId(), batch);
       key.worker = batch.worker();
       key.generation = batch.generation();
-      key.batchNumber = batch.number();
+
       key.polledPosition = delivery.position();
-      key.attempted = false;
     }
   }
 
   private void recordCommitStart(Batch batch) {
-    if (batch.number() <= lostBatchNumbers.getOrDefault(batch.worker(), -1)) {
-      fencedBatchNumbers.add(batch.number());
-    }
+
     for (Batch covered : findCoveredBatches(batch)) {
       for (Delivery delivery : covered.deliveries()) {
         KeyState key = getKey(delivery.record());
         key.attemptedPosition = Math.max(key.attemptedPosition, delivery.position());
-        key.attempted |=
-            key.worker.equals(batch.worker()) && key.polledPosition == delivery.position();
       }
     }
   }
 
   private void checkCommitSuccess(Batch batch) {
-    if (fencedBatchNumbers.contains(batch.number())) {
-      throw createViolation(batch, "was committed after another worker had taken one of its keys");
-    }
+
     // An earlier generation may belong to a session that ended without the application's notice.
     for (Batch covered : findCoveredBatches(batch)) {
       if (covered.generation() == batch.generation()) {
         for (Delivery delivery : covered.deliveries()) {
+          Batch lastBatch = lastBatchesByRecordId.getOrDefault(delivery.record().getId(), covered);
+          if (lastBatch.number() > covered.number()) {
+            throw createViolation(batch, "was committed after " + lastBatch + " had " + delivery);
+          }
           KeyState key = getKey(delivery.record());
           key.committedPosition = Math.max(key.committedPosition, delivery.position());
         }

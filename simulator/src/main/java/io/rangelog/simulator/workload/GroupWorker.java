@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * One join of a {@link GroupService}. It lags, commits late, commits prefixes, rewinds and leaves,
- * and its checkpoint store fails with known and unknown outcomes.
+ * One join of a {@link GroupApplication}. It lags, commits late, commits prefixes, rewinds and
+ * leaves, and its checkpoint store fails with known and unknown outcomes.
  */
 final class GroupWorker {
   /** A failure of the checkpoint store. */
@@ -27,7 +27,7 @@ final class GroupWorker {
   /** A batch, and its entry in the history. */
   private record Polled(GroupBatch batch, Batch entry) {}
 
-  private final GroupService service;
+  private final GroupApplication application;
   private final GroupHistory group;
   private final ClientSession session;
   private final RandomGenerator random;
@@ -36,11 +36,12 @@ final class GroupWorker {
   private int rewindCount;
   private boolean closed;
 
-  GroupWorker(GroupService service, ClientSession session, GroupConsumer consumer, String name) {
-    this.service = service;
-    this.group = service.getHistory();
+  GroupWorker(
+      GroupApplication application, ClientSession session, GroupConsumer consumer, String name) {
+    this.application = application;
+    this.group = application.getHistory();
     this.session = session;
-    this.random = service.getRandom();
+    this.random = application.getRandom();
     this.consumer = consumer;
     this.name = name;
   }
@@ -62,7 +63,7 @@ final class GroupWorker {
     }
     GroupBatch batch;
     try {
-      batch = consumer.pollNow(service.drawPollRecordCount());
+      batch = consumer.pollNow(application.drawPollRecordCount());
     } catch (StoreException _) {
       runLater(this::awaitRecords);
       return;
@@ -74,7 +75,7 @@ final class GroupWorker {
     }
     List<Delivery> deliveries = new ArrayList<>();
     for (ConsumerRecord received : batch) {
-      deliveries.add(new Delivery(service.findRecord(received), received.getAppendTimeNanos()));
+      deliveries.add(new Delivery(application.findRecord(received), received.getAppendTimeNanos()));
     }
     String worker = name + "." + rewindCount;
     Polled polled =
@@ -85,10 +86,10 @@ final class GroupWorker {
 
   private void finishBatch(Polled polled) {
     if (group.usesStore()) {
-      if (!service.drawIrregularity()) {
-        commitToStore(service.drawIrregularity() ? drawPrefix(polled) : polled);
+      if (!application.drawIrregularity()) {
+        commitToStore(application.drawIrregularity() ? drawPrefix(polled) : polled);
       }
-    } else if (service.drawIrregularity()) {
+    } else if (application.drawIrregularity()) {
       commitToCluster(drawPrefix(polled));
       consumer.rewind();
       rewindCount++;
@@ -140,16 +141,16 @@ final class GroupWorker {
 
   private boolean runTransaction(Polled polled, Checkpoint expected, Checkpoint next) {
     Runnable writeOutput = () -> group.addOutput(polled.entry(), session.getNowNanos());
-    if (!service.drawIrregularity()) {
-      return service.getStore().commitCheckpoint(expected, next, writeOutput);
+    if (!application.drawIrregularity()) {
+      return application.getStore().commitCheckpoint(expected, next, writeOutput);
     }
     if (random.nextBoolean()) {
       // The transaction reaches the store later, even if this process has ended by then.
       session
           .scheduler()
           .schedule(
-              Draws.drawLogUniform(random, 1, 10_000_000_000L),
-              () -> service.getStore().commitCheckpoint(expected, next, writeOutput));
+              Draws.drawLogUniform(random, 10_000, 10_000_000_000L),
+              () -> application.getStore().commitCheckpoint(expected, next, writeOutput));
     }
     throw new StoreException();
   }
@@ -158,7 +159,7 @@ final class GroupWorker {
     session
         .loop()
         .schedule(
-            service.drawLagNanos(),
+            application.drawLagNanos(),
             () -> {
               if (!closed) {
                 task.run();

@@ -40,7 +40,7 @@ public final class Workload {
   private final List<TopicRecreator> recreators = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
-  private final List<GroupService> groups = new ArrayList<>();
+  private final List<GroupApplication> groups = new ArrayList<>();
   private final Map<ProbeWriter, Reader> probes = new LinkedHashMap<>();
   private final List<SentRecord> finalRecords = new ArrayList<>();
 
@@ -94,7 +94,7 @@ public final class Workload {
     recreators.forEach(TopicRecreator::stop);
     stopWriters();
     readers.forEach(Reader::beginDraining);
-    groups.forEach(GroupService::beginDraining);
+    groups.forEach(GroupApplication::beginDraining);
   }
 
   public List<String> findPendingCalls() {
@@ -180,7 +180,10 @@ public final class Workload {
   }
 
   public List<String> findUnsettledGroups() {
-    return groups.stream().filter(group -> !group.isSettled()).map(GroupService::toString).toList();
+    return groups.stream()
+        .filter(group -> !group.isSettled())
+        .map(GroupApplication::toString)
+        .toList();
   }
 
   public List<Probe> getProbes() {
@@ -220,8 +223,8 @@ public final class Workload {
   }
 
   private void addGroup(Topic topic, String name) {
-    GroupService group =
-        new GroupService(random, history, topic, name, probeHost.getSession().getNowNanos());
+    GroupApplication group =
+        new GroupApplication(random, history, topic, name, probeHost.getSession().getNowNanos());
     groups.add(group);
     probeHost.addApplication(group.createMonitor());
     for (int index = random.nextInt(5); index >= 0; index--) {

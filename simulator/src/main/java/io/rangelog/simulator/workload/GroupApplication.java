@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One consumer group. Each of its instances joins, works for a while, leaves and joins again. */
-final class GroupService {
+final class GroupApplication {
   private static final long DESCRIBE_INTERVAL_NANOS = 500_000_000;
 
   private final RandomGenerator random;
@@ -36,7 +36,8 @@ final class GroupService {
   private boolean draining;
   private @Nullable GroupDescription finalDescription;
 
-  GroupService(RandomGenerator random, History history, Topic topic, String name, long nowNanos) {
+  GroupApplication(
+      RandomGenerator random, History history, Topic topic, String name, long nowNanos) {
     this.random = random;
     this.history = history;
     Read.Start start = Draws.drawChance(random, 0.7) ? new Read.Earliest() : new Read.Latest();
@@ -112,6 +113,10 @@ final class GroupService {
   }
 
   long drawLagNanos() {
+    if (drawIrregularity() && Draws.drawChance(random, 0.2)) {
+      // Long enough for some workers to be replaced between a poll and its commit.
+      return Draws.drawNanos(random, 1_000, 10_000);
+    }
     return !draining && style.maxLagNanos() > 0 && Draws.drawChance(random, 0.1)
         ? Draws.drawLogUniform(random, 1_000_000, style.maxLagNanos())
         : 0;
@@ -149,7 +154,7 @@ final class GroupService {
         GroupOptions.createDefault()
             .withStart(startsAtLatest ? StartPosition.latest() : StartPosition.earliest())
             .withSessionTimeout(Duration.ofMillis(random.nextLong(1_000, 5_000)))
-            .withProcessingTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 30_000)))
+            .withProcessingTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 10_000)))
             .withConsumerOptions(
                 ConsumerOptions.createDefault().withPrefetchBytes(style.prefetchBytes()));
     return group.usesStore() ? options.withCheckpointStore(this::updateOrFail) : options;
