@@ -1,5 +1,8 @@
 package io.rangelog.client.produce;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendException;
@@ -182,13 +185,27 @@ public final class Sender implements Ticker.Listener {
     long nowNanos = loop.getMonotonicNanos();
     lastDispatchNanos = nowNanos;
     List<PendingRecord> records = buffer.swapRecords(spareRecordList);
-    for (PendingRecord record : records) {
-      unresolvedRecords.addRecord(record, nowNanos);
-      record.producer.topic.dispatchRecord(record);
+    for (List<PendingRecord> producerRecords : groupByProducer(records)) {
+      for (PendingRecord record : producerRecords) {
+        unresolvedRecords.addRecord(record, nowNanos);
+        record.producer.topic.dispatchRecord(record);
+      }
     }
     records.clear();
     spareRecordList = records;
     shedUnavailableRecords(nowNanos);
+  }
+
+  /**
+   * Keeps each producer's order. Every change of producer within a request starts a section, whose
+   * summary costs the client and the broker more than a record does.
+   */
+  private static Collection<List<PendingRecord>> groupByProducer(List<PendingRecord> records) {
+    Map<ProducerState, List<PendingRecord>> groups = new LinkedHashMap<>();
+    for (PendingRecord record : records) {
+      groups.computeIfAbsent(record.producer, producer -> new ArrayList<>()).add(record);
+    }
+    return groups.values();
   }
 
   private void failExpiredRecords(long nowNanos) {
