@@ -41,6 +41,7 @@ public final class StoredStream {
   volatile long writtenBytes;
   volatile long writtenPosition;
   BlockBoundary writeThroughEnd = BlockBoundary.START;
+  boolean lastFlushLarge;
 
   /** Set before the files are deleted. */
   volatile boolean discarded;
@@ -130,6 +131,11 @@ public final class StoredStream {
     } finally {
       fileLock.unlock();
     }
+  }
+
+  /** Returns the size of the durable blocks that no flush has written or indexed. */
+  long getUnwrittenBytes() {
+    return durableBytes - writtenBytes;
   }
 
   void addDurableBlock(Block block) {
