@@ -1,5 +1,6 @@
 package io.rangelog.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,6 +21,12 @@ public final class Delivery {
   private final RecordView record = new RecordView();
   private int remainingInSlice;
   private long position;
+
+  private record Slice(Block block, int fromIndex, int toIndex) {
+    int getSizeBytes() {
+      return block.getRecordOffset(toIndex) - block.getRecordOffset(fromIndex);
+    }
+  }
 
   public Delivery(byte[] payload) {
     reader = new WireReader(payload);
@@ -42,30 +49,23 @@ public final class Delivery {
       long afterPosition,
       long throughPosition,
       List<Block> blocks) {
-    intervals.write(writer);
-    writer.writeLong(throughPosition);
-    int countOffset = writer.getSize();
-    writer.writeInt(0);
+    List<Slice> slices = findSlices(intervals, afterPosition, throughPosition, blocks);
     int recordCount = 0;
-    for (Block block : blocks) {
-      int minIndex = countRecordsThrough(block, afterPosition);
-      int maxIndex = countRecordsThrough(block, throughPosition);
-      for (HashInterval interval : intervals) {
-        int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
-        int to =
-            interval.last() == -1
-                ? maxIndex
-                : Math.min(maxIndex, block.countRecordsBelow(interval.last() + 1));
-        if (from < to) {
-          int offset = block.getRecordOffset(from);
-          writer.writeVarint(throughPosition - block.getRecordPosition(from));
-          writer.writeVarint(to - from);
-          writer.writeBytes(block.getArray(), offset, block.getRecordOffset(to) - offset);
-          recordCount += to - from;
-        }
-      }
+    int maxSizeBytes = 0;
+    for (Slice slice : slices) {
+      recordCount += slice.toIndex - slice.fromIndex;
+      maxSizeBytes += 2 * WireWriter.MAX_VARINT_BYTES + slice.getSizeBytes();
     }
-    writer.setInt(countOffset, recordCount);
+    intervals.write(writer);
+    writer.writeLong(throughPosition).writeInt(recordCount);
+    writer.ensureCapacity(maxSizeBytes);
+    for (Slice slice : slices) {
+      Block block = slice.block;
+      writer.writeVarint(throughPosition - block.getRecordPosition(slice.fromIndex));
+      writer.writeVarint(slice.toIndex - slice.fromIndex);
+      writer.writeBytes(
+          block.getArray(), block.getRecordOffset(slice.fromIndex), slice.getSizeBytes());
+    }
     return recordCount;
   }
 
@@ -110,6 +110,26 @@ public final class Delivery {
 
   public RecordView getRecord() {
     return record;
+  }
+
+  private static List<Slice> findSlices(
+      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
+    List<Slice> slices = new ArrayList<>(blocks.size());
+    for (Block block : blocks) {
+      int minIndex = countRecordsThrough(block, afterPosition);
+      int maxIndex = countRecordsThrough(block, throughPosition);
+      for (HashInterval interval : intervals) {
+        int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
+        int to =
+            interval.last() == -1
+                ? maxIndex
+                : Math.min(maxIndex, block.countRecordsBelow(interval.last() + 1));
+        if (from < to) {
+          slices.add(new Slice(block, from, to));
+        }
+      }
+    }
+    return slices;
   }
 
   private static int countRecordsThrough(Block block, long position) {

@@ -11,7 +11,7 @@ public final class WireWriter {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int MAX_VARINT_BYTES = 10;
+  static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array;
   private int size;
@@ -88,7 +88,7 @@ public final class WireWriter {
     size = 0;
   }
 
-  private void ensureCapacity(int additionalBytes) {
+  void ensureCapacity(int additionalBytes) {
     if (array.length - size < additionalBytes) {
       array = Arrays.copyOf(array, Math.max(size + additionalBytes, array.length * 2));
     }
