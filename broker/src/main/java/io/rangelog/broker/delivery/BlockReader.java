@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockReader {
   private static final int MAX_ACTIVE_READ_COUNT = 8;
 
+  /** Each read costs an index search and two wake-ups, which a fast replay cannot hide. */
+  private static final int MAX_READ_SIZE_FACTOR = 4;
+
   private final Storage storage;
   private final EventLoop loop;
   private final int maxReadBytes;
@@ -29,15 +32,22 @@ final class BlockReader {
     return storage.readCached(streamId, afterPosition, throughPosition, maxReadBytes);
   }
 
+  /** Reads more than {@code maxReadBytes} only within the credit, and if no read has to wait. */
   void readFromDisk(
-      long streamId, long afterPosition, long throughPosition, Consumer<List<Block>> callback) {
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      long creditBytes,
+      Consumer<List<Block>> callback) {
+    int factor = activeReadCount < MAX_ACTIVE_READ_COUNT ? MAX_READ_SIZE_FACTOR : 1;
+    int maxBytes = Math.clamp(creditBytes, maxReadBytes, factor * maxReadBytes);
     waitingReads.add(
         () ->
             storage.read(
                 streamId,
                 afterPosition,
                 throughPosition,
-                maxReadBytes,
+                maxBytes,
                 loop,
                 blocks -> {
                   activeReadCount--;

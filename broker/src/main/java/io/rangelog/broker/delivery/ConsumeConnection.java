@@ -83,6 +83,10 @@ final class ConsumeConnection implements ConnectionHandler {
     return false;
   }
 
+  long getCreditBytes() {
+    return creditBytes;
+  }
+
   void sendDelivery(DeliveryFrame frame) {
     // Credit bounds the consumer's memory, which holds deliveries at their full size.
     creditBytes -= frame.getPayload().getSize();

@@ -136,6 +136,7 @@ final class StreamSubscribers {
         streamId,
         afterPosition,
         readablePosition,
+        subscription.consumer.getCreditBytes(),
         blocks -> {
           subscription.reading = false;
           if (subscription.removed) {

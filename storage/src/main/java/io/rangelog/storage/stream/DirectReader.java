@@ -8,12 +8,17 @@ import java.nio.ByteBuffer;
 
 /** Reads unaligned ranges of files that are open for direct I/O. One thread uses it at a time. */
 final class DirectReader {
+  /** A commit waits for the device's queued reads, so each of them is short. */
+  private static final int MAX_REQUEST_BYTES = 256 << 10;
+
   private final int alignmentBytes;
   private final ByteBuffer buffer;
 
   DirectReader(StorageConfig config, Disk disk) {
     this.alignmentBytes = disk.getAlignmentBytes();
-    this.buffer = disk.allocateBuffer(config.writeBufferBytes());
+    this.buffer = 
+        disk.allocateBuffer(config.writeBufferBytes())
+            .slice(0, Math.min(config.writeBufferBytes(), MAX_REQUEST_BYTES));
   }
 
   /** Returns {@code length} bytes from {@code offset}. Those beyond the file's end are zero. */
