@@ -1,8 +1,5 @@
 package io.rangelog.client.produce;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendException;
@@ -18,7 +15,10 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

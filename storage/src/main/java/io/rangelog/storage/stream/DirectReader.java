@@ -16,7 +16,7 @@ final class DirectReader {
 
   DirectReader(StorageConfig config, Disk disk) {
     this.alignmentBytes = disk.getAlignmentBytes();
-    this.buffer = 
+    this.buffer =
         disk.allocateBuffer(config.writeBufferBytes())
             .slice(0, Math.min(config.writeBufferBytes(), MAX_REQUEST_BYTES));
   }
