@@ -43,6 +43,9 @@ public final class StoredStream {
   BlockBoundary writeThroughEnd = BlockBoundary.START;
   boolean lastFlushLarge;
 
+  /** Until its flush has completed, a padded write may reach the device after a write-through. */
+  volatile boolean paddedFlushRunning;
+
   /** Set before the files are deleted. */
   volatile boolean discarded;
 

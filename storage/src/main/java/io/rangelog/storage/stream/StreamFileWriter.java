@@ -58,7 +58,7 @@ public final class StreamFileWriter {
       return null;
     }
     try {
-      return stream.discarded ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
+      return stream.discarded || stream.paddedFlushRunning ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
     } catch (DiskFullException e) {
       // The log may still have preallocated space, and can wait for more.
       return null;
@@ -165,6 +165,7 @@ public final class StreamFileWriter {
         || !copyPrecedingBytes(selection, stream.writtenBytes)) {
       return false;
     }
+    stream.paddedFlushRunning = true;
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE_DIRECT)) {
       if (!copyBlocks(
           selection, stream.writtenBytes, (offset, _, end) -> writePadded(file, offset, end))) {

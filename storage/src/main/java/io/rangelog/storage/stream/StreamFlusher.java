@@ -167,6 +167,7 @@ public final class StreamFlusher {
 
   private void finishBatch(Batch batch) {
     for (StoredStream stream : batch.streams()) {
+      stream.paddedFlushRunning = false;
       if (stream.discarded || stream.writtenPosition == stream.durablePosition) {
         unwrittenStreams.remove(stream);
       }
