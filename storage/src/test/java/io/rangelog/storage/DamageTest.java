@@ -185,7 +185,10 @@ final class DamageTest {
 
   private Storage flipBitAndRestart(String filePattern, int byteOffset) {
     fixture.disk.losePower();
-    fixture.disk.flipBit(fixture.listFiles(filePattern).getFirst(), (long) byteOffset * Byte.SIZE);
+    // The power loss may bring back an obsolete catalog, whose deletion was never synced.
+    assertThat(fixture.listFiles(filePattern))
+        .isNotEmpty()
+        .allSatisfy(name -> fixture.disk.flipBit(name, (long) byteOffset * Byte.SIZE));
     return fixture.restart();
   }
 }
