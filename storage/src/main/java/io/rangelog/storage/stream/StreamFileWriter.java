@@ -58,7 +58,9 @@ public final class StreamFileWriter {
       return null;
     }
     try {
-      return stream.discarded || stream.paddedFlushRunning ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
+      return stream.discarded || stream.paddedFlushRunning
+          ? null
+          : writeThroughLocked(stream, blocks, unsyncedFiles);
     } catch (DiskFullException e) {
       // The log may still have preallocated space, and can wait for more.
       return null;
