@@ -100,7 +100,7 @@ abstract class ProducerHandle {
     return CompletableFuture.failedFuture(failure);
   }
 
-  /** The loop assigns the sequences, in the order in which records enter the send buffer. */
+  /** The loop assigns the sequences, in {@link DispatchOrder}. */
   static final class Automatic extends ProducerHandle implements Producer {
     Automatic(Sender sender, ProducerState state) {
       super(sender, state);

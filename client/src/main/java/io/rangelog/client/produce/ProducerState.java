@@ -22,6 +22,10 @@ final class ProducerState {
 
   final TopicSender topic;
   final boolean automatic;
+
+  /** The creation order among the client's producers. */
+  final long number;
+
   private final ProducerId id;
   private final ProducerSequences sequences = new ProducerSequences();
   private long nextAutomaticSequence;
@@ -29,9 +33,10 @@ final class ProducerState {
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
 
-  ProducerState(TopicSender topic, ProducerId id, boolean automatic) {
+  ProducerState(TopicSender topic, ProducerId id, long number, boolean automatic) {
     this.topic = topic;
     this.id = id;
+    this.number = number;
     this.automatic = automatic;
   }
 

@@ -50,6 +50,7 @@ public final class Sender implements Ticker.Listener {
   /** The topics that had unavailable keys at the last tick, if any other keys were available. */
   private List<TopicSender> sheddableTopics = List.of();
 
+  private long producerCount;
   private long lastDispatchNanos;
   private String lastConnectionError = "none";
   private @Nullable Runnable onDrained;
@@ -80,7 +81,7 @@ public final class Sender implements Ticker.Listener {
         topic -> {
           ProducerId id = new ProducerId(loop.getRandom().nextLong(), loop.getRandom().nextLong());
           return new ProducerHandle.Automatic(
-              this, new ProducerState(topic, id, /* automatic= */ true));
+              this, new ProducerState(topic, id, producerCount++, /* automatic= */ true));
         });
   }
 
@@ -90,7 +91,7 @@ public final class Sender implements Ticker.Listener {
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
-                this, new ProducerState(topic, id, /* automatic= */ false)));
+                this, new ProducerState(topic, id, producerCount++, /* automatic= */ false)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */
@@ -185,27 +186,13 @@ public final class Sender implements Ticker.Listener {
     long nowNanos = loop.getMonotonicNanos();
     lastDispatchNanos = nowNanos;
     List<PendingRecord> records = buffer.swapRecords(spareRecordList);
-    for (List<PendingRecord> producerRecords : groupByProducer(records)) {
-      for (PendingRecord record : producerRecords) {
-        unresolvedRecords.addRecord(record, nowNanos);
-        record.producer.topic.dispatchRecord(record);
-      }
+    for (PendingRecord record : DispatchOrder.sortRecords(records)) {
+      unresolvedRecords.addRecord(record, nowNanos);
+      record.producer.topic.dispatchRecord(record);
     }
     records.clear();
     spareRecordList = records;
     shedUnavailableRecords(nowNanos);
-  }
-
-  /**
-   * Keeps each producer's order. Every change of producer within a request starts a section, whose
-   * summary costs the client and the broker more than a record does.
-   */
-  private static Collection<List<PendingRecord>> groupByProducer(List<PendingRecord> records) {
-    Map<ProducerState, List<PendingRecord>> groups = new LinkedHashMap<>();
-    for (PendingRecord record : records) {
-      groups.computeIfAbsent(record.producer, producer -> new ArrayList<>()).add(record);
-    }
-    return groups.values();
   }
 
   private void failExpiredRecords(long nowNanos) {
