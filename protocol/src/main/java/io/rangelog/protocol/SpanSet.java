@@ -103,7 +103,9 @@ public final class SpanSet {
   /** Adds all of {@code other} in linear time, and returns whether the set changed. */
   public boolean addAll(SpanSet other) {
     if (other.spanCount > MAX_INSERTED_SPAN_COUNT) {
-      return mergeSpans(other);
+      // A producer's first span starts at its first sequence, far below the other new spans.
+      boolean firstChanged = add(other.getFirst(0), other.getLast(0));
+      return mergeLaterSpans(other) || firstChanged;
     }
     boolean changed = false;
     for (int i = 0; i < other.spanCount; i++) {
@@ -166,14 +168,17 @@ public final class SpanSet {
     return text.append(']').toString();
   }
 
-  /** Detaches the spans that {@code other} can affect, and appends both lists in sorted order. */
-  private boolean mergeSpans(SpanSet other) {
+  /**
+   * Adds {@code other} from its second span: detaches the spans that this can affect, and appends
+   * both lists in sorted order.
+   */
+  private boolean mergeLaterSpans(SpanSet other) {
     int otherCount = other.spanCount;
-    int fromIndex = findSpan(other.getFirst(0) - 1);
+    int fromIndex = findSpan(other.getFirst(1) - 1);
     long[] detached = Arrays.copyOfRange(bounds, 2 * fromIndex, 2 * spanCount);
     spanCount = fromIndex;
     int offset = 0;
-    int otherIndex = 0;
+    int otherIndex = 1;
     while (offset < detached.length || otherIndex < otherCount) {
       if (otherIndex == otherCount
           || (offset < detached.length && detached[offset] < other.getFirst(otherIndex))) {
