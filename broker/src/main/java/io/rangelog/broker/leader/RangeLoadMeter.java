@@ -11,9 +11,12 @@ import java.util.TreeMap;
 
 /** Counts a stream's records per range. Nothing else in the data plane knows of ranges. */
 final class RangeLoadMeter {
+  private static final int MAX_SEARCH_STEP = 256;
+  private static final int SEARCH_STEP_DIVISOR = 16;
+
   private final NavigableMap<Long, Counter> countersByFirst = new TreeMap<>(Long::compareUnsigned);
   private final List<Counter> activeCounters = new ArrayList<>();
-  // The map's content for lookups, with the sign bit flipped for the signed binary search.
+  // The map's content for lookups, with the sign bit flipped for signed comparisons.
   private long[] signedFirsts = {};
   private Counter[] counters = {};
   private boolean rangesChanged;
@@ -67,10 +70,11 @@ final class RangeLoadMeter {
           Arrays.stream(counters).mapToLong(c -> c.rangeFirst ^ Long.MIN_VALUE).toArray();
     }
     sizeBytes += block.getSizeBytes();
+    int index = 0;
     for (int i = 0; i < block.getRecordCount(); i++) {
       long keyHash = block.getKeyHash(i);
-      int index = Arrays.binarySearch(signedFirsts, keyHash ^ Long.MIN_VALUE);
-      Counter counter = counters[index >= 0 ? index : -index - 2];
+      index = findCounter(keyHash ^ Long.MIN_VALUE, index);
+      Counter counter = counters[index];
       if (counter.recordCount == 0) {
         activeCounters.add(counter);
       }
@@ -100,5 +104,16 @@ final class RangeLoadMeter {
     activeCounters.clear();
     sizeBytes = 0;
     return load.build();
+  }
+
+  /** A block is sorted by key hash, so the search continues from the previous record's range. */
+  private int findCounter(long signedHash, int minIndex) {
+    int index = minIndex;
+    for (int step = MAX_SEARCH_STEP; step > 0; step /= SEARCH_STEP_DIVISOR) {
+      while (index + step < signedFirsts.length && signedFirsts[index + step] <= signedHash) {
+        index += step;
+      }
+    }
+    return index;
   }
 }
