@@ -83,6 +83,11 @@ final class ConsumeConnection implements ConnectionHandler {
     return false;
   }
 
+  /** Returns whether the socket keeps up, and credit remains after {@code sizeBytes}. */
+  boolean hasWindowAfter(long sizeBytes) {
+    return hasWindow() && creditBytes > sizeBytes;
+  }
+
   long getCreditBytes() {
     return creditBytes;
   }

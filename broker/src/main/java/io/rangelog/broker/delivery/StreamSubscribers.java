@@ -130,8 +130,13 @@ final class StreamSubscribers {
       advance(subscription, read);
       return;
     }
+    readFromDisk(
+        subscription, afterPosition, Math.min(maxPosition, view.readablePosition()), maxPosition);
+  }
+
+  private void readFromDisk(
+      Subscription subscription, long afterPosition, long readablePosition, long maxPosition) {
     subscription.reading = true;
-    long readablePosition = Math.min(maxPosition, view.readablePosition());
     blockReader.readFromDisk(
         streamId,
         afterPosition,
@@ -144,10 +149,18 @@ final class StreamSubscribers {
           }
           if (blocks.isEmpty()) {
             redirectUnavailable(subscription);
-          } else {
-            advance(subscription, createRead(blocks, readablePosition, maxPosition));
-            requestService();
+            return;
           }
+          Read read = createRead(blocks, readablePosition, maxPosition);
+          // The next read overlaps the encoding and the socket write of this one. It keeps the
+          // bounds that were checked for the first.
+          if (read.throughPosition() < readablePosition
+              && subscription.consumer.hasWindowAfter(
+                  blocks.stream().mapToLong(Block::getSizeBytes).sum())) {
+            readFromDisk(subscription, read.throughPosition(), readablePosition, maxPosition);
+          }
+          advance(subscription, read);
+          requestService();
         });
   }
 

@@ -20,7 +20,7 @@ final class Subscription {
   /** The stream owns all the intervals from position through this position. */
   long ownedThroughPosition;
 
-  /** A disk read is in flight, until which nothing else may change this subscription. */
+  /** A disk read is in flight, until which only the read before it may change this subscription. */
   boolean reading;
 
   /** How long the replica has been unable to advance the subscription. */
