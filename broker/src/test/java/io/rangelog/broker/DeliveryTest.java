@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DeliveryTest extends DataPlaneFixture {
@@ -46,6 +47,21 @@ class DeliveryTest extends DataPlaneFixture {
     assertThat(consumer.redirects).hasSize(1);
     assertThat(consumer.redirects.getFirst().getSuccessor().getStreamId())
         .isEqualTo(target.streamId);
+  }
+
+  @Test
+  void replayFromDiskReadsAheadOnlyThroughTheEndMarker() {
+    List<Long> expectedValues = LongStream.range(0, 100).boxed().toList();
+    expectedValues.forEach(sequence -> producer.sendAndWait(LOWER_KEY, sequence));
+    long endPosition = stream.complete(createEnd(LOWER, new TestStream(d, e, f)));
+    // These evict the marker and the earlier blocks from the tail cache.
+    LongStream.range(100, 1100).forEach(sequence -> producer.sendAndWait(UPPER_KEY, sequence));
+
+    TestClient consumer = TestClient.createConsumer(this, b, stream, LOWER, 0);
+    waitUntil(() -> !consumer.redirects.isEmpty());
+
+    assertThat(consumer.values).isEqualTo(expectedValues);
+    assertThat(consumer.position).isEqualTo(endPosition);
   }
 
   @Test

@@ -53,6 +53,23 @@ class SpanReportTest {
     assertThat(listKnownSequences()).allMatch(set -> set.contains(10));
   }
 
+  @Test
+  void interleavedAutomaticProducersGiveEachBrokerOneSectionAndOneSpanEach() {
+    List<Producer> producers = List.of(simulation.createProducer(), simulation.createProducer());
+    for (int i = 0; i < 1000; i++) {
+      var unused = producers.get(i % 2).trySend(toBytes("key-" + i), toBytes("v"));
+    }
+    simulation.runForMillis(100);
+
+    assertThat(simulation.cluster.produceConnections)
+        .hasSize(2)
+        .allSatisfy(
+            connection -> {
+              assertThat(connection.summaries).hasSize(2);
+              assertThat(connection.maxSpanCount).isEqualTo(1);
+            });
+  }
+
   private SequencedProducer createProducer() {
     return simulation.awaitResult(simulation.client.createProducerAsync(TOPIC, PRODUCER_NAME));
   }

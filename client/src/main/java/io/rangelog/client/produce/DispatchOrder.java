@@ -5,9 +5,9 @@ import java.util.List;
 
 /**
  * Orders the records of one flush interval by producer and, where the client assigns the sequences,
- * by key hash. A stream then receives one section and one span of sequences per producer, instead of
- * one of each for nearly every record (journal/throughput.md). Records of one producer and key keep
- * their send order, as do all records of a producer with explicit sequences.
+ * by key hash. A stream then receives one section and one span of sequences per producer, instead
+ * of one of each for nearly every record (journal/throughput.md). Records of one producer and key
+ * keep their send order, as do all records of a producer with explicit sequences.
  */
 final class DispatchOrder {
   private static final int INDEX_BITS = 31;
