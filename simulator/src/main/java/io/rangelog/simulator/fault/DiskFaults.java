@@ -2,6 +2,7 @@ package io.rangelog.simulator.fault;
 
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.scenario.Draws;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the faults of one broker's disk. */
 final class DiskFaults {
@@ -27,12 +29,15 @@ final class DiskFaults {
 
   private record ArmedFailure(int brokerId) {}
 
+  private record DamagedProcess(BrokerHost broker, SimulatedProcess process) {}
+
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final Holds holds;
   private final LossBudget budget;
   private final RandomGenerator random;
   private final Map<Integer, List<SimulatedDisk.Snapshot>> backupsByBrokerId = new HashMap<>();
+  private @Nullable DamagedProcess damagedProcess;
 
   DiskFaults(Scheduler scheduler, SimulatedCluster cluster, Holds holds, LossBudget budget) {
     this.scheduler = scheduler;
@@ -146,14 +151,26 @@ final class DiskFaults {
     scheduler.schedule(delayNanos, () -> target.restoreDisk(backup));
   }
 
+  /**
+   * Kills a process that runs on flipped bits before it can join a new stream that lists a
+   * destroyed broker. That stream would lose one of its only two copies.
+   */
+  void crashDamagedProcessIfNeeded() {
+    if (damagedProcess != null
+        && damagedProcess.process().isAlive()
+        && budget.mayListDestroyedBroker(damagedProcess.broker())) {
+      scheduler.schedule(0, damagedProcess.broker()::crash);
+    }
+  }
+
   /** Only a restart reads most files, so a process that survives the flips is killed later. */
   private void flipBits(BrokerHost target, boolean mayRollBack, long durationNanos) {
     SimulatedDisk disk = target.getDisk();
-    // A surviving process could join a new stream that lists a destroyed broker, and then lose one
-    // of its only two copies.
-    boolean crashesImmediately =
-        random.nextBoolean() || cluster.getBrokers().stream().anyMatch(BrokerHost::isDestroyed);
-    scheduler.schedule(crashesImmediately ? 0 : durationNanos, target::crash);
+    scheduler.schedule(random.nextBoolean() ? 0 : durationNanos, target::crash);
+    SimulatedProcess process = target.getProcess();
+    if (process != null) {
+      damagedProcess = new DamagedProcess(target, process);
+    }
     for (int count = Draws.drawCount(random, 1, 6); count > 0; count--) {
       drawFile(disk, mayRollBack)
           .ifPresent(

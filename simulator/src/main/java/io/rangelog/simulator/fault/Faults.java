@@ -73,6 +73,13 @@ public final class Faults {
    * LossBudget} may move or shorten the fault, or refuse it, in which case the result is null.
    */
   @Nullable Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
+    Impairment impairment = admitAndApplyFault(kind, target, durationNanos);
+    diskFaults.crashDamagedProcessIfNeeded();
+    return impairment;
+  }
+
+  private @Nullable Impairment admitAndApplyFault(
+      FaultKind kind, BrokerHost target, long durationNanos) {
     if (!kind.destroysData()) {
       long admittedNanos = budget.admitFault(kind, durationNanos);
       return admittedNanos < 0

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.fault;
 
-import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.Redundancy;
@@ -13,8 +12,6 @@ import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +32,9 @@ public final class LossBudget {
   private static final long WITNESS_PERSISTENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MIN_BROKER_COUNT = 3;
 
+  /** How long after a fault a coordinator may still hold a broker unusable. */
+  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Leaves one of the three or more seeds that clients know. */
   private static final int MAX_DESTROYED_COUNT = 2;
 
@@ -43,7 +43,6 @@ public final class LossBudget {
   private final ClusterModel model;
   private final Redundancy redundancy;
   private final long witnessTimeoutNanos;
-  private final Set<Integer> joinedBrokerIds = new TreeSet<>();
 
   /** A loss before each founder has its Raft logs could take the only copy of the cluster. */
   private boolean formed;
@@ -116,7 +115,7 @@ public final class LossBudget {
     boolean admitted =
         switch (kind) {
           case BROKER_LOSS ->
-              countRemainingMembers() > MIN_BROKER_COUNT && destroyed.size() < MAX_DESTROYED_COUNT;
+              remainingCount > MIN_BROKER_COUNT && destroyed.size() < MAX_DESTROYED_COUNT;
           case OLD_DISK -> admitsRollback();
           default -> true;
         };
@@ -125,13 +124,32 @@ public final class LossBudget {
 
   /** Returns whether every witness is reachable, and has been for a moment. */
   boolean admitsRollback() {
+    return findImpairedHosts(QUIET_NANOS).stream().noneMatch(Hosts::isBrokerHost);
+  }
+
+  /** Returns whether so few brokers are usable that a new stream could list a destroyed one. */
+  boolean mayListDestroyedBroker(BrokerHost damagedBroker) {
+    List<String> impairedHosts = findImpairedHosts(SUSPICION_NANOS);
+    long otherUsableCount =
+        cluster.getBrokers().stream()
+            .filter(
+                broker ->
+                    !broker.equals(damagedBroker) && !impairedHosts.contains(broker.getHost()))
+            .map(BrokerHost::getMemberStatus)
+            .filter(status -> status != null && status.serving())
+            .count();
+    return otherUsableCount < MIN_BROKER_COUNT
+        && cluster.getBrokers().stream().anyMatch(BrokerHost::isDestroyed);
+  }
+
+  private List<String> findImpairedHosts(long recentNanos) {
     long nowNanos = scheduler.getNowNanos();
     return model.getHistory().getImpairments().stream()
-        .filter(impairment -> impairment.overlaps(nowNanos - QUIET_NANOS, nowNanos))
+        .filter(impairment -> impairment.overlaps(nowNanos - recentNanos, nowNanos))
         .flatMap(
             impairment ->
                 Stream.concat(impairment.hosts().stream(), impairment.peerHosts().stream()))
-        .noneMatch(Hosts::isBrokerHost);
+        .toList();
   }
 
   /** Returns how long a fault that loses no data may last, or -1 if it may not occur now. */
@@ -167,19 +185,8 @@ public final class LossBudget {
     current.startNanos = nanos;
   }
 
-  /** A broker that has started but never joined is neither a witness nor a voter. */
-  private long countRemainingMembers() {
-    return joinedBrokerIds.stream().filter(id -> !cluster.getBroker(id).isDestroyed()).count();
-  }
-
   private void poll() {
     scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
-    for (BrokerHost broker : cluster.getBrokers()) {
-      MemberStatus status = broker.getMemberStatus();
-      if (status != null && status.serving()) {
-        joinedBrokerIds.add(broker.getBrokerId());
-      }
-    }
     formed = formed || (!model.getTopics().isEmpty() && redundancy.findMissingCopies().isEmpty());
     if (loss == null) {
       return;
