@@ -22,8 +22,11 @@ final class ControlClient implements ConnectionHandler {
   boolean closed;
 
   ControlClient(EventLoop loop, Network network, String address) {
+    this(loop, network, address, Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build());
+  }
+
+  ControlClient(EventLoop loop, Network network, String address, Hello hello) {
     this.loop = loop;
-    Hello hello = Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
     loop.execute(() -> connection = network.connect(loop, address, hello, this));
   }
 

@@ -28,6 +28,7 @@ import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.Subscribe;
@@ -181,6 +182,24 @@ class SecurityIT {
     subscribe(leader, "writer", range).readFrame(FrameType.REDIRECT);
     TopicState.Range unknownRange = range.toBuilder().setStreamId(1000).build();
     subscribe(leader, "reader", unknownRange).readFrame(FrameType.REDIRECT);
+  }
+
+  @Test
+  void relayedConnectionHasOnlyTheRightsOfItsToken() throws IOException {
+    runAs("admin", "topic create app-relayed").requireSuccess();
+    runAs("app", "produce app-relayed").requireSuccess();
+    TopicState topic = admin.getAdmin().describeTopic("app-relayed", true);
+    String leader = getLeaderAddress(topic);
+    String relay = leader.equals(getAddress(0)) ? getAddress(1) : getAddress(0);
+
+    assertThat(openRelay(relay, leader, "").getRefusal().getCode())
+        .isEqualTo(StatusCode.UNAUTHENTICATED);
+    TlsFrameSocket unauthorized = openRelay(relay, leader, readToken("reader"));
+    unauthorized.sendFrame(FrameType.PRODUCE, encodeProduceRequest(topic));
+    unauthorized.readFrame(FrameType.PRODUCE_REJECTION);
+    TlsFrameSocket authorized = openRelay(relay, leader, readToken("app"));
+    authorized.sendFrame(FrameType.PRODUCE, encodeProduceRequest(topic));
+    authorized.readFrame(FrameType.PRODUCE_ACKNOWLEDGEMENT);
   }
 
   @Test
@@ -338,6 +357,18 @@ class SecurityIT {
   private TlsFrameSocket openSocket(String address, ConnectionKind kind, String tokenName)
       throws IOException {
     TlsFrameSocket socket = new TlsFrameSocket(socketFactory, address, kind, readToken(tokenName));
+    resources.add(socket);
+    return socket;
+  }
+
+  private TlsFrameSocket openRelay(String address, String relayedAddress, String token)
+      throws IOException {
+    Hello.Builder hello =
+        Hello.newBuilder()
+            .setKind(ConnectionKind.CLIENT_RELAY)
+            .setRelayedAddress(relayedAddress)
+            .setToken(token);
+    TlsFrameSocket socket = new TlsFrameSocket(socketFactory, address, hello);
     resources.add(socket);
     return socket;
   }

@@ -29,6 +29,10 @@ final class TlsFrameSocket implements AutoCloseable {
   /** Completes both handshakes. */
   TlsFrameSocket(SocketFactory factory, String address, ConnectionKind kind, String token)
       throws IOException {
+    this(factory, address, Hello.newBuilder().setKind(kind).setToken(token));
+  }
+
+  TlsFrameSocket(SocketFactory factory, String address, Hello.Builder hello) throws IOException {
     HostAndPort target = HostAndPort.parse(address);
     socket = factory.createSocket();
     socket.setTcpNoDelay(true);
@@ -36,8 +40,7 @@ final class TlsFrameSocket implements AutoCloseable {
     socket.connect(new InetSocketAddress(target.host(), target.port()));
     input = new DataInputStream(socket.getInputStream());
     socket.getOutputStream().write("RLOG".getBytes(US_ASCII));
-    Hello.Builder hello = Hello.newBuilder().setMinVersion(1).setMaxVersion(1);
-    sendFrame(FrameType.HELLO, hello.setKind(kind).setToken(token).build().toByteArray());
+    sendFrame(FrameType.HELLO, hello.setMinVersion(1).setMaxVersion(1).build().toByteArray());
     input.skipNBytes(Integer.BYTES);
     refusal = HelloResponse.parseFrom(readFrame(FrameType.HELLO_RESPONSE)).getFailure();
   }

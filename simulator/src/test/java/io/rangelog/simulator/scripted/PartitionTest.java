@@ -26,7 +26,10 @@ class PartitionTest {
     TestProducer producer = run.startProducer("producer");
     producer.startTraffic(Keys.ALL, SEND_INTERVAL);
     cutRack(run, run.getReplicaIds(Keys.UPPER).getFirst());
-    run.runFor(Duration.ofSeconds(2));
+    run.pollUntil(
+        "two racks",
+        () -> run.getReplicaIds(Keys.UPPER).stream().map(id -> id % 3).distinct().count() == 2);
+    run.runFor(Duration.ofSeconds(1));
     List<Integer> replicaIds = run.getReplicaIds(Keys.UPPER);
     int sharedRackId =
         replicaIds.stream()
@@ -122,7 +125,9 @@ class PartitionTest {
     run.runFor(Duration.ofMillis(200));
 
     // As a replica of the source, it completes the Prepare without a copy.
-    run.await(run.startHandoff(Keys.UPPER, List.of(laggingId, spareIds.get(0), spareIds.get(1))));
+    List<Integer> targetIds = List.of(laggingId, spareIds.get(0), spareIds.get(1));
+    var _ = run.startHandoff(Keys.UPPER, targetIds);
+    run.waitUntil("the seal", () -> run.getReplicaIds(Keys.UPPER).equals(targetIds));
 
     healAndCheckDelay(run, consumers, producer);
   }
