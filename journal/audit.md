@@ -62,4 +62,18 @@ machine of 4 cores. Neither had a violation, and `STALE_SEQUENCE` was gone. Thre
 - Two partitions stalled 7% and 10% of the records for their whole 20 s: a rack cut from the other
   brokers, and one broker cut from five peers. Each came 10 s after an earlier partition had healed, so
   the same late rack spread may be the cause, but the second had cost only 1.69 s in the first run. The
-  logs were not kept, so neither is diagnosed.
+  logs were not kept.
+
+## The stalls, reproduced
+
+A shorter schedule with the same cuts stalled three times at `46ed25f`, and this time the logs were kept.
+The guess above was right for the rack and wrong for the broker, whose stall depends on where the
+coordinator is. [partial-partitions.md](partial-partitions.md) has the causes and the fixes. One run
+each, and neither had a violation:
+
+| Fault | Longest delay at `46ed25f` | At `5d713be` |
+|---|---|---|
+| A rack is cut from the other brokers, 10 s after another returned | 20.2 s, for 28% of the phase's records | 1.26 s |
+| A broker is cut from five peers, twice | 20.1 s and 20.1 s, for 5% and 6% | 1.06 s and 1.15 s |
+| The client is cut from a broker | 10.8 s (earlier run) | 0.91 s |
+| A rack loses power 12 s after another was started | 8.3 s (earlier run) | 1.08 s |

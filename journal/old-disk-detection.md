@@ -36,6 +36,15 @@ answers from a new disk need not be waited for, and counts neither for the major
   it. At first it counted against it: with one of four brokers destroyed and one wiped, a third that
   restarted could never confirm its disk, and the cluster stayed down (seed 7006).
 
+## Which majority
+
+At first only a majority of the registered brokers could confirm a disk. With two of four destroyed before
+either was marked absent, a survivor that restarted never served again, and the root group needed its vote
+to mark them (seeds 60994 and 86508). A majority of the root group's members now suffices too, after the
+same 30 s. That accepts no new risk: had the broker not restarted, the same members would have marked the
+same peers absent at the same time. Accepting exactly half of the brokers would not help when five of nine
+are destroyed, and would let one of two confirm itself.
+
 ## Disk IDs
 
 - The effective disk ID is in the membership state log, next to the storage's disk ID under which it

@@ -54,11 +54,20 @@ fixed separately at the same time, and that equivalent fix was kept.
 timeout for a route lookup sent to the paused broker. A change to the client's control connection,
 made separately, removed most of it: the longest delay of the 27 stalls fell from 2.4 s to 1.3 s.
 
-## Open
+## Found here, fixed later
 
-- A broker that receives nothing but still sends heartbeats delayed records for the whole 4 s cut.
-  A count of received frames in each heartbeat would expose it, but a large request on a slow link
-  would look the same and never complete, so it was not built. With packet loss, TCP should stop the
-  heartbeats too, for lack of acknowledgements. That was not tested here.
-- A broker that is cut off from its peers but not from clients cost 0.5 to 2.3 s. The cause of the
-  slower cases was not established.
+A broker that received nothing but still sent heartbeats delayed records for the whole 4 s cut, and one
+that was cut off from its peers but not from clients cost up to 2.3 s. See
+[partial-partitions.md](partial-partitions.md).
+
+## One slow disk
+
+A single run of `figure-slow-disk.json` gave a p99 ratio of 1.53, against a target of 1.5. The first guess
+was the handoffs away from the slow broker. The per-second windows of three later runs, on a quiet 32-core
+host, do not support it: the p99 rises from about 7 ms to about 9 ms in the fault's first second, before any
+handoff, and stays there after the broker leads nothing, while the median does not rise. With three brokers the
+slow disk cannot be replaced, so each commit waits for the slower of two disks instead of the second of three,
+and every slow fsync of either shows. The simulator, where 1% of fsyncs are slow, has the same pattern.
+
+Nothing was changed for it. The three runs gave 1.46, 1.35 and 1.40. The ratio thus depends on the fsync tail
+of the good disks, and a disk with a longer tail can miss the target.

@@ -104,6 +104,12 @@ the product must not wait. The campaign would thus miss a needless wait of up to
 `#absentBrokerDoesNotDelayRestartOfWholeCluster` script these two cases. The sampler was not narrowed; it
 should count only a witness that has been down for less than the witness timeout.
 
+All three were narrowed later, which no other model has reviewed yet. The sampler excuses a wait only until
+every other broker has been down, or has run unimpaired, for the witness timeout and 5 s; it still does not
+see the absent mark. A process with flipped bits keeps running after a destruction while three other brokers
+are unimpaired. The loss budget again counts brokers that have not joined, since the product
+[now survives that schedule](old-disk-detection.md#which-majority).
+
 Three fixes had only a seed. Each now has a test that failed with the fixes reverted:
 
 | Seed | Test |
