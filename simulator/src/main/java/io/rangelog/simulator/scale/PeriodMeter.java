@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scale;
 
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
@@ -72,6 +73,7 @@ final class PeriodMeter {
             Math.round(control.getSum() / brokerSeconds),
             Math.round(control.getMax() / seconds),
             Math.round(counts.dataBytes / brokerSeconds),
+            countControlLinks() / brokerCount,
             current.electionCount - previous.electionCount,
             current.splitCount - previous.splitCount,
             current.mergeCount - previous.mergeCount,
@@ -89,6 +91,12 @@ final class PeriodMeter {
             Math.round((current.cpuNanos - previous.cpuNanos) / 1e3 / brokerSeconds),
             controlBytesByBody));
     previous = current;
+  }
+
+  private long countControlLinks() {
+    return cluster.getNetwork().listConnections().stream()
+        .filter(connection -> connection.hello().getKind() == ConnectionKind.PEER_CONTROL)
+        .count();
   }
 
   private static Totals readTotals(ScaleCluster cluster, List<Topic> topics) {

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param maxDelayMillis the longest time from send to delivery of the records delivered
  * @param controlBytes the mean of all brokers
  * @param dataBytes sent on replication and transfer connections, at the simulated rate
+ * @param controlLinkCount open control connections that a broker dialled, as the mean
  * @param recoveredRangeCount ranges that a recovery sealed
  * @param maxLeaderCount the most open streams that one broker leads
  * @param maxReplicaCount the most open streams that one broker replicates
@@ -24,6 +25,7 @@ record PeriodReport(
     long controlBytes,
     long maxControlBytes,
     long dataBytes,
+    long controlLinkCount,
     long electionCount,
     long splitCount,
     long mergeCount,
@@ -41,11 +43,12 @@ record PeriodReport(
     long cpuMicros,
     Map<PeerFrame.BodyCase, Long> controlBytesByBody) {
   private static final String ROW_FORMAT =
-      "%-12s %6s %7s %8s %8s %8s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %5s %6s";
+      "%-12s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %5s %6s";
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "elect", "split", "merge",
+          "period", "s", "delayMs", "ctlB/s", "maxCtl", "dataB/s",
+"links", "elect", "split", "merge",
           "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed", "maxRep", "load",
           "cursor", "tasks", "cpuUs");
 
@@ -57,6 +60,7 @@ record PeriodReport(
         controlBytes,
         maxControlBytes,
         dataBytes,
+        controlLinkCount,
         electionCount,
         splitCount,
         mergeCount,
