@@ -23,6 +23,8 @@ final class MemberTable {
    */
   private static final int PROCESS_NONCE_BITS = 24;
 
+  private record Verdict(MemberUpdate update, long dueNanos) {}
+
   private final SwimConfig config;
   private final PauseTolerantClock clock;
   private final SwimHost host;
@@ -39,6 +41,9 @@ final class MemberTable {
 
   /** The records with an urgent change to forward, and whether it includes the payload. */
   private final LinkedHashMap<MemberRecord, Boolean> urgentQueue = new LinkedHashMap<>();
+
+  /** Other members' verdicts on members that are alive here, in order of arrival. */
+  private final LinkedHashMap<MemberRecord, Verdict> deferredVerdicts = new LinkedHashMap<>();
 
   private @Nullable Overlay overlay;
 
@@ -75,10 +80,6 @@ final class MemberTable {
     return unknownRecords;
   }
 
-  boolean isAwaitingRefutation(int brokerId) {
-    return suspectedRecords.contains(records.get(brokerId));
-  }
-
   Overlay getOverlay() {
     if (overlay == null) {
       overlay = Overlay.compute(records, self.brokerId);
@@ -101,6 +102,7 @@ final class MemberTable {
       unknownRecords.remove(record);
       suspectedRecords.remove(record);
       urgentQueue.remove(record);
+      deferredVerdicts.remove(record);
       overlay = null;
     }
   }
@@ -145,7 +147,12 @@ final class MemberTable {
             && record.hasOlderPayloadThan(update.getGeneration(), update.getVersion());
     boolean urgentPayload = newPayload && adoptPayload(record, update);
     boolean newSuspector = false;
-    if (update.getGeneration() == record.generation) {
+    if (update.getDead()
+        && !firstContact
+        && record.getState() == MemberState.ALIVE
+        && update.getGeneration() == record.generation) {
+      deferVerdict(record, update);
+    } else if (update.getGeneration() == record.generation) {
       for (int suspectorId : update.getSuspectorIdsList()) {
         newSuspector |= record.addSuspector(suspectorId, clock.getNanos());
       }
@@ -165,6 +172,19 @@ final class MemberTable {
       host.onMemberChanged(record.toMember(), urgentPayload || stateChanged);
     }
     return urgent;
+  }
+
+  /** Turns the deferred verdicts that were not refuted into suspicions, and returns their IDs. */
+  List<Integer> adoptDueVerdicts() {
+    List<Integer> brokerIds = new ArrayList<>();
+    while (!deferredVerdicts.isEmpty()
+        && deferredVerdicts.firstEntry().getValue().dueNanos <= clock.getNanos()) {
+      MemberUpdate update = deferredVerdicts.pollFirstEntry().getValue().update;
+      if (merge(update, false)) {
+        brokerIds.add(update.getBrokerId());
+      }
+    }
+    return brokerIds;
   }
 
   void expireSuspicions() {
@@ -188,6 +208,16 @@ final class MemberTable {
       sizeBytes += updates.getLast().getSerializedSize();
     }
     return updates;
+  }
+
+  /**
+   * After a partition, each side holds all of the other dead. They refute that within a few probes,
+   * so adopting it at once would only make running members look down to their own side.
+   */
+  private void deferVerdict(MemberRecord record, MemberUpdate update) {
+    MemberUpdate suspicion = update.toBuilder().clearDead().clearVersion().clearPayload().build();
+    deferredVerdicts.putIfAbsent(
+        record, new Verdict(suspicion, clock.getNanos() + 2 * config.minSuspicionNanos()));
   }
 
   /** Returns whether the payload includes an urgent change. */

@@ -94,6 +94,9 @@ public final class SwimNode {
   public void tick() {
     clock.advance();
     detector.tick();
+    // An old suspicion stops spreading at members that already hold it, and might not reach its
+    // subject in time for a refutation.
+    table.adoptDueVerdicts().forEach(id -> detector.sendPing(id, FailureDetector.NO_PROBE));
     table.expireSuspicions();
     forwardUrgentUpdates();
   }
@@ -104,14 +107,7 @@ public final class SwimNode {
     int senderId = message.getSenderId();
     boolean urgent = false;
     for (MemberUpdate update : message.getUpdatesList()) {
-      if (table.merge(update, message.hasAck())) {
-        urgent = true;
-        // A verdict from across a healed partition stops spreading at members that already hold
-        // it, and might not reach its subject in time for a refutation.
-        if (update.getDead() && table.isAwaitingRefutation(update.getBrokerId())) {
-          detector.sendPing(update.getBrokerId(), FailureDetector.NO_PROBE);
-        }
-      }
+      urgent |= table.merge(update, message.hasAck());
     }
     switch (message.getBodyCase()) {
       case PING ->

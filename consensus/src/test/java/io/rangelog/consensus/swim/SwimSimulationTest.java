@@ -107,6 +107,35 @@ class SwimSimulationTest {
   }
 
   @Test
+  void healedPartitionRaisesNoSuspicionAndContactsFewMembers() {
+    SwimCluster cluster = SwimCluster.createConverged(1, 120);
+    cluster.partition(id -> id % 3 == 0);
+    cluster.waitUntilAccurate();
+    cluster.suspectedIds.clear();
+    cluster.brokers.forEach(broker -> broker.contactedIds.clear());
+
+    cluster.heal();
+    cluster.waitUntilAccurate();
+    cluster.scheduler.runForMillis(5000);
+
+    assertThat(cluster.suspectedIds.stream()).isEmpty();
+    assertThat(cluster.brokers).allMatch(broker -> broker.contactedIds.cardinality() < 50);
+  }
+
+  @Test
+  void memberThatMissedASuspicionLearnsOfTheDeath() {
+    SwimCluster cluster = SwimCluster.createConverged(1, 30);
+    cluster.partition(id -> id == 20);
+    cluster.brokers.get(20).resumeNanos = cluster.scheduler.getNanos() + 10_000 * NANOS_PER_MILLI;
+    cluster.brokers.get(5).crash();
+    cluster.scheduler.runForMillis(9_000);
+    cluster.heal();
+
+    assertThat(cluster.waitUntilAccurate()).isLessThan(10_000);
+    assertThat(cluster.brokers.get(20).states[5]).isEqualTo(MemberState.DEAD);
+  }
+
+  @Test
   void removedMemberIsForgottenAndAddedOneIsLearned() {
     SwimCluster cluster = SwimCluster.createConverged(1, 3);
     SwimNode node = cluster.brokers.get(0).node;
