@@ -50,3 +50,21 @@ average above 40. The times run until each consumer had a record. Plaintext took
 The first guess, the client's timeout, gained nothing by itself: the broker's refusals were the cause.
 The default is now 4,096. The JDK 17 client used 77 s of CPU, 15 ms per connection; the broker's
 acceptor thread used 0.8 ms. The broker's resident size was 360 MB in plaintext, and 560 to 750 MB with TLS.
+
+## The cost of TLS
+
+[The figures](../docs/security.md#what-tls-costs) miss the fan-out target. The same alternating series ran the
+commit before security in plaintext: 124, 131 and 125 broker CPU seconds with a p99 of 18, 17 and 13 ms, against
+133, 127 and 122 s and 27, 15 and 13 ms after it. The plaintext path is therefore not measurably slower.
+The virtual CPUs waited 138, 28 and 97 s for the host in the three pairs of plaintext and TLS runs.
+
+Two TLS runs exited with one violation each, at the shortened drain timeout of 6 s. Its kind was not
+printed; `NOT_DRAINED` fits. A local TLS run with 200 services fell 62 s behind, drained within the default timeout, and
+had no violation.
+
+In that local run, `SslHandler.wrap` took 685 of the delivery threads' 3,602 profile samples, about as many as the socket
+writes. Two thirds of it was inside BoringSSL, and 259 samples were AES-GCM itself. Tuning Netty's side
+can thus gain at most 6% of those threads, so it was not tried. The likely reason that overload lasts is that a
+lagging consumer shares no frame with others, and reads from disk after 6 s; that is not confirmed.
+
+Not measured: the JDK's provider on a broker, a JIT warm-up of the TLS path, and kernel TLS.

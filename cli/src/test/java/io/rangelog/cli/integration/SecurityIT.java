@@ -158,6 +158,16 @@ class SecurityIT {
   }
 
   @Test
+  void groupsNeedTheRightsOfTheirTopic() throws IOException {
+    runAs("writer", "consume secret --group=g").requireFailure("PERMISSION_DENIED", "consume");
+    assertThat(runAs("reader", "consume secret --group=g --max-records=1").getOutputLines())
+        .hasSize(1);
+    runAs("writer", "group describe secret g").requireFailure("PERMISSION_DENIED", "consume");
+    runAs("reader", "group delete secret g").requireFailure("PERMISSION_DENIED", "admin right");
+    runAs("admin", "group delete secret g").requireSuccess();
+  }
+
+  @Test
   void dataConnectionsNeedTheRightEvenWithKnownIds() throws IOException {
     TopicState topic = admin.getAdmin().describeTopic("secret", true);
     String leader = getLeaderAddress(topic);
