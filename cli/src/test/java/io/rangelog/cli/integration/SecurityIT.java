@@ -288,7 +288,11 @@ class SecurityIT {
     sockets.get(0).sendPartialFrame(FrameType.SUBSCRIBE, (4 << 20) + 1, new byte[0]);
     sockets.get(0).waitUntilClosed();
     for (TlsFrameSocket socket : sockets.subList(1, 3)) {
-      socket.sendPartialFrame(FrameType.SUBSCRIBE, 3 << 20, new byte[200 << 10]);
+      try {
+        socket.sendPartialFrame(FrameType.SUBSCRIBE, 4 << 20, new byte[3 << 20]);
+      } catch (IOException expected) {
+        // The broker may evict the connection during the write.
+      }
     }
     waitUntilEvicted(sockets.subList(1, 3));
 
