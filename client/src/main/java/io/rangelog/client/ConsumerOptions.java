@@ -1,5 +1,10 @@
 package io.rangelog.client;
 
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Limits;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Settings of one consumer.
  *
@@ -10,12 +15,30 @@ package io.rangelog.client;
  *     third of the network bytes. It is off by default because each consumer pays 0.1 to 0.3
  *     microseconds of CPU per record, and small or incompressible deliveries gain nothing. Turn it
  *     on when the brokers' network is the limit. See journal/compression.md.
+ * @param until stop as with {@code stopAtEnd}, and return only records whose append time is
+ *     earlier. A future time is not waited for. The cursor never passes it, so a consumer from that
+ *     cursor continues exactly.
+ * @param key return only the records of this key, and read only the streams that held it. The
+ *     consumer's cursors cover this key alone.
  */
-public record ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression) {
+public record ConsumerOptions(
+    boolean stopAtEnd,
+    long prefetchBytes,
+    boolean compression,
+    @Nullable Instant until,
+    @Nullable ByteString key) {
   public ConsumerOptions {
+    if (key != null && key.size() > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "key has " + key.size() + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
+    }
     if (prefetchBytes < 1) {
       throw new IllegalArgumentException("prefetchBytes must be positive, but is " + prefetchBytes);
     }
+  }
+
+  public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression) {
+    this(stopAtEnd, prefetchBytes, compression, null, null);
   }
 
   /** Returns options that read forever and prefetch 16 MiB. */
@@ -24,14 +47,32 @@ public record ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean com
   }
 
   public ConsumerOptions withStopAtEnd(boolean newStopAtEnd) {
-    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression);
+    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key);
   }
 
   public ConsumerOptions withPrefetchBytes(long newPrefetchBytes) {
-    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression);
+    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key);
   }
 
   public ConsumerOptions withCompression(boolean newCompression) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key);
+  }
+
+  public ConsumerOptions withUntil(@Nullable Instant newUntil) {
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key);
+  }
+
+  public ConsumerOptions withKey(byte @Nullable [] newKey) {
+    return new ConsumerOptions(
+        stopAtEnd,
+        prefetchBytes,
+        compression,
+        until,
+        newKey == null ? null : ByteString.copyFrom(newKey));
+  }
+
+  /** Returns whether the consumer reaches an end, by {@code stopAtEnd} or {@code until}. */
+  public boolean hasEnd() {
+    return stopAtEnd || until != null;
   }
 }

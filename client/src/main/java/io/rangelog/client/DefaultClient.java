@@ -17,6 +17,7 @@ import io.rangelog.runtime.Network;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.TlsContext;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,11 +115,13 @@ final class DefaultClient implements RangelogClient {
   @Override
   public CompletableFuture<Consumer> createConsumerAsync(
       String topic, StartPosition start, ConsumerOptions options) {
+    Instant until = options.until();
+    if (until != null && start instanceof StartPosition.AtTime at && until.isBefore(at.time())) {
+      throw new IllegalArgumentException(
+          "until is " + until + ", which is before the start time " + at.time());
+    }
     return submitResolution(
-        topic,
-        start,
-        options.stopAtEnd(),
-        (resolved, future) -> startConsumer(resolved, options, future));
+        topic, start, options, (resolved, future) -> startConsumer(resolved, options, future));
   }
 
   @Override
@@ -126,7 +129,7 @@ final class DefaultClient implements RangelogClient {
     return submitResolution(
         topic,
         start,
-        /* stopAtEnd= */ false,
+        ConsumerOptions.createDefault(),
         (resolved, future) -> future.complete(resolved.toCursor()));
   }
 
@@ -171,7 +174,7 @@ final class DefaultClient implements RangelogClient {
   private <T> CompletableFuture<T> submitResolution(
       String topic,
       StartPosition start,
-      boolean stopAtEnd,
+      ConsumerOptions options,
       BiConsumer<ResolvedStart, CompletableFuture<T>> onResolved) {
     Objects.requireNonNull(topic, "topic");
     Objects.requireNonNull(start, "start");
@@ -182,7 +185,7 @@ final class DefaultClient implements RangelogClient {
                     sender.getBarrierRequester(),
                     topic,
                     start,
-                    stopAtEnd,
+                    options,
                     resolved -> onResolved.accept(resolved, future),
                     future::completeExceptionally)
                 .resolveStart());

@@ -28,6 +28,10 @@ public record GroupOptions(
     Objects.requireNonNull(start, "start");
     Objects.requireNonNull(workerName, "workerName");
     Objects.requireNonNull(consumerOptions, "consumerOptions");
+    if (consumerOptions.key() != null || consumerOptions.until() != null) {
+      throw new IllegalArgumentException(
+          "a group reads all keys and has no end time, so key and until must be absent");
+    }
     if (sessionTimeout.compareTo(GroupLimits.MIN_SESSION_TIMEOUT) < 0
         || sessionTimeout.compareTo(GroupLimits.MAX_SESSION_TIMEOUT) > 0) {
       throw new IllegalArgumentException(

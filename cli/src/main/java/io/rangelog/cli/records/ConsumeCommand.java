@@ -3,6 +3,7 @@ package io.rangelog.cli.records;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
@@ -56,6 +57,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Stop after everything that was acknowledged before the start.")
   private boolean untilEnd;
 
+  @Mixin private SelectionOptions selection = new SelectionOptions();
+
   @Option(names = "--append-time", description = "Add the field appendTime.")
   private boolean includeAppendTime;
 
@@ -88,7 +91,9 @@ public final class ConsumeCommand implements Callable<Integer> {
       start = StartPosition.after(CursorFiles.readCursor(cursorFile));
     }
     ConsumerOptions options =
-        ConsumerOptions.createDefault().withStopAtEnd(untilEnd).withCompression(compression);
+        selection.applySelection(
+            ConsumerOptions.createDefault().withStopAtEnd(untilEnd).withCompression(compression),
+            streams);
     try (RangelogClient client =
         RangelogClient.connect(clientOptions.createConfigBuilder().setRack(rack).build())) {
       ConsumeLoop loop =
@@ -103,8 +108,9 @@ public final class ConsumeCommand implements Callable<Integer> {
   private RecordSource openSource(
       RangelogClient client, StartPosition start, ConsumerOptions options) {
     if (group == null) {
-      return new CursorFileSource(
-          client.createConsumer(topic, start, options), streams, cursorFile);
+      Consumer consumer = client.createConsumer(topic, start, options);
+      SelectionOptions.requireWholeCursor(start, consumer);
+      return new CursorFileSource(consumer, streams, cursorFile);
     }
     GroupOptions groupOptions =
         GroupOptions.createDefault()

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
@@ -12,9 +13,11 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class BatchReader {
   private final PrefetchQueue queue;
   private final @Nullable IntervalMap<Long> endLine;
+
+  /** Null to return all keys. The cursor selects a hash, which other keys may share. */
+  private final byte @Nullable [] key;
+
   private ArrayDeque<Item> takenItems = new ArrayDeque<>();
 
   /** The records already read from the first taken item. */
@@ -33,7 +40,12 @@ final class BatchReader {
   private CursorHistory cursor;
   private @Nullable RangelogException failure;
 
-  BatchReader(PrefetchQueue queue, TopicCursor start, @Nullable IntervalMap<Long> endLine) {
+  BatchReader(
+      PrefetchQueue queue,
+      TopicCursor start,
+      @Nullable IntervalMap<Long> endLine,
+      @Nullable ByteString key) {
+    this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
     this.endLine = endLine;
     this.cursor = new CursorHistory(start, endLine);
@@ -112,7 +124,7 @@ final class BatchReader {
             "expected " + delivery.getRecordCount() + " records, found " + readRecordCount);
       }
       readRecordCount++;
-      if (!item.crossesEnd() || !isAboveEnd(delivery)) {
+      if ((!item.crossesEnd() || !isAboveEnd(delivery)) && matchesKey(delivery.getRecord())) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
       }
     }
@@ -127,6 +139,13 @@ final class BatchReader {
     readRecordCount = 0;
     cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getThroughPosition());
     return true;
+  }
+
+  private boolean matchesKey(RecordView record) {
+    int offset = record.getKeyOffset();
+    return key == null
+        || Arrays.equals(
+            key, 0, key.length, record.getArray(), offset, offset + record.getKeyLength());
   }
 
   private boolean isAboveEnd(Delivery delivery) {

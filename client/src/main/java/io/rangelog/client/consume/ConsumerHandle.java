@@ -31,7 +31,7 @@ public final class ConsumerHandle implements Consumer {
     long halfBytes = Math.max(1, options.prefetchBytes() / 2);
     this.loop = context.loop();
     this.queue = new PrefetchQueue(loop, halfBytes);
-    this.reader = new BatchReader(queue, start.cursor(), start.endLine());
+    this.reader = new BatchReader(queue, start.cursor(), start.endLine(), options.key());
     this.fetcher = new Fetcher(context, control, start, queue, halfBytes, options.compression());
     this.onClose = onClose;
   }

@@ -1,11 +1,14 @@
 package io.rangelog.client.consume;
 
+import com.google.protobuf.ByteString;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.BarrierRequester;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves one {@link StartPosition} to a cursor and, if requested, an end line. */
 public final class StartResolver {
@@ -25,7 +29,8 @@ public final class StartResolver {
   private final BarrierRequester barriers;
   private final String topicName;
   private final StartPosition start;
-  private final boolean stopAtEnd;
+  private final ConsumerOptions options;
+  private final HashInterval keyInterval;
   private final Consumer<ResolvedStart> onResolved;
   private final Consumer<RangelogException> onFailure;
 
@@ -34,14 +39,15 @@ public final class StartResolver {
       BarrierRequester barriers,
       String topicName,
       StartPosition start,
-      boolean stopAtEnd,
+      ConsumerOptions options,
       Consumer<ResolvedStart> onResolved,
       Consumer<RangelogException> onFailure) {
     this.control = control;
     this.barriers = barriers;
     this.topicName = topicName;
     this.start = start;
-    this.stopAtEnd = stopAtEnd;
+    this.options = options;
+    this.keyInterval = getKeyInterval(options.key());
     this.onResolved = onResolved;
     this.onFailure = onFailure;
   }
@@ -59,16 +65,18 @@ public final class StartResolver {
     if (start instanceof StartPosition.AfterCursor after) {
       checkCursor(routes, CursorCodec.decode(after.cursor().toBytes()));
     } else if (start instanceof StartPosition.AtTime at) {
-      long timeNanos = TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, at.time()));
-      resolveEnd(routes, createCursor(routes, createFlatLine(Math.max(1, timeNanos) - 1)));
+      resolveEnd(routes, createCursor(routes, createFlatLine(getPositionBefore(at.time()))));
     } else if (start instanceof StartPosition.Latest) {
       barriers.resolveEndLine(
           routes,
-          IntervalSet.ALL,
+          IntervalSet.of(keyInterval),
           line ->
               onResolved.accept(
                   new ResolvedStart(
-                      topicName, createCursor(routes, line), stopAtEnd ? line : null, false)),
+                      topicName,
+                      createCursor(routes, line),
+                      options.hasEnd() ? line : null,
+                      false)),
           onFailure);
     } else {
       control.sendRequest(
@@ -80,7 +88,7 @@ public final class StartResolver {
 
   private void checkCursor(Routes routes, TopicCursor cursor) {
     if (cursor.topicId() == routes.getTopicId()) {
-      resolveEnd(routes, cursor);
+      restrictCursor(routes, cursor);
     } else if (cursor.topicNameHash() == TopicCursor.hashTopicName(topicName)) {
       String detail =
           String.format(
@@ -95,9 +103,24 @@ public final class StartResolver {
     }
   }
 
+  private void restrictCursor(Routes routes, TopicCursor cursor) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    cursor
+        .positions()
+        .getEntries(keyInterval)
+        .forEach(entry -> line.put(entry.interval(), entry.value()));
+    if (line.isEmpty() && options.key() != null) {
+      onFailure.accept(
+          new RangelogException(
+              ErrorCode.INVALID_ARGUMENT, "the key is outside the cursor's key slice"));
+    } else {
+      resolveEnd(routes, cursor.withPositions(line));
+    }
+  }
+
   private void resolveEnd(Routes routes, TopicCursor cursor) {
     boolean earliest = start instanceof StartPosition.Earliest;
-    if (!stopAtEnd) {
+    if (!options.hasEnd()) {
       onResolved.accept(new ResolvedStart(topicName, cursor, null, earliest));
       return;
     }
@@ -105,7 +128,13 @@ public final class StartResolver {
         routes,
         cursor.getIntervals(),
         line -> {
-          IntervalMap<Long> endLine = cursor.merge(cursor.withPositions(line)).positions();
+          Instant until = options.until();
+          long maxPosition = until == null ? Long.MAX_VALUE : getPositionBefore(until);
+          IntervalMap<Long> cappedLine = new IntervalMap<>();
+          line.getEntries()
+              .forEach(
+                  entry -> cappedLine.put(entry.interval(), Math.min(entry.value(), maxPosition)));
+          IntervalMap<Long> endLine = cursor.merge(cursor.withPositions(cappedLine)).positions();
           onResolved.accept(new ResolvedStart(topicName, cursor, endLine, earliest));
         },
         onFailure);
@@ -115,9 +144,21 @@ public final class StartResolver {
     return new TopicCursor(routes.getTopicId(), TopicCursor.hashTopicName(topicName), line);
   }
 
-  private static IntervalMap<Long> createFlatLine(long position) {
+  private static HashInterval getKeyInterval(@Nullable ByteString key) {
+    if (key == null) {
+      return HashInterval.ALL;
+    }
+    long hash = Hashes.hashKey(key.toByteArray());
+    return new HashInterval(hash, hash);
+  }
+
+  private static long getPositionBefore(Instant time) {
+    return Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))) - 1;
+  }
+
+  private IntervalMap<Long> createFlatLine(long position) {
     IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, position);
+    line.put(keyInterval, position);
     return line;
   }
 

@@ -57,7 +57,7 @@ public record GroupContext(
       java.util.function.Consumer<ResolvedStart> onResolved,
       java.util.function.Consumer<RangelogException> onFailure) {
     new StartResolver(
-            control, barriers, topic, start, /* stopAtEnd= */ false, onResolved, onFailure)
+            control, barriers, topic, start, ConsumerOptions.createDefault(), onResolved, onFailure)
         .resolveStart();
   }
 }

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
@@ -13,6 +14,7 @@ import io.rangelog.gateway.api.ConsumerPool.Lease;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.json.Selections;
 import io.rangelog.gateway.json.StartPositions;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Consumption from a cursor that the caller keeps, by long poll and by server-sent events. */
 final class ConsumeEndpoints {
   /** Identifies the consumers that can answer a long poll. */
-  private record Continuation(String topic, Cursor cursor, boolean untilEnd) {}
+  private record Continuation(String topic, Cursor cursor, ConsumerOptions options) {}
 
   private final ConsumerPool consumers;
 
@@ -31,7 +33,17 @@ final class ConsumeEndpoints {
   }
 
   List<Route> createRoutes(ClientPool clients) {
-    String[] parameters = {"from", "cursor", "untilEnd", "timeout", "maxRecords", "appendTime"};
+    String[] parameters = {
+      "from",
+      "cursor",
+      "until",
+      "untilEnd",
+      "key",
+      "keyBase64",
+      "timeout",
+      "maxRecords",
+      "appendTime"
+    };
     return List.of(
         Route.create(
             HttpMethod.GET,
@@ -47,22 +59,19 @@ final class ConsumeEndpoints {
 
   private Response pollRecords(Request request, Session session) {
     String topic = request.getPathParameter("topic");
-    boolean untilEnd = request.getBoolean("untilEnd");
+    ConsumerOptions options = readOptions(request);
     PollSettings settings = PollSettings.readRequest(request, Duration.ZERO);
     StartPosition start = readStart(request, request.findParameter("cursor"));
     Lease idleLease =
         start instanceof StartPosition.AfterCursor(Cursor cursor)
-            ? consumers.takeIdleLease(session, new Continuation(topic, cursor, untilEnd))
+            ? consumers.takeIdleLease(session, new Continuation(topic, cursor, options))
             : null;
     Lease lease =
-        idleLease != null
-            ? idleLease
-            : consumers.openLease(
-                session, topic, start, ConsumerPool.OPTIONS.withStopAtEnd(untilEnd));
+        idleLease != null ? idleLease : consumers.openLease(session, topic, start, options);
     ByteBuf body = Unpooled.buffer();
     body.writeCharSequence("{\"records\":", US_ASCII);
     try {
-      BatchWriter.writeBatch(lease.consumer(), settings, untilEnd, request, body);
+      BatchWriter.writeBatch(lease.consumer(), settings, options.hasEnd(), request, body);
     } catch (RuntimeException e) {
       consumers.closeLease(lease);
       throw e;
@@ -72,7 +81,7 @@ final class ConsumeEndpoints {
     if (isAtEnd) {
       consumers.closeLease(lease);
     } else {
-      consumers.releaseLease(lease, new Continuation(topic, cursor, untilEnd));
+      consumers.releaseLease(lease, new Continuation(topic, cursor, options));
     }
     // The end of a reused consumer predates this request, so only a new one can report the end.
     body.writeCharSequence(
@@ -93,14 +102,31 @@ final class ConsumeEndpoints {
             : lastEventId;
     return Response.createStream(
         "text/event-stream",
-        new EventStream(consumers, session, request, readStart(request, cursorText)));
+        new EventStream(
+            consumers, session, request, readStart(request, cursorText), readOptions(request)));
+  }
+
+  private static ConsumerOptions readOptions(Request request) {
+    return ConsumerPool.OPTIONS
+        .withStopAtEnd(request.getBoolean("untilEnd"))
+        .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
+        .withKey(
+            Selections.parseKey(
+                "parameter key",
+                request.findParameter("key"),
+                "parameter keyBase64",
+                findWithPlusSigns(request, "keyBase64")));
+  }
+
+  /** A '+' of a zone offset or of Base64 that was not percent-encoded arrives as a space. */
+  private static @Nullable String findWithPlusSigns(Request request, String name) {
+    String text = request.findParameter(name);
+    return text == null ? null : text.replace(' ', '+');
   }
 
   private static StartPosition readStart(Request request, @Nullable String cursorText) {
-    String from = Objects.requireNonNullElse(request.findParameter("from"), "earliest");
-    // A zone offset's '+' that was not percent-encoded arrives as a space.
-    StartPosition start =
-        StartPositions.parseStartPosition("parameter from", from.replace(' ', '+'));
+    String from = Objects.requireNonNullElse(findWithPlusSigns(request, "from"), "earliest");
+    StartPosition start = StartPositions.parseStartPosition("parameter from", from);
     return cursorText == null ? start : StartPosition.after(Cursor.parse(cursorText));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
@@ -26,18 +27,23 @@ final class EventStream implements Response.ChunkSource {
   private final Session session;
   private final Request request;
   private final PollSettings settings;
-  private final boolean untilEnd;
+  private final ConsumerOptions options;
   private Cursor cursor;
   private boolean isStarted;
   private boolean isEnded;
 
   /** Opens the consumer, so that a wrong topic or cursor fails before the response starts. */
-  EventStream(ConsumerPool consumers, Session session, Request request, StartPosition start) {
+  EventStream(
+      ConsumerPool consumers,
+      Session session,
+      Request request,
+      StartPosition start,
+      ConsumerOptions options) {
     this.consumers = consumers;
     this.session = session;
     this.request = request;
     this.settings = PollSettings.readRequest(request, MIN_HEARTBEAT_INTERVAL);
-    this.untilEnd = request.getBoolean("untilEnd");
+    this.options = options;
     Lease lease = openLease(start);
     this.cursor = lease.consumer().getCursor();
     consumers.releaseLease(lease, this);
@@ -101,11 +107,7 @@ final class EventStream implements Response.ChunkSource {
   }
 
   private Lease openLease(StartPosition start) {
-    return consumers.openLease(
-        session,
-        request.getPathParameter("topic"),
-        start,
-        ConsumerPool.OPTIONS.withStopAtEnd(untilEnd));
+    return consumers.openLease(session, request.getPathParameter("topic"), start, options);
   }
 
   private String formatEventEnd() {

@@ -1,0 +1,50 @@
+package io.rangelog.client.consume;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.simulated.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchReaderTest {
+  /** The delivery stands for one of keys that share a hash. */
+  @Test
+  void returnsOnlyTheExactKeyAndAdvancesPastTheOthers() {
+    List<String> keys = List.of("parcel-1", "parcel-10", "parcel-", "parcel-1", "parcel-2");
+    WireWriter writer = new WireWriter();
+    IntervalSet.ALL.write(writer);
+    writer
+        .writeLong(keys.size())
+        .writeInt(keys.size())
+        .writeVarint(keys.size() - 1)
+        .writeVarint(keys.size());
+    keys.forEach(key -> RecordView.write(writer, key.getBytes(UTF_8), new byte[0], new byte[0]));
+    PrefetchQueue queue =
+        new PrefetchQueue(new Scheduler(1).createProcess("client").createLoop("io"), 1000);
+    queue.addRecords(new Delivery(writer.toByteArray()), writer.getSize(), /* crossesEnd= */ false);
+
+    RecordBatch batch =
+        new BatchReader(queue, createCursor(0), null, ByteString.copyFromUtf8("parcel-1"))
+            .readBatch(10);
+
+    assertThat(batch).map(ConsumerRecord::getAppendTimeNanos).containsExactly(1L, 4L);
+    assertThat(batch.getCursor()).isEqualTo(CursorHistory.toCursor(createCursor(keys.size())));
+  }
+
+  private static TopicCursor createCursor(long position) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, position);
+    return new TopicCursor(1, 1, line);
+  }
+}
