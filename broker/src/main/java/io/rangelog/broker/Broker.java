@@ -135,6 +135,10 @@ public final class Broker {
     return clusterNode.getMemberStatus();
   }
 
+  public BrokerProbe createProbe() {
+    return new BrokerProbe(config.cluster().brokerId(), runtime, clusterNode, () -> dataNode);
+  }
+
   private Broker listenAndJoin() {
     network.listen(
         config.cluster().listenAddress(),

@@ -12,6 +12,7 @@ import io.rangelog.broker.leader.LeaderServices;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.leader.StreamLeader;
 import io.rangelog.broker.produce.ProduceService;
+import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.producerstate.ProducerStates;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
@@ -31,6 +32,7 @@ final class DataNode {
   private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
 
   private final DataContext context;
+  private final DeliveryService delivery;
   private final TransferClient transferClient;
   private final ProducerStates producerStates;
   private final ReplicaStore replicas;
@@ -40,6 +42,7 @@ final class DataNode {
 
   DataNode(DataContext context, DeliveryService delivery) {
     this.context = context;
+    this.delivery = delivery;
     ReportSender reportSender = new ReportSender(context);
     LeaderTotals totals = new LeaderTotals();
     transferClient = new TransferClient(context);
@@ -74,6 +77,22 @@ final class DataNode {
   /** Any thread may call this. */
   BrokerLoad getLoad() {
     return loadSampler.getLoad();
+  }
+
+  DataStatistics getStatistics() {
+    LeaderTotals totals = leaderServices.totals();
+    return new DataStatistics(
+        totals.getAppendedRecordCount(),
+        replicas.getAppendedBytes(),
+        delivery.getDeliveredBytes(),
+        totals.getUncommittedBytes(),
+        context.storage().getUnsyncedBytes(),
+        totals.getLeaderCount(),
+        replicas.countActiveReplicas(),
+        replicas.getReplicaCount(),
+        producerStates.getBudget().getProducerCount(),
+        producerStates.getBudget().getAdmission() == ProducerAdmission.ALL,
+        getLoad().writeDelayNanos());
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */

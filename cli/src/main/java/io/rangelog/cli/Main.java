@@ -44,7 +44,7 @@ public final class Main {
         .addSubcommand(new ProduceCommand(streams))
         .addSubcommand(new ConsumeCommand(streams))
         .addSubcommand(new CursorCommand(streams))
-        .addSubcommand(new BrokerCommand())
+        .addSubcommand(new BrokerCommand(streams))
         .addSubcommand(new TokenCommand(streams))
         .addSubcommand(new BenchCommand(streams))
         .registerConverter(Duration.class, Durations::parseDuration)

@@ -4,6 +4,7 @@ import static io.rangelog.client.Futures.awaitResult;
 
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -22,6 +23,46 @@ public interface Admin {
   }
 
   CompletableFuture<ClusterStatus> getClusterStatusAsync();
+
+  /** Returns the unavailable and under-replicated keys, history and metadata of the cluster. */
+  default Health getHealth() {
+    return getHealthWithout(List.of());
+  }
+
+  /**
+   * Returns what stopping {@code brokerIds} now would leave unavailable or under-replicated, and
+   * their roles. They are safe to stop if no finding is of an unavailable kind.
+   */
+  default Health getHealthWithout(List<Integer> brokerIds) {
+    return awaitResult(getHealthWithoutAsync(brokerIds));
+  }
+
+  CompletableFuture<Health> getHealthWithoutAsync(List<Integer> brokerIds);
+
+  /**
+   * Moves a broker's leaderships away, and its follower roles where another broker can take them.
+   * It stays drained, also across restarts, until {@link #activateBroker}. The wait has no timeout
+   * while the cluster answers; cancelling the future ends only the wait.
+   *
+   * @param onProgress receives each report of the remaining roles, on an I/O thread
+   */
+  CompletableFuture<Void> drainBrokerAsync(
+      int brokerId, java.util.function.Consumer<Health> onProgress);
+
+  /**
+   * Like {@link #drainBrokerAsync}, but completes only when no stream, producer state or Raft group
+   * depends on the broker, which may be dead. Fails with {@link ErrorCode#INSUFFICIENT_REDUNDANCY},
+   * without effect, if its copies cannot be replaced. Calling it again resumes the wait.
+   */
+  CompletableFuture<Void> decommissionBrokerAsync(
+      int brokerId, java.util.function.Consumer<Health> onProgress);
+
+  /** Undoes a drain or decommission. */
+  default void activateBroker(int brokerId) {
+    awaitResult(activateBrokerAsync(brokerId));
+  }
+
+  CompletableFuture<Void> activateBrokerAsync(int brokerId);
 
   /** Returns the sorted topic names of all shards. */
   default List<String> listTopics() {

@@ -32,6 +32,8 @@ public enum ErrorCode {
   TIMEOUT,
   /** A broker refused the request's arguments. */
   INVALID_ARGUMENT,
+  /** A drain or decommission is refused, because it would lose redundancy. */
+  INSUFFICIENT_REDUNDANCY,
   /** The broker and the client have no protocol version in common. */
   UNSUPPORTED_VERSION,
   /** The token is missing, unknown or revoked. */

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerMode;
 
 /**
  * What this broker currently believes about a registered broker. All of it is a hint.
@@ -15,7 +16,8 @@ public record BrokerInfo(
     long incarnation,
     boolean alive,
     long downNanos,
-    BrokerLoad load) {
+    BrokerLoad load,
+    BrokerMode mode) {
   public int getBrokerId() {
     return endpoint.getBrokerId();
   }

@@ -14,6 +14,7 @@ import io.rangelog.broker.cluster.routing.RequestRouter;
 import io.rangelog.broker.cluster.witness.SyncCounterTable;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.runtime.CoalescedTask;
@@ -103,7 +104,11 @@ final class ConfirmedMember implements ControlPlane {
 
   MemberStatus getStatus() {
     return new MemberStatus(
-        local.getDiskId(), local.getSender().getServing(), groups.getStatuses());
+        local.getDiskId(),
+        local.getSender().getServing(),
+        groups.getStatuses(),
+        getView().getMode(local.getBrokerId()),
+        draining);
   }
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
@@ -180,8 +185,10 @@ final class ConfirmedMember implements ControlPlane {
     if (draining || load.draining() || local.getUptimeNanos() < diskHealthyNanos) {
       continueHandover();
     } else if (local.isIntervalDue(RECONCILE_INTERVAL_NANOS)) {
-      boolean isHandingOver =
-          environment.directory().hasSlowDisk(local.getBrokerId()) && groups.handOverLeaderships();
+      boolean shouldNotLead =
+          environment.directory().hasSlowDisk(local.getBrokerId())
+              || getView().getMode(local.getBrokerId()) != BrokerMode.ACTIVE;
+      boolean isHandingOver = shouldNotLead && groups.handOverLeaderships();
       if (!isHandingOver) {
         groups.reconcile();
       }

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.SortedMap;
 
 /**
@@ -8,6 +9,11 @@ import java.util.SortedMap;
  *
  * @param serving whether its disk is confirmed, registered and not hung
  * @param raftStatusesByGroup for each group of which this broker is or was a member
+ * @param stopping whether it is moving its leaderships away before its process ends
  */
 public record MemberStatus(
-    long diskId, boolean serving, SortedMap<Integer, RaftStatus> raftStatusesByGroup) {}
+    long diskId,
+    boolean serving,
+    SortedMap<Integer, RaftStatus> raftStatusesByGroup,
+    BrokerMode mode,
+    boolean stopping) {}

@@ -53,7 +53,13 @@ final class AdminRequests {
       case FORCE_OPERATIONS -> forceOperations(request, responder);
       case DESCRIBE_TOPIC -> responder.accept(describeTopic(request));
       case LIST_SEALS -> responder.accept(readTopic(request, topic -> listSeals(topic, request)));
-      case GET_ROUTES, LOCATE, GET_CLUSTER_STATUS, GROUP_REQUEST, BODY_NOT_SET ->
+      case GET_ROUTES,
+          LOCATE,
+          GET_CLUSTER_STATUS,
+          GET_HEALTH,
+          SET_BROKER_MODE,
+          GROUP_REQUEST,
+          BODY_NOT_SET ->
           throw new IllegalStateException(request.getBodyCase() + " is not administrative");
     }
   }

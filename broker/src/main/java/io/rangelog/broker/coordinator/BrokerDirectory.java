@@ -9,6 +9,7 @@ import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.policy.BrokerState;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
@@ -117,7 +118,8 @@ final class BrokerDirectory {
                 entry.gossip.endpoint().getRack(),
                 entry.gossip.alive() && entry.incarnation != 0 && !(suspected && entry.silent),
                 suspected,
-                entry.gossip.load()));
+                entry.gossip.load(),
+                entry.gossip.mode()));
       }
       view = new ClusterView(states, config.placement());
     }
@@ -139,7 +141,7 @@ final class BrokerDirectory {
   /** Returns the broker that went down last, which is the most likely to return with its disk. */
   Optional<Integer> findLastFailedBrokerId() {
     return entries.values().stream()
-        .filter(entry -> !entry.gossip.alive())
+        .filter(entry -> !entry.gossip.alive() && !BrokerModes.isLeaving(entry.gossip.mode()))
         .max(Comparator.comparingLong(entry -> entry.deadSinceNanos))
         .map(entry -> entry.gossip.getBrokerId());
   }

@@ -126,7 +126,8 @@ final class ClosureDriver {
     return incompleteIdsByBroker.computeIfAbsent(brokerId, id -> new LinkedHashSet<>());
   }
 
-  private List<ReplicaId> getIncompleteReplicas(ClosedStream stream) {
+  /** Also considers the reports whose marks are not committed yet. */
+  List<ReplicaId> getIncompleteReplicas(ClosedStream stream) {
     return stream.replicas().stream()
         .filter(
             replica ->

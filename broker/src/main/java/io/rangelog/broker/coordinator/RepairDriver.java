@@ -17,12 +17,14 @@ import java.util.TreeSet;
 /**
  * Restores the replication factor and the rack spread of closed streams, a few at a time and the
  * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
- * since it may return with the only copy.
+ * since it may return with the only copy. So does the replica of a broker that is being
+ * decommissioned.
  */
 final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
 
-  private record BrokerCondition(ReplicaId replica, boolean alive, boolean usable, boolean lost) {}
+  private record BrokerCondition(
+      ReplicaId replica, boolean alive, boolean usable, boolean replaced) {}
 
   /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
   private static final int MAX_STREAMS_PER_TASK = 2048;
@@ -91,7 +93,7 @@ final class RepairDriver {
                     brokers.getReplicaId(id),
                     cluster.isAlive(id),
                     cluster.isUsable(id),
-                    brokers.isLost(id)))
+                    needsReplacement(id)))
         .toList();
   }
 
@@ -100,7 +102,7 @@ final class RepairDriver {
         stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
     for (ReplicaId replica : stream.replicas()) {
       isDegraded |=
-          services.brokers().isLost(replica.brokerId())
+          needsReplacement(replica.brokerId())
               || !services.brokers().getCurrentReplica(replica).equals(replica);
     }
     if (isDegraded) {
@@ -157,17 +159,19 @@ final class RepairDriver {
     BrokerDirectory brokers = services.brokers();
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
-    if (survivors.size() >= expectedCount) {
-      return planRackSpread(stream, survivors, expectedCount);
+    List<ReplicaId> stayingSurvivors =
+        survivors.stream().filter(replica -> !needsReplacement(replica.brokerId())).toList();
+    if (stayingSurvivors.size() >= expectedCount) {
+      return planRackSpread(stream, stayingSurvivors, expectedCount);
     }
     List<ReplicaId> replicas =
         new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
     List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
-    List<Integer> retainedIds = listedIds.stream().filter(id -> !brokers.isLost(id)).toList();
+    List<Integer> retainedIds = listedIds.stream().filter(id -> !needsReplacement(id)).toList();
     if (!survivors.isEmpty() && retainedIds.size() < expectedCount) {
       brokers
           .createSelector()
-          .selectUsableBroker(retainedIds, List.of(), listedIds)
+          .selectUsableBroker(retainedIds.isEmpty() ? listedIds : retainedIds, List.of(), listedIds)
           .ifPresent(
               brokerId -> {
                 // Marks lag, so an unmarked replica may be one of the majority that holds the end.
@@ -222,6 +226,10 @@ final class RepairDriver {
     return Math.max(
         services.brokers().getView().getReplicationFactor(),
         Math.min(ClusterView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+  }
+
+  private boolean needsReplacement(int brokerId) {
+    return services.brokers().isLost(brokerId) || services.brokers().getView().isLeaving(brokerId);
   }
 
   private List<ReplicaId> getSurvivors(ClosedStream stream) {

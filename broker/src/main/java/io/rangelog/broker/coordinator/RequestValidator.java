@@ -42,7 +42,7 @@ final class RequestValidator {
       case LOCATE -> findLocateError(request.getLocate());
       case FORCE_OPERATIONS -> findForceError(request);
       case LIST_TOPICS, DELETE_TOPIC, DESCRIBE_TOPIC, GET_ROUTES, LIST_SEALS -> Optional.empty();
-      case GET_CLUSTER_STATUS, GROUP_REQUEST, BODY_NOT_SET ->
+      case GET_CLUSTER_STATUS, GET_HEALTH, SET_BROKER_MODE, GROUP_REQUEST, BODY_NOT_SET ->
           Optional.of("a coordinator does not answer request body " + request.getBodyCase());
     };
   }
@@ -66,9 +66,12 @@ final class RequestValidator {
               .formatted(operations.getCount(), topic.getName(), rangeCount, maxRangeCount));
     }
     return operations.getTargetBrokerIdsList().stream()
-        .filter(id -> !cluster.getBrokerIds().contains(id))
+        .filter(id -> !cluster.getBrokerIds().contains(id) || cluster.isLeaving(id))
         .findFirst()
-        .map("target broker %d is not registered"::formatted);
+        .map(
+            id ->
+                "target broker %d is %s"
+                    .formatted(id, cluster.isLeaving(id) ? cluster.getMode(id) : "not registered"));
   }
 
   private static long getRangeCountChange(ForceOperations operations, int count) {

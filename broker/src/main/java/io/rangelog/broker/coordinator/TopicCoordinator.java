@@ -38,6 +38,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final Autoscaler autoscaler;
   private final RouteRequests routeRequests;
   private final AdminRequests adminRequests;
+  private final HealthRequests healthRequests;
 
   TopicCoordinator(
       ShardContext<Effects> context,
@@ -69,6 +70,7 @@ final class TopicCoordinator implements ShardCoordinator {
     autoscaler = new Autoscaler(services, planner);
     routeRequests = new RouteRequests(services);
     adminRequests = new AdminRequests(services, planner);
+    healthRequests = new HealthRequests(services, assignments, detector, closures);
   }
 
   void start() {
@@ -80,6 +82,10 @@ final class TopicCoordinator implements ShardCoordinator {
 
   @Override
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    if (request.hasGetHealth()) {
+      healthRequests.onRequest(request.getGetHealth(), responder);
+      return;
+    }
     Optional<String> error =
         RequestValidator.findError(request, services.config().scaling().maxRangeCount());
     if (error.isPresent()) {

@@ -1,6 +1,7 @@
 package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.protocol.proto.BrokerMode;
 
 /**
  * A registered broker as the policies see it.
@@ -8,4 +9,9 @@ import io.rangelog.broker.cluster.BrokerLoad;
  * @param suspected whether it failed as a leader a short time ago
  */
 public record BrokerState(
-    int brokerId, String rack, boolean alive, boolean suspected, BrokerLoad load) {}
+    int brokerId, String rack, boolean alive, boolean suspected, BrokerLoad load, BrokerMode mode) {
+  /** Creates the state of an active broker. */
+  public BrokerState(int brokerId, String rack, boolean alive, boolean suspected, BrokerLoad load) {
+    this(brokerId, rack, alive, suspected, load, BrokerMode.ACTIVE);
+  }
+}

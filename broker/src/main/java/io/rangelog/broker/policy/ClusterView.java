@@ -1,6 +1,8 @@
 package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -62,8 +64,18 @@ public final class ClusterView {
     return getBroker(brokerId).suspected();
   }
 
+  public BrokerMode getMode(int brokerId) {
+    return getBroker(brokerId).mode();
+  }
+
+  /** Returns whether the broker is about to stop, or an operator has taken it out of service. */
   public boolean isDraining(int brokerId) {
-    return getLoad(brokerId).draining();
+    return getLoad(brokerId).draining() || getMode(brokerId) != BrokerMode.ACTIVE;
+  }
+
+  /** Returns whether the broker is being decommissioned, or has been. */
+  public boolean isLeaving(int brokerId) {
+    return BrokerModes.isLeaving(getMode(brokerId));
   }
 
   public boolean isSlow(int brokerId) {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.policy;
 
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -129,7 +130,9 @@ public final class ReplicaSelector {
     return cluster.getBrokerIds().stream()
         .filter(id -> !selectedIds.contains(id))
         .min(
-            Comparator.<Integer, Boolean>comparing(id -> !cluster.isAlive(id))
+            Comparator.<Integer, Boolean>comparing(
+                    id -> cluster.getMode(id) == BrokerMode.DECOMMISSIONED)
+                .thenComparing(id -> !cluster.isAlive(id))
                 // A broker that has drained and stopped is likelier to return than one that failed.
                 .thenComparing(id -> cluster.isAlive(id) && cluster.isDraining(id))
                 .thenComparing(id -> !preferredIds.contains(id))

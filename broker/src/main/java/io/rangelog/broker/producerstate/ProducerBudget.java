@@ -40,6 +40,10 @@ public final class ProducerBudget {
     maxResolvedSpanCount = config.maxResolvedSpanCount();
   }
 
+  public long getProducerCount() {
+    return producerCount;
+  }
+
   public ProducerAdmission getAdmission() {
     if (producerCount < maxProducerCount
         && clusterProducerCount < maxProducerCount * CLUSTER_LIMIT_FACTOR) {

@@ -157,6 +157,10 @@ public final class ReplicaStore {
     return incompleteReplicas.stream().filter(replica -> replica.getRole() != null).count();
   }
 
+  public int getReplicaCount() {
+    return replicasByStreamId.size();
+  }
+
   public long getAppendedBytes() {
     return appendedBytes;
   }

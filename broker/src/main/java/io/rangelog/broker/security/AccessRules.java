@@ -3,6 +3,7 @@ package io.rangelog.broker.security;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,6 +19,12 @@ final class AccessRules {
   static Requirement getRequirement(ControlRequest request) {
     return switch (request.getBodyCase()) {
       case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
+      case SET_BROKER_MODE -> new Requirement.ClusterAdmin();
+      // With some findings filtered out, a broker could seem safe to stop when it is not.
+      case GET_HEALTH ->
+          request.getGetHealth().getBrokerIdsCount() > 0
+              ? new Requirement.ClusterAdmin()
+              : new Requirement.AnyToken();
       case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, FORCE_OPERATIONS ->
           requireOnTarget(request, Right.ADMIN);
       case DESCRIBE_TOPIC, LIST_SEALS -> requireOnTarget(request, Right.values());
@@ -51,8 +58,11 @@ final class AccessRules {
                               .filter(name -> isVisible(grant, name))
                               .toList()))
               .build();
+      case HEALTH ->
+          response.toBuilder().setHealth(filterHealth(grant, response.getHealth())).build();
       // These name no topic, or only the one that the request was checked for.
       case FAILURE,
+          BROKER_MODE,
           CLUSTER_STATUS,
           TOPIC_STATE,
           ROUTES,
@@ -93,6 +103,18 @@ final class AccessRules {
           TRANSFER_RESPONSE ->
           null;
     };
+  }
+
+  private static Health filterHealth(Grant grant, Health health) {
+    List<Health.Finding> findings =
+        health.getFindingsList().stream()
+            .filter(
+                finding ->
+                    grant.clusterAdmin()
+                        || finding.getTopicName().isEmpty()
+                        || isVisible(grant, finding.getTopicName()))
+            .toList();
+    return health.toBuilder().clearFindings().addAllFindings(findings).build();
   }
 
   private static boolean isVisible(Grant grant, String topicName) {

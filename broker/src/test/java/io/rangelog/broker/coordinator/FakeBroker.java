@@ -19,6 +19,7 @@ import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,7 +87,8 @@ final class FakeBroker {
             .build();
     BrokerLoad load =
         new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY);
-    return new BrokerInfo(endpoint, diskId, incarnation, aliveInGossip, /* downNanos= */ 0, load);
+    return new BrokerInfo(
+        endpoint, diskId, incarnation, aliveInGossip, /* downNanos= */ 0, load, BrokerMode.ACTIVE);
   }
 
   /** Sets whether the process runs, and tells the gossip. */

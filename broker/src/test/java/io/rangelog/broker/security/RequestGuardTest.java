@@ -8,7 +8,9 @@ import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlRequest.BodyCase;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Scheduler;
@@ -79,6 +81,31 @@ class RequestGuardTest {
           .isEqualTo(allowedRights.contains(right.name()));
       assertThat(isForwarded(grant, request.setTopicName("orders"))).isFalse();
     }
+  }
+
+  @Test
+  void modesAndStopChecksNeedTheClusterAdminRight() {
+    ControlRequest.Builder stopCheck =
+        ControlRequest.newBuilder().setGetHealth(GetHealth.newBuilder().addBrokerIds(1));
+    for (boolean isClusterAdmin : List.of(false, true)) {
+      Grant grant = new Grant("app", Map.of(Right.ADMIN, List.of("*")), isClusterAdmin);
+      assertThat(isForwarded(grant, createRequest(BodyCase.SET_BROKER_MODE)))
+          .isEqualTo(isClusterAdmin);
+      assertThat(isForwarded(grant, stopCheck)).isEqualTo(isClusterAdmin);
+    }
+  }
+
+  @Test
+  void healthNamesOnlyVisibleTopics() {
+    Grant grant = new Grant("app", Map.of(Right.CONSUME, List.of("parcels")), false);
+    assertThat(isForwarded(grant, createRequest(BodyCase.GET_HEALTH))).isTrue();
+    Health.Builder health = Health.newBuilder();
+    List.of("parcels", "orders", "")
+        .forEach(name -> health.addFindingsBuilder().setTopicName(name));
+    forwardedResponders.getFirst().accept(ControlResponse.newBuilder().setHealth(health).build());
+    assertThat(responses.getLast().getHealth().getFindingsList())
+        .map(Health.Finding::getTopicName)
+        .containsExactly("parcels", "");
   }
 
   @Test

@@ -7,7 +7,10 @@ import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
+import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
@@ -88,7 +91,10 @@ public final class ClusterCommand {
     streams.error().println("The cluster is stopped.");
   }
 
-  @Command(name = "status", description = "Shows the brokers and metadata shards of a cluster.")
+  @Command(
+      name = "status",
+      description =
+          "Shows the brokers, the metadata shards, and what is unavailable or under-replicated.")
   void showStatus(
       @Mixin ReportOptions report,
       @Option(
@@ -112,6 +118,7 @@ public final class ClusterCommand {
     try (RangelogClient client = RangelogClient.connect(config)) {
       ClusterStatus status = client.getAdmin().getClusterStatus();
       ObjectNode description = Reports.describeCluster(status);
+      addHealth(description, client);
       if (includesTraffic) {
         TrafficReport.addTraffic(
             description,
@@ -120,6 +127,18 @@ public final class ClusterCommand {
                 clientOptions.createConfigBuilder(address).setSecurity(config.security()).build());
       }
       report.printReport(description, streams);
+    }
+  }
+
+  private static void addHealth(ObjectNode description, RangelogClient client) {
+    try {
+      description.setAll(HealthReports.describeHealth(client.getAdmin().getHealth()));
+    } catch (RangelogException e) {
+      // During an upgrade, the broker may be of a version without health reports.
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      description.put("health", "unknown");
     }
   }
 }

@@ -12,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Prints a report as JSON, or the same fields as aligned text with one table per array. */
-final class ReportOptions {
+public final class ReportOptions {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
@@ -22,7 +22,7 @@ final class ReportOptions {
     }
   }
 
-  void printReport(ObjectNode report, StandardStreams streams) throws IOException {
+  public void printReport(ObjectNode report, StandardStreams streams) throws IOException {
     streams.printLine(json ? report.toPrettyString() : formatText(report));
   }
 

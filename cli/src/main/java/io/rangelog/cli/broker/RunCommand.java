@@ -77,7 +77,8 @@ final class RunCommand implements Callable<Integer> {
               options.getDataDirectory());
       if (gateway != null) {
         // The routes that need this process instead of a client.
-        List<Route> processRoutes = List.of();
+        List<Route> processRoutes =
+            new MonitoringRoutes(broker.createProbe(), options.getDataDirectory()).createRoutes();
         gateway.start(processRoutes);
         LoggerFactory.getLogger(RunCommand.class)
             .info("HTTP is served at {}", httpOptions.getUrl());

@@ -7,6 +7,7 @@ import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.protocol.proto.AlterTopic;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -15,6 +16,7 @@ import io.rangelog.protocol.proto.DeleteTopic;
 import io.rangelog.protocol.proto.DescribeTopic;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetClusterStatus;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.SealList;
@@ -54,6 +56,33 @@ public final class AdminClient implements Admin {
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
     return submitRequest(createStatusRequest(), ControlResponse::getClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<Health> getHealthWithoutAsync(List<Integer> brokerIds) {
+    return submitRequest(ModeChange.createHealthRequest(brokerIds), ControlResponse::getHealth);
+  }
+
+  @Override
+  public CompletableFuture<Void> drainBrokerAsync(int brokerId, Consumer<Health> onProgress) {
+    return calls.submitCall(
+        future ->
+            new ModeChange(context.loop(), control, brokerId, onProgress, future).drainBroker());
+  }
+
+  @Override
+  public CompletableFuture<Void> decommissionBrokerAsync(
+      int brokerId, Consumer<Health> onProgress) {
+    return calls.submitCall(
+        future ->
+            new ModeChange(context.loop(), control, brokerId, onProgress, future)
+                .decommissionBroker());
+  }
+
+  @Override
+  public CompletableFuture<Void> activateBrokerAsync(int brokerId) {
+    return submitRequest(
+        ModeChange.createModeRequest(brokerId, BrokerMode.ACTIVE), response -> null);
   }
 
   @Override

@@ -127,6 +127,7 @@ public final class ControlClient {
           case UNAUTHENTICATED -> ErrorCode.UNAUTHENTICATED;
           case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
           case TLS_FAILED -> ErrorCode.TLS_FAILED;
+          case INSUFFICIENT_REDUNDANCY -> ErrorCode.INSUFFICIENT_REDUNDANCY;
           default -> ErrorCode.INTERNAL;
         };
     return new RangelogException(code, failure.getMessage());

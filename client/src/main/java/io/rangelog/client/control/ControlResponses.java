@@ -30,6 +30,8 @@ final class ControlResponses {
           case LOCATE -> answersLocate(request, response.getLocations());
           case FORCE_OPERATIONS -> response.hasForcedProgress();
           case LIST_SEALS -> response.hasSealList();
+          case SET_BROKER_MODE -> response.hasBrokerMode();
+          case GET_HEALTH -> response.hasHealth();
           case GROUP_REQUEST -> response.hasGroupResponse();
           default -> false;
         };

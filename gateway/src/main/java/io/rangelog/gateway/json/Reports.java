@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -38,7 +39,8 @@ public final class Reports {
           .put("id", broker.getEndpoint().getBrokerId())
           .put("rack", broker.getEndpoint().getRack())
           .put("address", broker.getEndpoint().getAddress())
-          .put("alive", broker.getAlive());
+          .put("alive", broker.getAlive())
+          .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT));
     }
     ArrayNode shards = report.putArray("shards");
     for (ClusterStatus.Shard shard : status.getShardsList()) {
@@ -119,11 +121,11 @@ public final class Reports {
     return HexFormat.of().toHexDigits(id);
   }
 
-  private static String formatInterval(Interval interval) {
+  static String formatInterval(Interval interval) {
     return HashInterval.fromProto(interval).toString();
   }
 
-  private static String formatPosition(long position) {
+  static String formatPosition(long position) {
     return Instant.ofEpochSecond(0, position).toString();
   }
 }

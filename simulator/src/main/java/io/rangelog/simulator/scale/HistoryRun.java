@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.observation.Hosts;
@@ -145,7 +146,8 @@ final class HistoryRun {
           SyntheticHistory.getDiskId(brokerId),
           /* alive= */ !rackLost || rack != 0,
           /* downNanos= */ 0,
-          BrokerLoad.NONE);
+          BrokerLoad.NONE,
+          BrokerMode.ACTIVE);
     }
   }
 }

@@ -11,19 +11,36 @@ import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.RegistrationRefusal;
 import io.rangelog.broker.cluster.proto.RegistrationRequest;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.GroupPlanner;
+import io.rangelog.broker.cluster.registry.ModeRules;
 import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.SetBrokerMode;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader of the root group. It registers brokers, marks the absent ones and places the groups.
- * One proposal is in flight at a time, and carries everything that has changed since the last.
+ * The leader of the root group. It registers brokers, keeps their modes, marks the absent ones and
+ * places the groups. One proposal is in flight at a time, and carries everything that has changed
+ * since the last.
  */
 final class RegistryLeader implements GroupService.Role {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryLeader.class);
@@ -42,9 +59,13 @@ final class RegistryLeader implements GroupService.Role {
   private final PeerLinks links;
   private final BrokerDirectory directory;
   private final RaftNode<ClusterState> node;
+  private final GroupEnvironment environment;
 
   /** The committed registry with all changes that this leader has accepted since. */
   private final Map<Integer, Registration> brokersById = new TreeMap<>();
+
+  /** Run once {@code brokersById}, as it was when they were added, is committed. */
+  private List<Runnable> commitCallbacks = new ArrayList<>();
 
   private ClusterState state;
   private boolean proposing;
@@ -57,6 +78,7 @@ final class RegistryLeader implements GroupService.Role {
     this.links = environment.links();
     this.directory = environment.directory();
     this.node = node;
+    this.environment = environment;
     this.state = state;
     for (Registration broker : state.getBrokersList()) {
       brokersById.put(broker.getEndpoint().getBrokerId(), broker);
@@ -69,6 +91,12 @@ final class RegistryLeader implements GroupService.Role {
   public void onMessage(Sender sender, LeaderMessage message) {
     if (message.hasRegistration()) {
       registerBroker(message.getRegistration());
+    } else if (message.getRequest().hasSetBrokerMode()) {
+      setMode(
+          message.getRequest().getSetBrokerMode(), createResponder(sender, message.getRequest()));
+    } else if (message.getRequest().hasGetHealth()) {
+      reportHealth(
+          message.getRequest().getGetHealth(), createResponder(sender, message.getRequest()));
     }
   }
 
@@ -84,6 +112,61 @@ final class RegistryLeader implements GroupService.Role {
     if (pauseTimer != null) {
       pauseTimer.cancel();
     }
+  }
+
+  /** A request that is unanswered at the end of the term is failed by the sender's router. */
+  private Consumer<ControlResponse.Builder> createResponder(Sender sender, ControlRequest request) {
+    return response ->
+        directory.sendResponse(
+            sender,
+            PeerFrame.newBuilder()
+                .setControlResponse(response.setRequestId(request.getRequestId())));
+  }
+
+  private void setMode(SetBrokerMode request, Consumer<ControlResponse.Builder> responder) {
+    Optional<Failure> refusal = ModeRules.findRefusal(request, brokersById, directory::isAlive);
+    if (refusal.isPresent()) {
+      responder.accept(ControlResponse.newBuilder().setFailure(refusal.get()));
+      return;
+    }
+    Registration broker = Objects.requireNonNull(brokersById.get(request.getBrokerId()));
+    boolean isRepeatedDecommission =
+        broker.getMode() == BrokerMode.DECOMMISSIONED
+            && request.getMode() == BrokerMode.DECOMMISSIONING;
+    BrokerMode mode = isRepeatedDecommission ? broker.getMode() : request.getMode();
+    if (mode != broker.getMode()) {
+      LOG.info("Changing the mode of broker {} to {}", request.getBrokerId(), mode);
+      brokersById.put(request.getBrokerId(), broker.toBuilder().setMode(mode).build());
+    }
+    commitCallbacks.add(() -> responder.accept(ControlResponse.newBuilder().setBrokerMode(mode)));
+    proposeChanges(state.toBuilder());
+  }
+
+  private void reportHealth(GetHealth request, Consumer<ControlResponse.Builder> responder) {
+    node.confirmLeadership(
+        () -> {
+          ClusterView view = new ClusterView(state);
+          ControlResponse.Builder response = ControlResponse.newBuilder();
+          Optional<Integer> unknownId =
+              request.getBrokerIdsList().stream()
+                  .filter(id -> view.findBroker(id) == null)
+                  .findFirst();
+          if (unknownId.isPresent()) {
+            response
+                .getFailureBuilder()
+                .setCode(StatusCode.INVALID_ARGUMENT)
+                .setMessage("broker %d is not registered".formatted(unknownId.get()));
+          } else {
+            Health.Builder health = response.getHealthBuilder();
+            health
+                .addShardsBuilder()
+                .setShard(ClusterView.ROOT_GROUP)
+                .getRolesBuilder()
+                .setMode(BrokerModes.getLowestMode(request.getBrokerIdsList(), view::getMode));
+            RaftHealth.addMembers(health, request, environment, node);
+          }
+          responder.accept(response);
+        });
   }
 
   private void registerBroker(RegistrationRequest request) {
@@ -166,9 +249,18 @@ final class RegistryLeader implements GroupService.Role {
       return;
     }
     next.clearBrokers().addAllBrokers(brokersById.values());
+    List<Runnable> callbacks = commitCallbacks;
+    commitCallbacks = new ArrayList<>();
     if (!next.build().equals(state)) {
       proposing = true;
-      node.propose(next.setVersion(state.getVersion() + 1).build().toByteArray(), this::onApplied);
+      node.propose(
+          next.setVersion(state.getVersion() + 1).build().toByteArray(),
+          applied -> {
+            callbacks.forEach(Runnable::run);
+            onApplied(applied);
+          });
+    } else if (!callbacks.isEmpty()) {
+      node.confirmLeadership(() -> callbacks.forEach(Runnable::run));
     }
   }
 

@@ -11,6 +11,7 @@ import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
@@ -116,7 +117,9 @@ final class ShardService<R> implements GroupService<R> {
       } else if (message.hasRequest()) {
         Call call = new Call(sender, message.getRequest().getRequestId());
         unansweredCalls.add(call);
-        coordinator.onRequest(message.getRequest(), response -> answerCall(call, response));
+        coordinator.onRequest(
+            message.getRequest(),
+            response -> answerCall(call, addRaftHealth(message.getRequest(), response)));
       }
     }
 
@@ -132,6 +135,16 @@ final class ShardService<R> implements GroupService<R> {
       ControlResponse failure =
           Failures.createUnavailable(shard, "lost its coordinator during the request");
       List.copyOf(unansweredCalls).forEach(call -> answerCall(call, failure));
+    }
+
+    private ControlResponse addRaftHealth(ControlRequest request, ControlResponse response) {
+      if (!response.hasHealth()) {
+        return response;
+      }
+      ControlResponse.Builder builder = response.toBuilder();
+      RaftHealth.addMembers(
+          builder.getHealthBuilder(), request.getGetHealth(), environment, context.node);
+      return builder.build();
     }
 
     private void answerCall(Call call, ControlResponse response) {

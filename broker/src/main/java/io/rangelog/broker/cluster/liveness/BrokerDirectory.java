@@ -10,6 +10,7 @@ import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,14 +137,15 @@ public final class BrokerDirectory {
   }
 
   /**
-   * Returns whether the broker has been alive for {@code durationNanos}, is not stopping, and has
-   * no slow disk.
+   * Returns whether the broker has been alive for {@code durationNanos}, is neither stopping nor
+   * drained, and has no slow disk.
    */
   public boolean canLead(int brokerId, long durationNanos) {
     Entry entry = entries.get(brokerId);
     return entry != null
         && entry.alive
         && !entry.load.draining()
+        && entry.registration.getMode() == BrokerMode.ACTIVE
         && !hasSlowDisk(brokerId)
         && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
   }
@@ -291,7 +293,8 @@ public final class BrokerDirectory {
         reachable ? incarnation : entry.incarnation,
         reachable,
         reachable ? 0 : getDowntimeNanos(entry.registration.getEndpoint().getBrokerId()),
-        entry.load);
+        entry.load,
+        entry.registration.getMode());
   }
 
   private void reviewWriteDelays() {

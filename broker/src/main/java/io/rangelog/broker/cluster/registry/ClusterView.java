@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.registry;
 
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,12 @@ public final class ClusterView {
   public long getDiskId(int brokerId) {
     Registration broker = findBroker(brokerId);
     return broker == null ? 0 : broker.getDiskId();
+  }
+
+  /** Returns ACTIVE also for a broker that is not registered. */
+  public BrokerMode getMode(int brokerId) {
+    Registration broker = findBroker(brokerId);
+    return broker == null ? BrokerMode.ACTIVE : broker.getMode();
   }
 
   public boolean isRetired(int brokerId, long diskId) {

@@ -3,11 +3,13 @@ package io.rangelog.broker.cluster.registry;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.GroupPlacement;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.protocol.BrokerModes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,18 +27,28 @@ public final class GroupPlanner {
 
   private final List<Integer> aliveBrokerIds;
   private final Set<Integer> failedBrokerIds;
+  private final Set<Integer> leavingBrokerIds = new HashSet<>();
   private final int groupSize;
   private final List<List<Integer>> groups = new ArrayList<>();
   private final Map<Integer, String> racks = new HashMap<>();
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
 
   private GroupPlanner(ClusterState state, List<Integer> aliveIds, Set<Integer> failedIds) {
-    this.aliveBrokerIds = aliveIds;
+
     this.failedBrokerIds = failedIds;
     for (Registration broker : state.getBrokersList()) {
       racks.put(broker.getEndpoint().getBrokerId(), broker.getEndpoint().getRack());
+      if (BrokerModes.isLeaving(broker.getMode())) {
+        leavingBrokerIds.add(broker.getEndpoint().getBrokerId());
+      }
     }
-    this.groupSize = selectGroupSize(racks.values());
+    this.aliveBrokerIds = aliveIds.stream().filter(id -> !leavingBrokerIds.contains(id)).toList();
+    this.groupSize =
+        selectGroupSize(
+            racks.keySet().stream()
+                .filter(id -> !leavingBrokerIds.contains(id))
+                .map(racks::get)
+                .toList());
     for (GroupPlacement placement : state.getGroupsList()) {
       groups.add(new ArrayList<>(placement.getBrokerIdsList()));
       placement.getBrokerIdsList().forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
@@ -53,7 +65,9 @@ public final class GroupPlanner {
       ClusterState state, List<Integer> aliveBrokerIds, Set<Integer> failedBrokerIds) {
     GroupPlanner planner = new GroupPlanner(state, aliveBrokerIds, failedBrokerIds);
     planner.groups.forEach(planner::fillGroup);
+    planner.groups.forEach(planner::trimGroup);
     planner.balanceMembers();
+    planner.groups.forEach(planner::removeLeavingMembers);
     planner.groups.forEach(planner::shrinkGroup);
     planner.balanceLeaders();
     return planner.groups.stream()
@@ -107,6 +121,28 @@ public final class GroupPlanner {
     }
   }
 
+  /** After a decommission, five members could leave their majority in one rack. */
+  private void trimGroup(List<Integer> members) {
+    while (members.size() > groupSize) {
+      Integer surplusId =
+          Collections.min(
+              members.reversed(),
+              Comparator.comparing((Integer id) -> !leavingBrokerIds.contains(id))
+                  .thenComparing(aliveBrokerIds::contains)
+                  .thenComparingInt(id -> -countInRack(id, members))
+                  .thenComparingInt(id -> -getMembershipCount(id)));
+      members.remove(/* element */ surplusId);
+      membershipCounts.merge(surplusId, -1, Integer::sum);
+    }
+  }
+
+  /** Removes those that nobody can replace, if enough live members remain. */
+  private void removeLeavingMembers(List<Integer> members) {
+    if (members.stream().filter(aliveBrokerIds::contains).count() >= SMALL_GROUP_SIZE) {
+      members.removeAll(leavingBrokerIds);
+    }
+  }
+
   /**
    * Three live members of four or five tolerate no further fault, but three of three tolerate one.
    */
@@ -149,6 +185,7 @@ public final class GroupPlanner {
   private boolean isGain(int member, int candidate, List<Integer> others) {
     int rackGain = countInRack(member, others) - countInRack(candidate, others);
     return failedBrokerIds.contains(member)
+        || leavingBrokerIds.contains(member)
         || rackGain > 0
         || (rackGain == 0 && getMembershipCount(member) > getMembershipCount(candidate) + 1);
   }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.StatusCode;
@@ -16,6 +17,7 @@ public final class Failures {
 
   /** Returns the retryable failure of a request whose outcome may be unknown. */
   public static ControlResponse createUnavailable(int shard, String reason) {
-    return createResponse(StatusCode.UNAVAILABLE, "shard " + shard + " " + reason);
+    String name = shard == ClusterView.ROOT_GROUP ? "the registry" : "shard " + shard;
+    return createResponse(StatusCode.UNAVAILABLE, name + " " + reason);
   }
 }

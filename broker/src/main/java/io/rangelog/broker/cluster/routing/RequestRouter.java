@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Forwards each client request, at most once, to the coordinator of its target's shard. */
 public final class RequestRouter {
@@ -26,6 +28,7 @@ public final class RequestRouter {
   private static final long RESPONSE_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_REQUEST_BYTES = 4 << 20;
   private static final long MAX_PENDING_BYTES = 32 << 20;
+  private static final int MAX_HEALTH_BROKER_COUNT = 1024;
 
   /** Added to the size of each request, so that the byte limit also bounds their count. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
@@ -80,6 +83,8 @@ public final class RequestRouter {
         };
     if (request.hasGetClusterStatus()) {
       responder.accept(ControlResponse.newBuilder().setClusterStatus(createStatus()).build());
+    } else if (request.hasGetHealth() || request.hasSetBrokerMode()) {
+      routeOperatorRequest(request, responder);
     } else if (request.hasTopicId() && shard >= shardCount) {
       responder.accept(
           Failures.createResponse(
@@ -89,12 +94,8 @@ public final class RequestRouter {
           createInvalid("the target must be a topic, or a shard from 0 to " + (shardCount - 1)));
     } else if (request.getBodyCase() == ControlRequest.BodyCase.BODY_NOT_SET) {
       responder.accept(createInvalid("the request has no body that this broker knows"));
-    } else if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
-      responder.accept(createInvalid("the request exceeds " + MAX_REQUEST_BYTES + " bytes"));
-    } else if (pendingBytes > MAX_PENDING_BYTES) {
-      responder.accept(Failures.createUnavailable(shard, "is behind too many pending requests"));
     } else {
-      startCall(shard, request, responder);
+      admitCall(shard, request, responder);
     }
   }
 
@@ -115,6 +116,36 @@ public final class RequestRouter {
     return group.hasListGroups()
         ? group.getListGroups().getShard()
         : ShardIds.getShardOfGroup(request.getTopicName(), group.getGroupName(), shardCount);
+  }
+
+  private void routeOperatorRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    ClusterView view = store.getView();
+    if (request.hasSetBrokerMode()) {
+      admitCall(ClusterView.ROOT_GROUP, request, responder);
+    } else if (request.getGetHealth().getBrokerIdsCount() > MAX_HEALTH_BROKER_COUNT) {
+      responder.accept(
+          createInvalid("broker_ids has more than " + MAX_HEALTH_BROKER_COUNT + " entries"));
+    } else if (request.getTargetCase() == ControlRequest.TargetCase.TARGET_NOT_SET) {
+      List<Integer> groups =
+          IntStream.range(ClusterView.ROOT_GROUP, view.getShardCount()).boxed().toList();
+      HealthCollector.collectHealth(request.getGetHealth(), groups, this::routeRequest, responder);
+    } else if (request.hasShard() && view.hasGroup(request.getShard())) {
+      admitCall(request.getShard(), request, responder);
+    } else {
+      responder.accept(
+          createInvalid(
+              "the target must be absent, or a shard from -1 to " + (view.getShardCount() - 1)));
+    }
+  }
+
+  private void admitCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {
+    if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
+      responder.accept(createInvalid("the request exceeds " + MAX_REQUEST_BYTES + " bytes"));
+    } else if (pendingBytes > MAX_PENDING_BYTES) {
+      responder.accept(Failures.createUnavailable(shard, "is behind too many pending requests"));
+    } else {
+      startCall(shard, request, responder);
+    }
   }
 
   private void startCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {
@@ -168,7 +199,13 @@ public final class RequestRouter {
             .setElectionCount(leaders.countElections())
             .setPeerTraffic(local.getTrafficMeter().getTotals());
     for (BrokerInfo broker : directory.getBrokers()) {
-      status.addBrokersBuilder().setEndpoint(broker.endpoint()).setAlive(broker.alive());
+      if (broker.alive() || broker.mode() != BrokerMode.DECOMMISSIONED) {
+        status
+            .addBrokersBuilder()
+            .setEndpoint(broker.endpoint())
+            .setAlive(broker.alive())
+            .setMode(broker.mode());
+      }
     }
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ClusterStatus.Shard.Builder entry = status.addShardsBuilder().setShard(shard);

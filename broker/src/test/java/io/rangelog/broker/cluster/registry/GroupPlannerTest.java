@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.GroupPlacement;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -94,5 +95,31 @@ class GroupPlannerTest {
     assertThat(GroupPlanner.planGroups(shrunk, listIds(3), Set.of(3, 4))).isEqualTo(groups);
     assertThat(GroupPlanner.planGroups(shrunk, listIds(5), Set.of()))
         .allMatch(group -> group.getBrokerIdsCount() == 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,0,3", "5,0,3", "5,2,3", "6,0,5", "10,4,5"})
+  void leavingBrokerLosesItsMembershipsAndNoRackGainsAMajority(
+      int brokerCount, int leavingId, int expectedSize) {
+    ClusterState.Builder state = createState(brokerCount, 3).toBuilder();
+    state.getBrokersBuilder(leavingId).setMode(BrokerMode.DECOMMISSIONING);
+    List<GroupPlacement> groups =
+        GroupPlanner.planGroups(state.build(), listIds(brokerCount), Set.of());
+
+    long rackCount =
+        listIds(brokerCount).stream()
+            .filter(id -> id != leavingId)
+            .map(id -> id % 3)
+            .distinct()
+            .count();
+    for (GroupPlacement group : groups) {
+      assertThat(group.getBrokerIdsList()).hasSize(expectedSize).doesNotContain(leavingId);
+      List<Integer> racks = group.getBrokerIdsList().stream().map(id -> id % 3).toList();
+      assertThat(racks)
+          .allMatch(
+              rack -> Collections.frequency(racks, rack) <= Math.ceilDiv(expectedSize, rackCount));
+    }
+    ClusterState planned = state.clearGroups().addAllGroups(groups).build();
+    assertThat(GroupPlanner.planGroups(planned, listIds(brokerCount), Set.of())).isEqualTo(groups);
   }
 }

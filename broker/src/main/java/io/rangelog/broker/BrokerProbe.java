@@ -1,0 +1,102 @@
+package io.rangelog.broker;
+
+import io.rangelog.broker.cluster.ClusterNode;
+import io.rangelog.broker.cluster.MemberStatus;
+import io.rangelog.broker.cluster.routing.HealthCollector;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetClusterStatus;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a broker's state on the loops that own it. Any thread may call it. */
+public final class BrokerProbe {
+  private final int brokerId;
+  private final BrokerRuntime runtime;
+  private final ClusterNode clusterNode;
+  private final Supplier<@Nullable DataNode> dataNodeSupplier;
+
+  BrokerProbe(
+      int brokerId,
+      BrokerRuntime runtime,
+      ClusterNode clusterNode,
+      Supplier<@Nullable DataNode> dataNodeSupplier) {
+    this.brokerId = brokerId;
+    this.runtime = runtime;
+    this.clusterNode = clusterNode;
+    this.dataNodeSupplier = dataNodeSupplier;
+  }
+
+  /** The result is empty until the disk is confirmed. */
+  public CompletableFuture<Optional<MemberStatus>> readMemberStatus() {
+    return runOn(
+        runtime.controlLoop(),
+        callback -> callback.accept(Optional.ofNullable(clusterNode.getMemberStatus())));
+  }
+
+  /** The result is empty until the disk is confirmed and registered. */
+  public CompletableFuture<Optional<DataStatistics>> readDataStatistics() {
+    return runOn(
+        runtime.dataLoop(),
+        callback ->
+            callback.accept(
+                Optional.ofNullable(dataNodeSupplier.get()).map(DataNode::getStatistics)));
+  }
+
+  /** The result is empty until the disk is confirmed. */
+  public CompletableFuture<ClusterStatus> readClusterStatus() {
+    ControlRequest request =
+        ControlRequest.newBuilder()
+            .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
+            .build();
+    return runOn(
+        runtime.controlLoop(),
+        callback ->
+            clusterNode.routeRequest(
+                request, response -> callback.accept(response.getClusterStatus())));
+  }
+
+  /** Covers the Raft groups that this broker leads, so that each is reported by one broker. */
+  public CompletableFuture<Health> readHealth() {
+    return runOn(
+        runtime.controlLoop(),
+        callback ->
+            HealthCollector.collectHealth(
+                GetHealth.getDefaultInstance(),
+                findLedGroups(),
+                clusterNode::routeRequest,
+                response -> callback.accept(response.getHealth())));
+  }
+
+  private List<Integer> findLedGroups() {
+    MemberStatus status = clusterNode.getMemberStatus();
+    List<Integer> groups = new ArrayList<>();
+    if (status != null) {
+      MemberId self = new MemberId(brokerId, status.diskId());
+      status
+          .raftStatusesByGroup()
+          .forEach(
+              (group, raft) -> {
+                if (self.equals(raft.leader())) {
+                  groups.add(group);
+                }
+              });
+    }
+    return groups;
+  }
+
+  private static <T> CompletableFuture<T> runOn(EventLoop loop, Consumer<Consumer<T>> reader) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(() -> reader.accept(result::complete));
+    return result;
+  }
+}

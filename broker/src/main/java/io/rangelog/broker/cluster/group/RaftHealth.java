@@ -1,0 +1,79 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.consensus.raft.FollowerStatus;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The part of a health report that describes a Raft group's members. */
+final class RaftHealth {
+  /** A healthy follower trails the commit index by the entries that are in flight. */
+  private static final int MAX_LAG_ENTRY_COUNT = 256;
+
+  private RaftHealth() {}
+
+  /** Completes {@code health}, whose one shard is the group that {@code leader} leads. */
+  static void addMembers(
+      Health.Builder health, GetHealth request, GroupEnvironment environment, RaftNode<?> leader) {
+    List<Integer> stoppedIds = request.getBrokerIdsList();
+    RaftStatus status = leader.getStatus();
+    int leaderId = environment.local().getBrokerId();
+    List<MemberId> workingVoters = findWorkingFollowers(environment, leader);
+    boolean hasOtherLeader =
+        workingVoters.stream()
+            .anyMatch(voter -> environment.directory().canLead(voter.brokerId(), 0));
+    boolean isMember =
+        status.membership().getMembers().stream()
+            .map(MemberId::brokerId)
+            .anyMatch(stoppedIds::contains);
+    Health.Shard.Builder shard = health.getShardsBuilder(0);
+    shard
+        .getRolesBuilder()
+        .setRaftMember(isMember || status.changeInProgress())
+        .setMovableRaftLeader(stoppedIds.contains(leaderId) && hasOtherLeader);
+
+    workingVoters.add(new MemberId(leaderId, environment.local().getDiskId()));
+    List<MemberId> voters = status.membership().voters();
+    List<Integer> missingIds =
+        voters.stream()
+            .filter(
+                voter -> !workingVoters.contains(voter) || stoppedIds.contains(voter.brokerId()))
+            .map(MemberId::brokerId)
+            .toList();
+    // A replaced disk leaves the group before the new one votes.
+    List<Integer> placement = environment.store().getView().getPlacement(shard.getShard());
+    boolean hasMajority = 2 * missingIds.size() < voters.size();
+    boolean isComplete = hasMajority && voters.size() - missingIds.size() >= placement.size();
+    if (!isComplete && (stoppedIds.isEmpty() || isMember)) {
+      health
+          .addFindingsBuilder()
+          .setKind(
+              hasMajority
+                  ? Finding.Kind.METADATA_UNDER_REPLICATED
+                  : Finding.Kind.METADATA_UNAVAILABLE)
+          .setShard(shard.getShard())
+          .addAllMissingBrokerIds(missingIds);
+    }
+  }
+
+  private static List<MemberId> findWorkingFollowers(
+      GroupEnvironment environment, RaftNode<?> leader) {
+    ClusterView view = environment.store().getView();
+    long minMatchIndex = Math.max(1, leader.getStatus().commitIndex() - MAX_LAG_ENTRY_COUNT);
+    return leader.getFollowerStatuses().stream()
+        .filter(follower -> follower.voter() && follower.matchIndex() >= minMatchIndex)
+        .map(FollowerStatus::member)
+        .filter(
+            member ->
+                environment.directory().isAlive(member.brokerId())
+                    && view.getDiskId(member.brokerId()) == member.diskId())
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+}

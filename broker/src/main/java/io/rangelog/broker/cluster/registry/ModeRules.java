@@ -1,0 +1,102 @@
+package io.rangelog.broker.cluster.registry;
+
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.SetBrokerMode;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** Decides whether a broker's mode may change. */
+public final class ModeRules {
+  /**
+   * The replica count of a stream, and the size of the smallest Raft group that tolerates a fault.
+   */
+  private static final int REPLICA_COUNT = 3;
+
+  private ModeRules() {}
+
+  /** Returns why {@code request} is refused. {@code brokersById} holds all registered brokers. */
+  public static Optional<Failure> findRefusal(
+      SetBrokerMode request, Map<Integer, Registration> brokersById, IntPredicate isAlive) {
+    int brokerId = request.getBrokerId();
+    Registration broker = brokersById.get(brokerId);
+    if (broker == null) {
+      return refuse(StatusCode.INVALID_ARGUMENT, "broker %d is not registered".formatted(brokerId));
+    }
+    List<BrokerEndpoint> others =
+        brokersById.values().stream()
+            .filter(other -> other.getMode() == BrokerMode.ACTIVE)
+            .map(Registration::getEndpoint)
+            .filter(other -> other.getBrokerId() != brokerId && isAlive.test(other.getBrokerId()))
+            .toList();
+    boolean isLeaving = BrokerModes.isLeaving(broker.getMode());
+    return switch (request.getMode()) {
+      case ACTIVE -> Optional.empty();
+      case DRAINED -> findDrainRefusal(broker, others);
+      case DECOMMISSIONING ->
+          isLeaving
+              ? Optional.empty()
+              : findDecommissionRefusal(broker.getEndpoint(), isAlive.test(brokerId), others);
+      case DECOMMISSIONED ->
+          isLeaving ? Optional.empty() : refuseTransition(broker, request.getMode());
+      case UNRECOGNIZED ->
+          refuse(
+              StatusCode.INVALID_ARGUMENT,
+              "broker mode %d is unknown".formatted(request.getModeValue()));
+    };
+  }
+
+  private static Optional<Failure> findDrainRefusal(
+      Registration broker, List<BrokerEndpoint> others) {
+    if (BrokerModes.isLeaving(broker.getMode())) {
+      return refuseTransition(broker, BrokerMode.DRAINED);
+    }
+    if (broker.getMode() == BrokerMode.ACTIVE && others.isEmpty()) {
+      return refuse(
+          StatusCode.INSUFFICIENT_REDUNDANCY,
+          "cannot drain broker %d: no other broker is alive and active"
+              .formatted(broker.getEndpoint().getBrokerId()));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Failure> findDecommissionRefusal(
+      BrokerEndpoint broker, boolean isAlive, List<BrokerEndpoint> others) {
+    if (others.size() < REPLICA_COUNT) {
+      return refuse(
+          StatusCode.INSUFFICIENT_REDUNDANCY,
+          "cannot decommission broker %d: %d replicas need %d other brokers that are alive and active, but these are %s; add or activate a broker first"
+              .formatted(
+                  broker.getBrokerId(),
+                  REPLICA_COUNT,
+                  REPLICA_COUNT,
+                  others.stream().map(BrokerEndpoint::getBrokerId).toList()));
+    }
+    List<String> racks = others.stream().map(BrokerEndpoint::getRack).distinct().toList();
+    // The rack of a dead broker has no usable copy that the decommission could remove.
+    if (isAlive && racks.size() < REPLICA_COUNT && !racks.contains(broker.getRack())) {
+      return refuse(
+          StatusCode.INSUFFICIENT_REDUNDANCY,
+          "cannot decommission broker %d: rack '%s' has no other broker that is alive and active, so replicas would span only the racks %s; add a broker to that rack or to a new one first"
+              .formatted(broker.getBrokerId(), broker.getRack(), racks));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Failure> refuseTransition(Registration broker, BrokerMode mode) {
+    return refuse(
+        StatusCode.INVALID_ARGUMENT,
+        "broker %d cannot change from mode %s to %s"
+            .formatted(broker.getEndpoint().getBrokerId(), broker.getMode(), mode));
+  }
+
+  private static Optional<Failure> refuse(StatusCode code, String message) {
+    return Optional.of(Failure.newBuilder().setCode(code).setMessage(message).build());
+  }
+}

@@ -1,0 +1,66 @@
+package io.rangelog.broker.cluster.routing;
+
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Asks several Raft groups for their health, once each, and combines the answers. */
+public final class HealthCollector {
+  private final SortedMap<Integer, ControlResponse> responsesByGroup = new TreeMap<>();
+
+  private HealthCollector() {}
+
+  /** Calls {@code responder} once, possibly inline. A group that fails becomes a finding. */
+  public static void collectHealth(
+      GetHealth request,
+      List<Integer> groups,
+      BiConsumer<ControlRequest, Consumer<ControlResponse>> router,
+      Consumer<ControlResponse> responder) {
+    HealthCollector collector = new HealthCollector();
+    if (groups.isEmpty()) {
+      responder.accept(collector.combineResponses());
+    }
+    for (int group : groups) {
+      router.accept(
+          ControlRequest.newBuilder().setShard(group).setGetHealth(request).build(),
+          response -> {
+            collector.responsesByGroup.put(group, response);
+            if (collector.responsesByGroup.size() == groups.size()) {
+              responder.accept(collector.combineResponses());
+            }
+          });
+    }
+  }
+
+  private ControlResponse combineResponses() {
+    // Only the registry can tell that a broker ID is unknown.
+    ControlResponse rootResponse = responsesByGroup.get(ClusterView.ROOT_GROUP);
+    if (rootResponse != null
+        && rootResponse.getFailure().getCode() == StatusCode.INVALID_ARGUMENT) {
+      return rootResponse;
+    }
+    Health.Builder health = Health.newBuilder();
+    responsesByGroup.forEach(
+        (group, response) -> {
+          if (response.hasHealth()) {
+            health.mergeFrom(response.getHealth());
+          } else {
+            health
+                .addFindingsBuilder()
+                .setKind(Finding.Kind.METADATA_UNAVAILABLE)
+                .setShard(group)
+                .setError(response.getFailure().getMessage());
+          }
+        });
+    return ControlResponse.newBuilder().setHealth(health).build();
+  }
+}

@@ -1,0 +1,203 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.SealLog;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a shard's streams, which assumes that the given brokers are stopped. */
+final class HealthScan {
+  /** The copies of a stream report that they are complete within this time of its closure. */
+  private static final long COMPLETION_GRACE_NANOS = 2_000_000_000;
+
+  /**
+   * The state of a closed stream's copies.
+   *
+   * @param kind null if there is nothing to report
+   */
+  private record Verdict(
+      Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker) {}
+
+  private final Services services;
+  private final AssignmentDriver assignments;
+  private final FailureDetector detector;
+  private final ClosureDriver closures;
+  private final ClusterView cluster;
+  private final List<Integer> stoppedIds;
+  private final Health.Builder health = Health.newBuilder();
+  private final Health.Shard.Builder totals = Health.Shard.newBuilder();
+  private final Health.Roles.Builder roles = Health.Roles.newBuilder();
+
+  /** Most of a long history is complete, on few distinct replica lists. */
+  private final Map<List<ReplicaId>, Verdict> completeVerdicts = new HashMap<>();
+
+  private final Map<Finding.Kind, FindingBuilder> topicFindings = new EnumMap<>(Finding.Kind.class);
+
+  HealthScan(
+      Services services,
+      AssignmentDriver assignments,
+      FailureDetector detector,
+      ClosureDriver closures,
+      List<Integer> stoppedIds) {
+    this.services = services;
+    this.assignments = assignments;
+    this.detector = detector;
+    this.closures = closures;
+    this.cluster = services.brokers().getView();
+    this.stoppedIds = stoppedIds;
+  }
+
+  void addTopic(Topic topic) {
+    topic.getOpenStreams().forEach(this::addOpenStream);
+    topic.getClosedStreams().forEach(this::addClosedStream);
+    topicFindings.forEach(
+        (kind, finding) ->
+            health.addFindings(
+                finding
+                    .createFinding()
+                    .setKind(kind)
+                    .setShard(services.metadata().getShard())
+                    .setTopicName(topic.getName())));
+    topicFindings.clear();
+    SealLog seals = topic.getSealLog();
+    totals
+        .setTopicCount(totals.getTopicCount() + 1)
+        .setRangeCount(totals.getRangeCount() + topic.getRangeCount())
+        .setOpenStreamCount(totals.getOpenStreamCount() + topic.getOpenStreams().size())
+        .setClosedStreamCount(totals.getClosedStreamCount() + topic.getClosedStreams().size())
+        .setPendingOperationCount(
+            totals.getPendingOperationCount() + topic.getPendingOperations().size())
+        .setSplitCount(totals.getSplitCount() + seals.getSplitCount())
+        .setMergeCount(totals.getMergeCount() + seals.getMergeCount())
+        .setHandoffCount(totals.getHandoffCount() + seals.getHandoffCount())
+        .setRecoveryCount(totals.getRecoveryCount() + seals.getRecoveryCount());
+  }
+
+  Health createHealth(BrokerMode mode) {
+    return health
+        .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
+        .build();
+  }
+
+  private void addOpenStream(OpenStream stream) {
+    stream.getOperations().forEach(this::addProducerStateSources);
+    if (!isSelected(stream.getBrokerIds())) {
+      return;
+    }
+    countRoles(stream);
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    List<Integer> missingIds =
+        stream.getReplicas().stream()
+            .filter(replica -> !isRunning(replica) || failedIds.contains(replica.brokerId()))
+            .map(ReplicaId::brokerId)
+            .toList();
+    int workingCount = stream.getReplicas().size() - missingIds.size();
+    if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
+      getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addStream(missingIds)
+          .addIntervals(stream.getOwnedIntervals());
+    } else if (workingCount < cluster.getReplicationFactor()) {
+      getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
+          .addStream(missingIds)
+          .addIntervals(stream.getOwnedIntervals());
+    }
+  }
+
+  private void countRoles(OpenStream stream) {
+    if (stoppedIds.contains(stream.getLeaderId())) {
+      roles.setLedStreamCount(roles.getLedStreamCount() + 1);
+    }
+    if (stream.getBrokerIds().stream().skip(1).anyMatch(stoppedIds::contains)) {
+      roles.setFollowedStreamCount(roles.getFollowedStreamCount() + 1);
+      if (cluster.getBrokerIds().stream()
+          .anyMatch(id -> cluster.isUsable(id) && !stream.getBrokerIds().contains(id))) {
+        roles.setMovableFollowerCount(roles.getMovableFollowerCount() + 1);
+      }
+    }
+  }
+
+  /** Once an Open is complete, a majority of its own stream has the producer state durably. */
+  private void addProducerStateSources(PendingOperation operation) {
+    List<Integer> sourceIds = operation.getOpen().getSourceBrokerIdsList();
+    if (sourceIds.stream().anyMatch(stoppedIds::contains)) {
+      roles.setProducerStateSourceCount(roles.getProducerStateSourceCount() + 1);
+    }
+    if (!sourceIds.isEmpty()
+        && isSelected(sourceIds)
+        && sourceIds.stream().noneMatch(id -> cluster.isAlive(id) && !stoppedIds.contains(id))) {
+      getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addStream(sourceIds)
+          .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
+    }
+  }
+
+  private void addClosedStream(ClosedStream stream) {
+    Verdict verdict =
+        stream.isComplete()
+            ? completeVerdicts.computeIfAbsent(
+                stream.replicas(), _ -> evaluateCopies(stream, List.of()))
+            : evaluateCopies(stream, closures.getIncompleteReplicas(stream));
+    if (verdict.listsStoppedBroker()) {
+      roles.setClosedStreamCount(roles.getClosedStreamCount() + 1);
+    }
+    if (verdict.kind() != null && !stream.runs().isEmpty()) {
+      FindingBuilder finding = getFinding(verdict.kind()).addStream(verdict.missingIds());
+      for (Run run : stream.runs()) {
+        finding.addRun(run);
+      }
+    }
+  }
+
+  private Verdict evaluateCopies(ClosedStream stream, List<ReplicaId> incompleteReplicas) {
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(stream.replicas());
+    List<ReplicaId> running = stream.replicas().stream().filter(this::isRunning).toList();
+    List<ReplicaId> complete =
+        running.stream().filter(replica -> !incompleteReplicas.contains(replica)).toList();
+    boolean isCompleting =
+        !incompleteReplicas.isEmpty()
+            && stream.replicaListVersion() == 0
+            && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
+    List<ReplicaId> counted = isCompleting ? running : complete;
+    Finding.Kind kind = null;
+    // A majority held the end at the closure, so any majority includes a whole copy.
+    if (complete.isEmpty() && 2 * counted.size() <= brokerIds.size()) {
+      kind = Finding.Kind.HISTORY_UNAVAILABLE;
+    } else if (counted.size() < cluster.getReplicationFactor()) {
+      kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
+    }
+    return new Verdict(
+        isSelected(brokerIds) ? kind : null,
+        stream.replicas().stream()
+            .filter(replica -> !counted.contains(replica))
+            .map(ReplicaId::brokerId)
+            .toList(),
+        brokerIds.stream().anyMatch(stoppedIds::contains));
+  }
+
+  private boolean isSelected(List<Integer> brokerIds) {
+    return stoppedIds.isEmpty() || brokerIds.stream().anyMatch(stoppedIds::contains);
+  }
+
+  private boolean isRunning(ReplicaId replica) {
+    return cluster.isAlive(replica.brokerId())
+        && !stoppedIds.contains(replica.brokerId())
+        && services.brokers().getCurrentReplica(replica).equals(replica);
+  }
+
+  private FindingBuilder getFinding(Finding.Kind kind) {
+    return topicFindings.computeIfAbsent(kind, _ -> new FindingBuilder());
+  }
+}

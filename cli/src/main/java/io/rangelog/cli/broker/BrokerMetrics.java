@@ -1,0 +1,176 @@
+package io.rangelog.cli.broker;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.rangelog.broker.DataStatistics;
+import io.rangelog.gateway.json.HealthReports;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** The metrics of one scrape. Their count is independent of topics, ranges and clients. */
+final class BrokerMetrics {
+  private static final String PREFIX = "rangelog_";
+
+  private final MetricSnapshots jvmSnapshots;
+  private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
+
+  BrokerMetrics(MetricSnapshots jvmSnapshots) {
+    this.jvmSnapshots = jvmSnapshots;
+  }
+
+  void addProcess(boolean isReady, FileStore disk) throws IOException {
+    addGauge("ready", "1 if /readyz succeeds.", isReady ? 1 : 0);
+    addGauge(
+        "disk_free_bytes",
+        "Usable space on the data directory's file system.",
+        disk.getUsableSpace());
+    addGauge("disk_size_bytes", "Size of the data directory's file system.", disk.getTotalSpace());
+  }
+
+  void addDataPlane(DataStatistics data) {
+    addCounter("appended_records", "Records appended as a leader.", data.appendedRecordCount());
+    addCounter(
+        "appended_bytes", "Block bytes appended as a leader or follower.", data.appendedBytes());
+    addCounter("delivered_bytes", "Bytes sent to consumers.", data.deliveredBytes());
+    addGauge("uncommitted_bytes", "Led blocks that wait for a majority.", data.uncommittedBytes());
+    addGauge("unsynced_bytes", "Writes that wait for the disk.", data.unsyncedBytes());
+    addGauge(
+        "write_delay_seconds",
+        "Mean time until a write is durable, over the last second.",
+        data.writeDelayNanos() / 1e9);
+    addGauge("led_streams", "Open streams that this broker leads.", data.ledStreamCount());
+    addGauge(
+        "active_streams",
+        "Open streams that this broker leads or follows.",
+        data.activeStreamCount());
+    addGauge(
+        "stored_streams", "Streams of which this broker has a copy.", data.storedStreamCount());
+    addGauge("producer_ids", "Entries of this broker's producer tables.", data.producerIdCount());
+    addGauge(
+        "producer_id_limit_reached",
+        "1 while new producer IDs are refused.",
+        data.admitsProducerIds() ? 0 : 1);
+  }
+
+  void addCluster(BrokerMode ownMode, ClusterStatus status) {
+    for (BrokerMode mode : BrokerMode.values()) {
+      if (mode != BrokerMode.UNRECOGNIZED) {
+        addGauge(
+            "mode",
+            "1 for this broker's mode.",
+            mode == ownMode ? 1 : 0,
+            "mode",
+            mode.name().toLowerCase(Locale.ROOT));
+      }
+    }
+    long aliveCount =
+        status.getBrokersList().stream().filter(ClusterStatus.Broker::getAlive).count();
+    String brokersHelp = "Registered brokers, as this one sees them.";
+    addGauge("brokers", brokersHelp, aliveCount, "state", "alive");
+    addGauge("brokers", brokersHelp, status.getBrokersCount() - aliveCount, "state", "down");
+    addGauge(
+        "shards_without_coordinator",
+        "Metadata shards for which this broker knows no coordinator.",
+        status.getShardsList().stream().filter(shard -> !shard.hasCoordinatorBrokerId()).count());
+    addCounter("elections", "Sum of the terms of all Raft groups.", status.getElectionCount());
+    ClusterStatus.PeerTraffic traffic = status.getPeerTraffic();
+    String trafficHelp = "Bytes sent to other brokers.";
+    addCounter("peer_sent_bytes", trafficHelp, traffic.getControlBytes(), "kind", "control");
+    addCounter(
+        "peer_sent_bytes", trafficHelp, traffic.getReplicationBytes(), "kind", "replication");
+    addCounter("peer_sent_bytes", trafficHelp, traffic.getTransferBytes(), "kind", "transfer");
+  }
+
+  /**
+   * {@code health} covers the shards that this broker coordinates, so sums over brokers are right.
+   */
+  void addShards(Health health) {
+    addGauge(
+        "coordinated_shards",
+        "Shards that this broker coordinates, the registry included.",
+        health.getShardsCount());
+    addShardSum(health, "topics", "Topics", Health.Shard::getTopicCount);
+    addShardSum(health, "ranges", "Ranges", Health.Shard::getRangeCount);
+    addShardSum(health, "open_streams", "Open streams", Health.Shard::getOpenStreamCount);
+    addShardSum(
+        health, "closed_streams", "Retained closed streams", Health.Shard::getClosedStreamCount);
+    addShardSum(
+        health,
+        "pending_operations",
+        "Unfinished seal steps",
+        Health.Shard::getPendingOperationCount);
+    addShardSum(health, "splits", "Splits of the topics", Health.Shard::getSplitCount);
+    addShardSum(health, "merges", "Merges of the topics", Health.Shard::getMergeCount);
+    addShardSum(health, "handoffs", "Handoffs of the topics", Health.Shard::getHandoffCount);
+    addShardSum(health, "recoveries", "Recoveries of the topics", Health.Shard::getRecoveryCount);
+    addFindings(health, "unavailable", Finding.Kind.KEYS_UNAVAILABLE);
+    addFindings(health, "unavailable", Finding.Kind.HISTORY_UNAVAILABLE);
+    addFindings(health, "unavailable", Finding.Kind.METADATA_UNAVAILABLE);
+    addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
+    addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
+    addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
+  }
+
+  MetricSnapshots createSnapshots() {
+    List<MetricSnapshot> snapshots = new ArrayList<>(jvmSnapshots.stream().toList());
+    gauges.values().forEach(gauge -> snapshots.add(gauge.build()));
+    counters.values().forEach(counter -> snapshots.add(counter.build()));
+    return new MetricSnapshots(snapshots);
+  }
+
+  private void addShardSum(
+      Health health, String name, String subject, ToLongFunction<Health.Shard> getCount) {
+    addGauge(
+        name,
+        subject + " in the shards that this broker coordinates.",
+        health.getShardsList().stream().mapToLong(getCount).sum());
+  }
+
+  private void addFindings(Health health, String name, Finding.Kind kind) {
+    addGauge(
+        name,
+        "Affected streams, or shards for metadata, in the shards that this broker coordinates.",
+        health.getFindingsList().stream()
+            .filter(finding -> finding.getKind() == kind)
+            .mapToLong(finding -> Math.max(1, finding.getStreamCount()))
+            .sum(),
+        "subject",
+        HealthReports.getSubject(kind));
+  }
+
+  private void addGauge(String name, String help, Number value, String... labels) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(labels))
+                .value(value.doubleValue())
+                .build());
+  }
+
+  private void addCounter(String name, String help, long value, String... labels) {
+    counters
+        .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            CounterDataPointSnapshot.builder()
+                .labels(Labels.of(labels))
+                .value((double) value)
+                .build());
+  }
+}

@@ -1,0 +1,78 @@
+package io.rangelog.gateway.json;
+
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.protocol.proto.Interval;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Defines the fields of a health report. */
+public final class HealthReports {
+  private static final double HASH_COUNT = 0x1p64;
+
+  private HealthReports() {}
+
+  /**
+   * Returns {@code health}, and the findings as {@code unavailable} and {@code underReplicated}.
+   */
+  public static ObjectNode describeHealth(Health health) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    boolean isUnavailable = health.getFindingsList().stream().anyMatch(Findings::isUnavailable);
+    report.put(
+        "health",
+        isUnavailable ? "unavailable" : health.getFindingsCount() > 0 ? "under-replicated" : "ok");
+    ArrayNode unavailable = report.putArray("unavailable");
+    ArrayNode underReplicated = report.putArray("underReplicated");
+    for (Finding finding : health.getFindingsList()) {
+      (Findings.isUnavailable(finding) ? unavailable : underReplicated)
+          .add(describeFinding(finding));
+    }
+    return report;
+  }
+
+  /** Returns what {@code kind} is about: keys, history or metadata. */
+  public static String getSubject(Finding.Kind kind) {
+    return switch (kind) {
+      case KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> "keys";
+      case HISTORY_UNAVAILABLE, HISTORY_UNDER_REPLICATED -> "history";
+      case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
+      case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
+    };
+  }
+
+  /** Returns the share of the hash space that the finding covers, from 0 to 1. */
+  private static double computeKeyShare(Finding finding) {
+    double hashCount = 0;
+    for (Interval interval : finding.getIntervalsList()) {
+      long width = interval.getLast() - interval.getFirst();
+      hashCount += (width < 0 ? width + HASH_COUNT : width) + 1;
+    }
+    return hashCount / HASH_COUNT;
+  }
+
+  private static ObjectNode describeFinding(Finding finding) {
+    ObjectNode row =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("subject", getSubject(finding.getKind()))
+            .put("shard", finding.getShard())
+            .put("topic", finding.getTopicName().isEmpty() ? null : finding.getTopicName())
+            .put("streamCount", finding.getStreamCount())
+            .put("keyPercent", Math.ceil(computeKeyShare(finding) * 1e4) / 100);
+    finding.getMissingBrokerIdsList().forEach(row.putArray("missingBrokers")::add);
+    row.put("start", formatBound(finding.getStartPosition()))
+        .put("end", formatBound(finding.getEndPosition()))
+        .put("error", finding.getError().isEmpty() ? null : finding.getError());
+    finding.getIntervalsList().stream()
+        .map(Reports::formatInterval)
+        .forEach(row.putArray("intervals")::add);
+    return row;
+  }
+
+  private static @Nullable String formatBound(long position) {
+    return position == 0 ? null : Reports.formatPosition(position);
+  }
+}
