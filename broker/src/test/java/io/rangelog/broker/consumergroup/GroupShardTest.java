@@ -207,8 +207,8 @@ class GroupShardTest {
     assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
   }
 
-  private static TopicShard createTopicShard() {
-    return new TopicShard(0, CoordinatorConfig.createDefault(), RangeBudget.createDefault());
+  private TopicShard createTopicShard() {
+    return new TopicShard(0, CoordinatorConfig.createDefault(), RangeBudget.createDefault(), loop);
   }
 
   private GroupShard<Effects> createShard(TopicShard topics) {
