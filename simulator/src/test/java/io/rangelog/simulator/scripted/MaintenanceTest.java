@@ -17,6 +17,7 @@ import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Drain, decommission and the health report. */
@@ -59,6 +60,38 @@ class MaintenanceTest {
     run.getBroker(lostId).start();
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
     assertNoDependency(run, leavingId);
+  }
+
+  @SeededTest
+  void decommissionAmidRandomRestartsAndModeChangesLeavesNoDependency(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int brokerCount = random.nextInt(4, 8);
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    run.handOff(Keys.UPPER, List.of(0, 1, 2));
+    TestProducer producer = run.startProducer("producer");
+    producer.startTraffic(Keys.ALL, TRAFFIC_INTERVAL);
+    run.startConsumer(0);
+    run.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Void> decommission = run.getAdmin().decommissionBrokerAsync(0, _ -> {});
+    run.runFor(Duration.ofMillis(random.nextInt(50, 1500)));
+    if (random.nextBoolean()) {
+      run.await(run.getAdmin().activateBrokerAsync(0));
+      run.waitUntil("the end of the first call", decommission::isDone);
+      decommission = run.getAdmin().decommissionBrokerAsync(0, _ -> {});
+      run.runFor(Duration.ofMillis(100));
+    }
+    CompletableFuture<Void> check = decommission.thenRun(() -> assertNoStreamLists(run, 0));
+    for (int count = 0; count < 4 && !decommission.isDone(); count++) {
+      restartBroker(run, random.nextInt(brokerCount));
+      run.runFor(Duration.ofMillis(random.nextInt(500)));
+    }
+    run.await(check);
+
+    run.getBroker(0).destroy();
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+    assertNoDependency(run, 0);
   }
 
   @SeededTest
@@ -200,8 +233,7 @@ class MaintenanceTest {
         .hasMessageContainingAll("INSUFFICIENT_REDUNDANCY", expectedDetail);
   }
 
-  /** Reads the model and the Raft leaders, not the report that the decommission relies on. */
-  private static void assertNoDependency(ScriptedRun run, int brokerId) {
+  private static void assertNoStreamLists(ScriptedRun run, int brokerId) {
     for (StreamModel stream : run.getModel().getStreams()) {
       if (!stream.isRemoved()) {
         assertThat(stream.getMetadata().brokerIds())
@@ -209,6 +241,11 @@ class MaintenanceTest {
             .doesNotContain(brokerId);
       }
     }
+  }
+
+  /** Reads the model and the Raft leaders, not the report that the decommission relies on. */
+  private static void assertNoDependency(ScriptedRun run, int brokerId) {
+    assertNoStreamLists(run, brokerId);
     List<RaftStatus> leaderStatuses = new ArrayList<>();
     for (ClusterStatus.Broker broker :
         run.await(run.getAdmin().getClusterStatusAsync()).getBrokersList()) {
