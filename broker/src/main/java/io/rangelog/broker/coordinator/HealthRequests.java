@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,13 @@ final class HealthRequests {
   /** Any client may ask for the general report, and each one scans the whole history. */
   private static final long CACHE_LIFETIME_NANOS = 500_000_000;
 
+  private static final long TASK_INTERVAL_NANOS = 2_000_000;
+
   private final Services services;
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
+  private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
   private @Nullable Health cachedHealth;
   private long cachedNanos;
 
@@ -34,36 +38,55 @@ final class HealthRequests {
   }
 
   void onRequest(GetHealth request, Consumer<ControlResponse> responder) {
+    Consumer<Health> onScanned =
+        health -> responder.accept(ControlResponse.newBuilder().setHealth(health).build());
     List<Integer> brokerIds = request.getBrokerIdsList();
     BrokerMode mode = BrokerModes.getLowestMode(brokerIds, services.brokers().getView()::getMode);
-    Runnable respond =
-        () -> {
-          Health health = brokerIds.isEmpty() ? getGeneralHealth() : scanTopics(brokerIds, mode);
-          responder.accept(ControlResponse.newBuilder().setHealth(health).build());
-        };
+    Runnable start =
+        brokerIds.isEmpty()
+            ? () -> readGeneralHealth(onScanned)
+            : () -> startScan(brokerIds, mode, onScanned);
     if (mode == BrokerMode.DECOMMISSIONED) {
       // A change that was proposed before the mode was known may list the broker. It applies first.
       services
           .proposer()
           .propose(
-              Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()),
-              respond);
+              Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()), start);
     } else {
-      services.proposer().confirmLeadership(respond);
+      services.proposer().confirmLeadership(start);
     }
   }
 
-  private Health getGeneralHealth() {
-    if (cachedHealth == null || services.getElapsedNanos() - cachedNanos >= CACHE_LIFETIME_NANOS) {
-      cachedHealth = scanTopics(List.of(), BrokerMode.ACTIVE);
-      cachedNanos = services.getElapsedNanos();
+  private void readGeneralHealth(Consumer<Health> callback) {
+    if (cachedHealth != null && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS) {
+      callback.accept(cachedHealth);
+      return;
     }
-    return cachedHealth;
+    generalCallbacks.add(callback);
+    if (generalCallbacks.size() == 1) {
+      startScan(
+          List.of(),
+          BrokerMode.ACTIVE,
+          health -> {
+            cachedHealth = health;
+            cachedNanos = services.getElapsedNanos();
+            generalCallbacks.forEach(waiting -> waiting.accept(health));
+            generalCallbacks.clear();
+          });
+    }
   }
 
-  private Health scanTopics(List<Integer> stoppedIds, BrokerMode mode) {
+  private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
     HealthScan scan = new HealthScan(services, assignments, detector, closures, stoppedIds);
     services.metadata().getTopics().forEach(scan::addTopic);
-    return scan.createHealth(mode);
+    continueScan(scan, () -> callback.accept(scan.createHealth(mode)));
+  }
+
+  private void continueScan(HealthScan scan, Runnable onFinished) {
+    if (scan.advanceScan()) {
+      onFinished.run();
+    } else {
+      services.loop().schedule(TASK_INTERVAL_NANOS, () -> continueScan(scan, onFinished));
+    }
   }
 }

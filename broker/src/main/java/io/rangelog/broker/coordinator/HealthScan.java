@@ -12,16 +12,25 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One pass over a shard's streams, which assumes that the given brokers are stopped. */
+/**
+ * One pass over a shard's streams, which assumes that the given brokers are stopped. It covers the
+ * streams that existed when their topic was added, so one that closes meanwhile is not missed.
+ */
 final class HealthScan {
   /** The copies of a stream report that they are complete within this time of its closure. */
   private static final long COMPLETION_GRACE_NANOS = 2_000_000_000;
+
+  /** A week of history takes 50 ms to scan, which must not be one task of the control loop. */
+  private static final int MAX_STREAMS_PER_TASK = 8192;
 
   /**
    * The state of a closed stream's copies.
@@ -30,6 +39,15 @@ final class HealthScan {
    */
   private record Verdict(
       Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker) {}
+
+  private record TopicScan(
+      String name,
+      Map<Finding.Kind, FindingBuilder> findings,
+      Iterator<ClosedStream> closedStreams) {
+    FindingBuilder getFinding(Finding.Kind kind) {
+      return findings.computeIfAbsent(kind, _ -> new FindingBuilder());
+    }
+  }
 
   private final Services services;
   private final AssignmentDriver assignments;
@@ -44,7 +62,7 @@ final class HealthScan {
   /** Most of a long history is complete, on few distinct replica lists. */
   private final Map<List<ReplicaId>, Verdict> completeVerdicts = new HashMap<>();
 
-  private final Map<Finding.Kind, FindingBuilder> topicFindings = new EnumMap<>(Finding.Kind.class);
+  private final ArrayDeque<TopicScan> unfinishedTopics = new ArrayDeque<>();
 
   HealthScan(
       Services services,
@@ -61,17 +79,13 @@ final class HealthScan {
   }
 
   void addTopic(Topic topic) {
-    topic.getOpenStreams().forEach(this::addOpenStream);
-    topic.getClosedStreams().forEach(this::addClosedStream);
-    topicFindings.forEach(
-        (kind, finding) ->
-            health.addFindings(
-                finding
-                    .createFinding()
-                    .setKind(kind)
-                    .setShard(services.metadata().getShard())
-                    .setTopicName(topic.getName())));
-    topicFindings.clear();
+    TopicScan scan =
+        new TopicScan(
+            topic.getName(),
+            new EnumMap<>(Finding.Kind.class),
+            new ArrayList<>(topic.getClosedStreams()).iterator());
+    unfinishedTopics.add(scan);
+    topic.getOpenStreams().forEach(stream -> addOpenStream(scan, stream));
     SealLog seals = topic.getSealLog();
     totals
         .setTopicCount(totals.getTopicCount() + 1)
@@ -86,14 +100,47 @@ final class HealthScan {
         .setRecoveryCount(totals.getRecoveryCount() + seals.getRecoveryCount());
   }
 
+  /**
+   * Scans a bounded part of the added topics' history, and returns whether the scan is finished.
+   */
+  boolean advanceScan() {
+    int remainingCount = MAX_STREAMS_PER_TASK;
+    while (!unfinishedTopics.isEmpty()) {
+      TopicScan scan = unfinishedTopics.getFirst();
+      while (scan.closedStreams().hasNext()) {
+        if (remainingCount-- == 0) {
+          return false;
+        }
+        ClosedStream stream = scan.closedStreams().next();
+        // The marks of an incomplete stream may have been committed since the start.
+        ClosedStream current =
+            stream.isComplete() ? stream : services.metadata().findClosedStream(stream.streamId());
+        if (current != null) {
+          addClosedStream(scan, current);
+        }
+      }
+      scan.findings()
+          .forEach(
+              (kind, finding) ->
+                  health.addFindings(
+                      finding
+                          .createFinding()
+                          .setKind(kind)
+                          .setShard(services.metadata().getShard())
+                          .setTopicName(scan.name())));
+      unfinishedTopics.removeFirst();
+    }
+    return true;
+  }
+
   Health createHealth(BrokerMode mode) {
     return health
         .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
         .build();
   }
 
-  private void addOpenStream(OpenStream stream) {
-    stream.getOperations().forEach(this::addProducerStateSources);
+  private void addOpenStream(TopicScan scan, OpenStream stream) {
+    stream.getOperations().forEach(operation -> addProducerStateSources(scan, operation));
     if (!isSelected(stream.getBrokerIds())) {
       return;
     }
@@ -106,11 +153,11 @@ final class HealthScan {
             .toList();
     int workingCount = stream.getReplicas().size() - missingIds.size();
     if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
-      getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+      scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
     } else if (workingCount < cluster.getReplicationFactor()) {
-      getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
+      scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
     }
@@ -130,7 +177,7 @@ final class HealthScan {
   }
 
   /** Once an Open is complete, a majority of its own stream has the producer state durably. */
-  private void addProducerStateSources(PendingOperation operation) {
+  private void addProducerStateSources(TopicScan scan, PendingOperation operation) {
     List<Integer> sourceIds = operation.getOpen().getSourceBrokerIdsList();
     if (sourceIds.stream().anyMatch(stoppedIds::contains)) {
       roles.setProducerStateSourceCount(roles.getProducerStateSourceCount() + 1);
@@ -138,13 +185,13 @@ final class HealthScan {
     if (!sourceIds.isEmpty()
         && isSelected(sourceIds)
         && sourceIds.stream().noneMatch(id -> cluster.isAlive(id) && !stoppedIds.contains(id))) {
-      getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+      scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
           .addStream(sourceIds)
           .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
     }
   }
 
-  private void addClosedStream(ClosedStream stream) {
+  private void addClosedStream(TopicScan scan, ClosedStream stream) {
     Verdict verdict =
         stream.isComplete()
             ? completeVerdicts.computeIfAbsent(
@@ -154,7 +201,7 @@ final class HealthScan {
       roles.setClosedStreamCount(roles.getClosedStreamCount() + 1);
     }
     if (verdict.kind() != null && !stream.runs().isEmpty()) {
-      FindingBuilder finding = getFinding(verdict.kind()).addStream(verdict.missingIds());
+      FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       for (Run run : stream.runs()) {
         finding.addRun(run);
       }
@@ -195,9 +242,5 @@ final class HealthScan {
     return cluster.isAlive(replica.brokerId())
         && !stoppedIds.contains(replica.brokerId())
         && services.brokers().getCurrentReplica(replica).equals(replica);
-  }
-
-  private FindingBuilder getFinding(Finding.Kind kind) {
-    return topicFindings.computeIfAbsent(kind, _ -> new FindingBuilder());
   }
 }
