@@ -1,0 +1,78 @@
+# The surge: cold brokers and the commit notice
+
+All figures: one 32-core AMD EPYC virtual machine, brokers of 2 pinned cores, 216 B records, a fan-out
+of 49, no added fsync delay.
+
+## Roofline
+
+| Part of a delivery | Mean, ms | Worst, ms | Set by |
+|---|---|---|---|
+| Wait for the next block | 1 | 2 | The [flush policy](flush-policy.md) |
+| Five hops and one fsync | 0.7 | | The hardware: 40 µs per hop, 0.11 to 0.3 ms per fsync, and the wake-ups |
+| Commit notice to a follower | 0 | 0 | It could leave at once |
+| Wait for the next delivery flush | 3 | 6 | The flush policy |
+| That flush: 110 connections at 15 µs | 0.8 | 1.7 | The kernel |
+
+That gives a p50 of 5.5 ms and a p99 near 10 ms. The two waits are bought CPU time: about 1,000
+connections at one write per 6 ms take 2.5 cores, and without any wait they would take 30 of the 18.
+A handoff pauses its keys for three more fsyncs and eight hops, about 3 ms on idle brokers.
+
+## Problem
+
+Every run peaked 5 s after three brokers joined, and the boundary p99 was 26 to 74 ms against a target
+of 30. The suspects were cold code, new connections, new files and the copy of producer state.
+
+## What the trace showed
+
+Temporary log lines timed each step of each handoff, beside a CPU profile and the JVM's class loading
+and deoptimization logs.
+
+- Between old brokers, a handoff paused its keys for 15 to 23 ms. Onto a new broker it took 48 to
+  162 ms, and no single step stood out: all were slow.
+- The three new streams had the same three new brokers as their replicas, so no majority was warm.
+- A new broker needed 100 ms to accept its 60 to 100 consumers. The simulated warm-up never runs Netty.
+- Some seconds after it took load, a new broker still spent 0.47 cores in the C2 compiler, more than its
+  data and delivery threads together, and most of their Java samples were in C1 code.
+
+Two guesses were wrong. The warm-up's type profiles, which know only the simulated runtime, did not
+cause a wave of deoptimizations: there were 6 in the first 400 ms. And the tail cache's allocations on
+the data loop mostly took under 3 ms.
+
+## Options
+
+One run each on an otherwise idle machine: 100,000 records/s, a join at 19 s, and 25 s measured. Few
+ranges split in that time, so the boundary figure is nearly that of the handed-off ranges alone, and
+is far above the full scenario's. "Steady" is the typical one-second p99 before the handoffs.
+
+| Change | Steady p99 | p99 | Boundary p99 | Maximum | Pause onto a new broker | Broker cores | Host wait, s |
+|---|---|---|---|---|---|---|---|
+| None | 13 | 41.5 | 234 | 363 | 48 to 162 | 9.0 | 18 |
+| A: warm-up on 800 loopback connections | 13 | 16.3 | 90 | 199 | 57 to 116 | 9.0 | 11 |
+| B: three layouts, with 6%, 24% and 96% of the share | 13 | 15.7 | 46 | 107 | 29 to 56 | 9.1 | 21 |
+| A, and compiler threads in `SCHED_IDLE` | 12 | 55.3 | 70 | 309 | 12 to 32 | 9.3 | 6 |
+| A, B, compiler threads at nice 10, and C: commit notices at once | 11 | 12.7 | 39 | 79 | 20 to 40 | 9.0 | 3 |
+| A, B, `SCHED_IDLE`, and a flush pause of 3 ms instead of 6 | 11 | 13.6 | 30 | 149 | 22 to 29 | 11.0 | 4 |
+
+Times are in ms. The commit notice was not timed alone. Only it can explain the steady p99 of its row,
+since an even lower compiler priority gained less.
+
+## Choice
+
+- **A is kept,** with 512 connections and at most 1 s.
+- **B is kept as `SlowStart`,** in five doubling steps a second apart. It wraps any plan instead of
+  weighting the layout, so it also serves the layout for many leaders. It applies only if a leader's
+  load would grow fivefold and by over 2,500 records/s. Its price is that such a broker takes its full
+  share 4 s later.
+- **C is kept,** unless the next block is due within 0.5 ms. Above 96,000 records/s per leader that is
+  always so, and the notice still costs no write of its own.
+- **Compiler priorities are dropped.** They shorten the pause most, which confirms the cause. But both
+  runs with `SCHED_IDLE` had a stall outside any handoff, of 309 and 148 ms, probably a safepoint that
+  waited for a starved compiler thread. And a saturated cold broker would then never get its compiled code.
+- **The shorter flush pause is dropped:** it gains what C gains, for two cores.
+- Connecting consumers ahead of the redirect was not built.
+
+## The count of handoffs
+
+It was 601 or about 1,090, depending on where the layout inserted the new leaders. At 60 s the topic
+has 1,850 ranges, so the good case missed the 1,000 that the scenario must reach. The brokers now join
+at 105 s, with twice the ranges and twice the load.
