@@ -24,7 +24,11 @@ final class Autoscaler {
   /** Everything that the policies' result depends on while a topic has no load. */
   private record IdleInput(long topicChangeCount, List<Integer> leaderCandidateIds) {}
 
+  /** Brokers that are started together join within this time, and then share one layout. */
+  private static final long JOIN_DELAY_NANOS = 2_000_000_000;
+
   private static final class TopicState {
+    int candidateCount = Integer.MAX_VALUE;
     long layoutNanos;
     long balanceNanos;
 
@@ -68,6 +72,7 @@ final class Autoscaler {
         statesByTopicId.computeIfAbsent(topic.getTopicId(), id -> new TopicState(nowNanos));
     IdleInput input =
         new IdleInput(topic.getChangeCount(), services.brokers().getView().getLeaderCandidateIds());
+    delayLayoutAfterJoin(state, input.leaderCandidateIds().size(), nowNanos);
     if (planner.isIdle(topic) && input.equals(state.finalInput)) {
       return;
     }
@@ -105,6 +110,15 @@ final class Autoscaler {
             && ranges.size() == topic.getRangeCount()
             && !planner.hasUnappliedPlan(topic);
     state.finalInput = isFinal ? input : null;
+  }
+
+  /** Never extends a delay, so that a series of joins cannot postpone all layouts. */
+  private void delayLayoutAfterJoin(TopicState state, int candidateCount, long nowNanos) {
+    long dueNanos = state.layoutNanos + placement.layoutIntervalNanos();
+    if (candidateCount > state.candidateCount && nowNanos - dueNanos > JOIN_DELAY_NANOS) {
+      state.layoutNanos = nowNanos + JOIN_DELAY_NANOS - placement.layoutIntervalNanos();
+    }
+    state.candidateCount = candidateCount;
   }
 
   private void submitMoves(

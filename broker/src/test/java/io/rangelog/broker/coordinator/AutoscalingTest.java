@@ -66,10 +66,23 @@ class AutoscalingTest {
   }
 
   @Test
+  void brokersThatJoinASecondApartShareOneLayout() {
+    FakeCluster cluster = startLoadedCluster();
+    cluster.addBroker();
+    cluster.runForSeconds(1);
+    cluster.addBroker();
+
+    cluster.runForSeconds(7);
+
+    assertOneRunPerLeader(cluster.getTopic(), 5);
+    assertThat(getLedFraction(cluster.getTopic(), 4)).isBetween(0.19, 0.21);
+  }
+
+  @Test
   void brokerFailureDuringTheStepsLeavesNoFragments() {
     FakeCluster cluster = startLoadedCluster();
     cluster.addBroker();
-    cluster.runForSeconds(2.5);
+    cluster.runForSeconds(4.5);
     assertThat(getLedFraction(cluster.getTopic(), 3)).isStrictlyBetween(0.0, 0.2);
 
     cluster.brokers.get(3).setAlive(false);
