@@ -26,6 +26,7 @@ public final class CoverageFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(CoverageFetcher.class);
   private static final long MIN_RETRY_DELAY_NANOS = 25_000_000;
   private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
+  private static final long COPY_NANOS_PER_PRODUCER = 1_000;
 
   private final DataContext context;
   private final TransferClient transferClient;
@@ -74,10 +75,14 @@ public final class CoverageFetcher {
     }
     requests.add(request);
     // A source's own replica is about to provide the coverage, without any transfer.
-    if (!request.isLocalSource) {
+    // It gets as long as a copy would take, since a copy slows both brokers during a failover.
+    long delayNanos = MIN_RETRY_DELAY_NANOS;
+    if (request.isLocalSource) {
+      delayNanos += state.getTable().getProducerCount() * COPY_NANOS_PER_PRODUCER;
+    } else {
       request.pullFromNextSource();
     }
-    request.scheduleRetry(MIN_RETRY_DELAY_NANOS);
+    request.scheduleRetry(Math.min(delayNanos, MAX_RETRY_DELAY_NANOS));
   }
 
   private void completeRequests() {

@@ -18,6 +18,12 @@ final class ProducerStateWriter {
   /** Separates two pages, so that the loop reads its connections between them. */
   private static final long PAGE_DELAY_NANOS = 100_000;
 
+  /** Leaves most of the loop to records, while no seal waits for the pages. */
+  private static final long BACKGROUND_PAGE_DELAY_NANOS = 4_000_000;
+
+  /** Bounds the changed producers that a seal has to wait for, to a few pages. */
+  private static final int MAX_UNAPPENDED_CHANGE_COUNT = 16_384;
+
   private final ProducerState state;
   private final StateLog log;
   private final EventLoop loop;
@@ -26,6 +32,9 @@ final class ProducerStateWriter {
   private long appendedChangeCount;
   private long durableChangeCount;
   private long compactedBytes;
+  // Pages through this version are written at the background rate, and later ones at the full rate,
+  // so that the writer catches up with any rate of changes.
+  private long backgroundVersion;
   private boolean appending;
   private boolean compacting;
   private boolean deleted;
@@ -45,6 +54,19 @@ final class ProducerStateWriter {
 
   /** Runs {@code onDurable}, never inline, once the state as of this call is durable. */
   void persist(Runnable onDurable) {
+    backgroundVersion = 0;
+    appendChanges(onDurable);
+  }
+
+  /** Returns whether a large table has changed too much to wait for the periodic checkpoint. */
+  boolean isCheckpointDue() {
+    ProducerTable table = state.getTable();
+    return !appending
+        && Math.min(table.getVersion() - appendedVersion, table.getProducerCount())
+            > MAX_UNAPPENDED_CHANGE_COUNT;
+  }
+
+  private void appendChanges(Runnable onDurable) {
     if (state.getChangeCount() == durableChangeCount) {
       loop.execute(onDurable);
       return;
@@ -59,7 +81,10 @@ final class ProducerStateWriter {
   /** Bounds the blocks to replay after a restart, and the size of the log. */
   void checkpoint() {
     if (state.getChangeCount() != appendedChangeCount) {
-      persist(this::compactIfLarge);
+      if (!appending) {
+        backgroundVersion = state.getTable().getVersion();
+      }
+      appendChanges(this::compactIfLarge);
     }
   }
 
@@ -76,7 +101,7 @@ final class ProducerStateWriter {
     appendedVersion = page.getThroughVersion();
     if (!page.getIsLast()) {
       log.append(page.toByteArray(), () -> {});
-      loop.schedule(PAGE_DELAY_NANOS, this::appendPage);
+      loop.schedule(getPageDelayNanos(page, backgroundVersion), this::appendPage);
       return;
     }
     long changeCount = state.getChangeCount();
@@ -92,15 +117,21 @@ final class ProducerStateWriter {
         });
   }
 
+  private static long getPageDelayNanos(ProducerStatePage page, long backgroundVersion) {
+    return page.getThroughVersion() < backgroundVersion
+        ? BACKGROUND_PAGE_DELAY_NANOS
+        : PAGE_DELAY_NANOS;
+  }
+
   private void compactIfLarge() {
     long limitBytes = Math.max(MIN_COMPACTION_BYTES, compactedBytes * COMPACTION_GROWTH_FACTOR);
     if (!compacting && !deleted && log.getSizeBytes() > limitBytes) {
       compacting = true;
-      collectPage(new ArrayList<>(), 0);
+      collectPage(new ArrayList<>(), 0, state.getTable().getVersion());
     }
   }
 
-  private void collectPage(List<byte[]> pages, long afterVersion) {
+  private void collectPage(List<byte[]> pages, long afterVersion, long startVersion) {
     if (deleted) {
       return;
     }
@@ -110,7 +141,9 @@ final class ProducerStateWriter {
       compactedBytes = pages.stream().mapToLong(bytes -> bytes.length).sum();
       log.replace(pages, () -> compacting = false);
     } else {
-      loop.schedule(PAGE_DELAY_NANOS, () -> collectPage(pages, page.getThroughVersion()));
+      loop.schedule(
+          getPageDelayNanos(page, startVersion),
+          () -> collectPage(pages, page.getThroughVersion(), startVersion));
     }
   }
 }

@@ -71,7 +71,7 @@ public final class ProducerStates {
     }
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {
       fetcher.getState().removeIdleProducers();
-      if (checkpointDue) {
+      if (checkpointDue || fetcher.getWriter().isCheckpointDue()) {
         fetcher.getWriter().checkpoint();
       }
     }

@@ -104,14 +104,19 @@ public final class ProducerTable {
           TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
       sequences.spans.write(writer);
       if (writer.getSize() >= maxBytes) {
-        pageEnds.put(rows.getLong(row, VERSION), row);
-        if (pageEnds.size() > MAX_PAGE_END_COUNT) {
-          pageEnds.pollFirstEntry();
-        }
+        rememberPageEnd(row);
         return rows.getLong(row, VERSION);
       }
     }
+    rememberPageEnd(rows.getLink(NO_ROW, PREVIOUS_CHANGED));
     return version;
+  }
+
+  private void rememberPageEnd(int row) {
+    pageEnds.put(rows.getLong(row, VERSION), row);
+    if (pageEnds.size() > MAX_PAGE_END_COUNT) {
+      pageEnds.pollFirstEntry();
+    }
   }
 
   /** Forms the union with entries that {@link #writeEntries} wrote. */

@@ -10,7 +10,11 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.storage.StateLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ProducerStateTest {
@@ -83,6 +87,61 @@ class ProducerStateTest {
     assertProducerCounts(0, 1);
     scheduler.runFor(TimeUnit.DAYS.toNanos(1));
     assertProducerCounts(0, 0);
+  }
+
+  @Test
+  void checkpointOfALargeTableIsPacedUntilASealWaits() {
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(source, log, loop);
+    int producerCount = 100_000;
+    for (int i = 0; i < producerCount; i++) {
+      addSequence(source, i, 1);
+    }
+    assertThat(writer.isCheckpointDue()).isTrue();
+
+    writer.checkpoint();
+    scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+    assertThat(log.entries()).hasSize(3);
+    AtomicBoolean durable = new AtomicBoolean();
+    writer.persist(() -> durable.set(true));
+    scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+    assertThat(durable).isTrue();
+
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+    assertThat(writer.isCheckpointDue()).isFalse();
+    var _ = new ProducerStateWriter(target, log, loop);
+    assertThat(target.getTable().getProducerCount()).isEqualTo(producerCount);
+  }
+
+  /** A state log whose writes are durable at once. */
+  private record MemoryLog(List<byte[]> entries) implements StateLog {
+    @Override
+    public List<byte[]> takeRecoveredEntries() {
+      return List.copyOf(entries);
+    }
+
+    @Override
+    public void append(byte[] entry, Runnable onDurable) {
+      entries.add(entry);
+      onDurable.run();
+    }
+
+    @Override
+    public void replace(List<byte[]> newEntries, Runnable onDurable) {
+      entries.clear();
+      entries.addAll(newEntries);
+      onDurable.run();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return entries.stream().mapToLong(entry -> entry.length).sum();
+    }
+
+    @Override
+    public void delete() {
+      entries.clear();
+    }
   }
 
   private void assertProducerCounts(int sourceCount, int targetCount) {
