@@ -1,0 +1,223 @@
+package io.rangelog.client;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import javax.sql.DataSource;
+
+/**
+ * A {@link CheckpointStore} in the application's SQL database. Thread-safe; workers and groups may
+ * share one. Each transaction takes its own connection, so use a pooling {@link DataSource}.
+ *
+ * <pre>{@code
+ * GroupBatch batch = consumer.poll(Duration.ofSeconds(1));
+ * consumer.commit(batch, store.createTransaction(connection -> insertRows(connection, batch)));
+ * }</pre>
+ *
+ * <p>Every change of a checkpoint row compares its generation and cursor, and the claims of a group
+ * are serialized by its row in {@code rangelog_groups}. This is correct at {@code READ COMMITTED}
+ * and above.
+ */
+public final class JdbcCheckpointStore implements CheckpointStore {
+  /** Equal to the default session timeout, after which a paused worker loses its keys. */
+  private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final String CREATE_GROUPS_TABLE =
+      """
+      CREATE TABLE IF NOT EXISTS rangelog_groups (
+        topic VARCHAR(255) NOT NULL,
+        group_name VARCHAR(255) NOT NULL,
+        claim_count BIGINT NOT NULL,
+        PRIMARY KEY (topic, group_name))
+      """;
+  private static final String CREATE_CHECKPOINTS_TABLE =
+      """
+      CREATE TABLE IF NOT EXISTS rangelog_checkpoints (
+        topic VARCHAR(255) NOT NULL,
+        group_name VARCHAR(255) NOT NULL,
+        generation BIGINT NOT NULL,
+        cursor_text TEXT NOT NULL,
+        PRIMARY KEY (topic, group_name, generation))
+      """;
+
+  private static final String WHERE_GROUP = " WHERE topic = ? AND group_name = ?";
+  private static final String WHERE_CHECKPOINT =
+      WHERE_GROUP + " AND generation = ? AND cursor_text = ?";
+  private static final String LOCK_GROUP =
+      "UPDATE rangelog_groups SET claim_count = claim_count + 1" + WHERE_GROUP;
+  private static final String INSERT_GROUP =
+      "INSERT INTO rangelog_groups (topic, group_name, claim_count) VALUES (?, ?, 1)";
+  private static final String SELECT_CHECKPOINTS =
+      "SELECT generation, cursor_text FROM rangelog_checkpoints" + WHERE_GROUP;
+  private static final String SELECT_CHECKPOINT =
+      "SELECT 1 FROM rangelog_checkpoints" + WHERE_CHECKPOINT;
+  private static final String INSERT_CHECKPOINT =
+      "INSERT INTO rangelog_checkpoints (topic, group_name, generation, cursor_text)"
+          + " VALUES (?, ?, ?, ?)";
+  private static final String UPDATE_CHECKPOINT =
+      "UPDATE rangelog_checkpoints SET cursor_text = ?" + WHERE_CHECKPOINT;
+  private static final String DELETE_CHECKPOINT =
+      "DELETE FROM rangelog_checkpoints" + WHERE_CHECKPOINT;
+
+  /** The application's part of a transaction. */
+  @FunctionalInterface
+  public interface OutputWriter {
+    /**
+     * Writes the output of one batch. It may use savepoints, but must not commit or close {@code
+     * connection}. An exception rolls back the output and the checkpoint.
+     */
+    void writeOutput(Connection connection) throws SQLException;
+  }
+
+  private final JdbcTransactionRunner runner;
+
+  /** Uses a stall timeout of 3 s. */
+  public JdbcCheckpointStore(DataSource dataSource) {
+    this(dataSource, DEFAULT_STALL_TIMEOUT);
+  }
+
+  /**
+   * Creates a store without connecting.
+   *
+   * @param stallTimeout on PostgreSQL, how long a transaction may wait for its worker or for a lock
+   *     before it is rolled back. Other databases need a timeout in their own configuration.
+   */
+  public JdbcCheckpointStore(DataSource dataSource, Duration stallTimeout) {
+    this.runner = new JdbcTransactionRunner(dataSource, stallTimeout);
+  }
+
+  /** Creates the store's two tables unless they exist. Workers may call this concurrently. */
+  public void createTables() throws SQLException {
+    runner.runUntilCommitted(
+        connection -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.execute(CREATE_GROUPS_TABLE);
+            statement.execute(CREATE_CHECKPOINTS_TABLE);
+          }
+          return true;
+        });
+  }
+
+  /**
+   * Returns the transaction for {@link GroupConsumer#commit(GroupBatch, CheckpointTransaction)}. It
+   * calls {@code writer} at most once, and not at all if another worker has claimed the keys.
+   */
+  public CheckpointTransaction<SQLException> createTransaction(OutputWriter writer) {
+    return (topic, group, expected, next) ->
+        runner.runTransaction(
+            connection -> {
+              GroupRows rows = new GroupRows(connection, topic, group);
+              // The row stays locked, so a claim waits for the outcome of this transaction.
+              if (!rows.replaceCheckpoint(expected, next)) {
+                return false;
+              }
+              writer.writeOutput(connection);
+              // After a failed statement, PostgreSQL turns a commit into a silent rollback.
+              if (!rows.containsCheckpoint(next)) {
+                throw new SQLException("the output writer rolled back the transaction");
+              }
+              return true;
+            });
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws CheckpointStoreException if the database fails
+   */
+  @Override
+  public void updateCheckpoints(
+      String topic, String group, UnaryOperator<List<Checkpoint>> update) {
+    try {
+      runner.runUntilCommitted(
+          connection -> new GroupRows(connection, topic, group).applyUpdate(update));
+    } catch (SQLException e) {
+      throw new CheckpointStoreException(
+          String.format(
+              "cannot update the checkpoints of group '%s' of topic '%s': %s",
+              group, topic, e.getMessage()),
+          e);
+    }
+  }
+
+  /** The rows of one group, within one transaction. */
+  private record GroupRows(Connection connection, String topic, String group) {
+    /**
+     * Returns false if a row that {@code update} changes was committed after it was read. Other
+     * rows are not locked, so a claim neither delays nor waits for the workers of other keys.
+     */
+    boolean applyUpdate(UnaryOperator<List<Checkpoint>> update) throws SQLException {
+      if (executeUpdate(LOCK_GROUP, topic, group) == 0) {
+        executeUpdate(INSERT_GROUP, topic, group);
+      }
+      List<Checkpoint> stored = readCheckpoints();
+      List<Checkpoint> updated = update.apply(stored);
+      for (Checkpoint checkpoint : stored) {
+        if (!updated.contains(checkpoint)
+            && executeUpdate(DELETE_CHECKPOINT, toParameters(checkpoint)) == 0) {
+          return false;
+        }
+      }
+      for (Checkpoint checkpoint : updated) {
+        if (!stored.contains(checkpoint)) {
+          executeUpdate(INSERT_CHECKPOINT, toParameters(checkpoint));
+        }
+      }
+      return true;
+    }
+
+    boolean replaceCheckpoint(Checkpoint expected, Checkpoint next) throws SQLException {
+      int rowCount =
+          executeUpdate(
+              UPDATE_CHECKPOINT,
+              next.cursor().encode(),
+              topic,
+              group,
+              expected.generation(),
+              expected.cursor().encode());
+      return rowCount == 1;
+    }
+
+    boolean containsCheckpoint(Checkpoint checkpoint) throws SQLException {
+      try (PreparedStatement statement = connection.prepareStatement(SELECT_CHECKPOINT);
+          ResultSet rows = bindParameters(statement, toParameters(checkpoint)).executeQuery()) {
+        return rows.next();
+      }
+    }
+
+    private List<Checkpoint> readCheckpoints() throws SQLException {
+      List<Checkpoint> checkpoints = new ArrayList<>();
+      try (PreparedStatement statement = connection.prepareStatement(SELECT_CHECKPOINTS);
+          ResultSet rows = bindParameters(statement, topic, group).executeQuery()) {
+        while (rows.next()) {
+          checkpoints.add(new Checkpoint(rows.getLong(1), Cursor.parse(rows.getString(2))));
+        }
+      }
+      return List.copyOf(checkpoints);
+    }
+
+    private int executeUpdate(String sql, Object... parameters) throws SQLException {
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        return bindParameters(statement, parameters).executeUpdate();
+      }
+    }
+
+    private Object[] toParameters(Checkpoint checkpoint) {
+      return new Object[] {topic, group, checkpoint.generation(), checkpoint.cursor().encode()};
+    }
+
+    private static PreparedStatement bindParameters(
+        PreparedStatement statement, Object... parameters) throws SQLException {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      return statement;
+    }
+  }
+}
