@@ -1,0 +1,319 @@
+package io.rangelog.examples.billing;
+
+import static io.rangelog.examples.billing.PostgresServer.executeStatement;
+import static io.rangelog.examples.billing.PostgresServer.queryColumn;
+import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.CheckpointStoreException;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.JdbcCheckpointStore;
+import io.rangelog.client.JdbcCheckpointStore.OutputWriter;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** The store's contract on PostgreSQL, with each race arranged explicitly. */
+@Timeout(60)
+class JdbcCheckpointStoreIT {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
+  private static final Checkpoint STORED = createCheckpoint(1, 10);
+  private static final Checkpoint NEXT = createCheckpoint(1, 20);
+
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final PGSimpleDataSource dataSource = new PGSimpleDataSource();
+  private final CompletableFuture<Void> pauseStart = new CompletableFuture<>();
+  private final CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+
+  /** Its stall timeout does not expire during a test. */
+  private final JdbcCheckpointStore store =
+      new JdbcCheckpointStore(dataSource, Duration.ofMinutes(10));
+
+  private String jdbcUrl;
+
+  @BeforeEach
+  void createSchema() throws SQLException {
+    jdbcUrl = POSTGRES.createSchema();
+    dataSource.setUrl(jdbcUrl);
+    executeStatement(jdbcUrl, "CREATE TABLE output (line TEXT PRIMARY KEY, payload BYTEA)");
+    store.createTables();
+    store.updateCheckpoints("topic", "group", _ -> List.of(STORED));
+  }
+
+  @AfterEach
+  void endPause() {
+    pauseEnd.complete(null);
+    executor.close();
+  }
+
+  @Test
+  void commitRequiresTheStoredTopicGroupGenerationAndCursor() throws SQLException {
+    var transaction = store.createTransaction(connection -> insertLine(connection, "a"));
+    assertThat(transaction.commit("other", "group", STORED, NEXT)).isFalse();
+    assertThat(transaction.commit("topic", "group' OR '' = '", STORED, NEXT)).isFalse();
+    assertThat(transaction.commit("topic", "group", createCheckpoint(2, 10), NEXT)).isFalse();
+    assertThat(transaction.commit("topic", "group", createCheckpoint(1, 11), NEXT)).isFalse();
+    assertState(STORED);
+
+    assertThat(transaction.commit("topic", "group", STORED, NEXT)).isTrue();
+    assertThat(transaction.commit("topic", "group", STORED, NEXT)).isFalse();
+    assertState(NEXT, "a");
+  }
+
+  @Test
+  void failedWriterCommitsNeitherOutputNorCursor() throws SQLException {
+    OutputWriter throwing =
+        connection -> {
+          insertLine(connection, "a");
+          throw new IllegalStateException("writer failure");
+        };
+    OutputWriter ignoringFailure =
+        connection -> {
+          insertLine(connection, "a");
+          assertThatThrownBy(() -> insertLine(connection, "a")).isInstanceOf(SQLException.class);
+        };
+    OutputWriter rollingBack =
+        connection -> {
+          connection.rollback();
+          insertLine(connection, "a");
+        };
+
+    assertThatThrownBy(() -> commitOutput(store, throwing)).hasMessage("writer failure");
+    assertThatThrownBy(() -> commitOutput(store, ignoringFailure)).hasMessageContaining("aborted");
+    assertThatThrownBy(() -> commitOutput(store, rollingBack)).hasMessageContaining("rolled back");
+    assertState(STORED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read\\ committed", "repeatable\\ read", "serializable"})
+  void claimContinuesFromACommitThatWasInProgress(String isolation) throws Exception {
+    dataSource.setOptions("-c default_transaction_isolation=" + isolation);
+    Future<Boolean> commit = startPausedCommit(store, _ -> pauseThread());
+    Future<?> claim = executor.submit(() -> claimAllKeys(store));
+    waitUntil(
+        "the claim waits for the row",
+        () -> !queryColumn(jdbcUrl, "SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+
+    pauseEnd.complete(null);
+
+    assertThat(commit.get()).isTrue();
+    claim.get();
+    assertState(createCheckpoint(2, 20), "paused");
+  }
+
+  @Test
+  void claimDoesNotWaitForTheTransactionOfOtherKeys() throws Exception {
+    Future<Boolean> commit = startPausedCommit(store, _ -> pauseThread());
+
+    store.updateCheckpoints("topic", "group", JdbcCheckpointStoreIT::appendCheckpoint);
+    pauseEnd.complete(null);
+
+    assertThat(commit.get()).isTrue();
+    assertThat(readCheckpoints()).containsExactlyInAnyOrder(NEXT, createCheckpoint(2, 0));
+  }
+
+  @Test
+  void idleTimeoutEndsTheTransactionOfAPausedWorker() throws Exception {
+    JdbcCheckpointStore pausedStore = new JdbcCheckpointStore(dataSource, Duration.ofSeconds(1));
+    Future<Boolean> commit = startPausedCommit(pausedStore, _ -> pauseThread());
+
+    claimAllKeys(store);
+
+    assertFailsAfterPause(commit);
+    assertState(createCheckpoint(2, 10));
+  }
+
+  @Test
+  void claimTerminatesAWorkerThatIsPausedInsideAStatementBatch() throws Exception {
+    JdbcCheckpointStore pausedStore = new JdbcCheckpointStore(dataSource, Duration.ofSeconds(1));
+    Future<Boolean> commit = startPausedCommit(pausedStore, this::pauseInsideStatementBatch);
+    try (Connection unrelated = dataSource.getConnection()) {
+      unrelated.setAutoCommit(false);
+      insertLine(unrelated, "unrelated");
+
+      claimAllKeys(new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT));
+
+      unrelated.commit();
+    }
+    assertFailsAfterPause(commit);
+    assertState(createCheckpoint(2, 10), "unrelated");
+  }
+
+  @Test
+  void commitTerminatesAPausedWorkerThatLocksTheSameOutputRow() throws Exception {
+    store.updateCheckpoints("topic", "other", _ -> List.of(STORED));
+    Future<Boolean> commit = startPausedCommit(store, this::pauseInsideStatementBatch);
+    var transaction =
+        new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT)
+            .createTransaction(connection -> insertLine(connection, "paused"));
+
+    assertThatThrownBy(() -> transaction.commit("topic", "other", STORED, NEXT))
+        .hasMessageContaining("lock timeout");
+    waitUntil(
+        "a retry commits",
+        () -> {
+          Future<Boolean> retry =
+              executor.submit(() -> transaction.commit("topic", "other", STORED, NEXT));
+          waitUntil("the retry ends", retry::isDone);
+          return retry.state() == Future.State.SUCCESS && retry.get();
+        });
+
+    assertFailsAfterPause(commit);
+    assertState(STORED, "paused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read\\ committed", "repeatable\\ read", "serializable"})
+  void concurrentWorkersCreateTheTablesAndClaimOneAtATime(String isolation) throws Exception {
+    dataSource.setOptions("-c default_transaction_isolation=" + isolation);
+    executeStatement(jdbcUrl, "DROP TABLE rangelog_groups, rangelog_checkpoints");
+    Callable<Void> worker =
+        () -> {
+          store.createTables();
+          store.updateCheckpoints("topic", "group", JdbcCheckpointStoreIT::appendCheckpoint);
+          return null;
+        };
+
+    for (Future<Void> result : executor.invokeAll(Collections.nCopies(6, worker))) {
+      result.get();
+    }
+
+    assertThat(readCheckpoints())
+        .map(Checkpoint::generation)
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 6).boxed().toList());
+  }
+
+  @Test
+  void errorsNameTheirCause() throws SQLException {
+    assertThatThrownBy(() -> new JdbcCheckpointStore(dataSource, Duration.ZERO))
+        .hasMessage("stallTimeout must be from 1 ms to 1 day, but is PT0S");
+    executeStatement(jdbcUrl, "UPDATE rangelog_checkpoints SET cursor_text = 'AAAA'");
+    assertThatThrownBy(() -> claimAllKeys(store)).hasMessageStartingWith("CURSOR_DAMAGED");
+    executeStatement(jdbcUrl, "DROP TABLE rangelog_checkpoints");
+    assertThatThrownBy(() -> claimAllKeys(store))
+        .isInstanceOf(CheckpointStoreException.class)
+        .hasMessageContainingAll("group 'group'", "\"rangelog_checkpoints\" does not exist");
+  }
+
+  /** Returns once the transaction has written the line "paused", and {@code pause} has paused. */
+  private Future<Boolean> startPausedCommit(JdbcCheckpointStore pausedStore, OutputWriter pause)
+      throws Exception {
+    OutputWriter writer =
+        connection -> {
+          insertLine(connection, "paused");
+          pause.writeOutput(connection);
+        };
+    Future<Boolean> commit = executor.submit(() -> commitOutput(pausedStore, writer));
+    pauseStart.get();
+    return commit;
+  }
+
+  private void pauseThread() {
+    pauseStart.complete(null);
+    pauseEnd.join();
+  }
+
+  /** Pauses while the driver sends the second statement, after the server has run the first. */
+  private void pauseInsideStatementBatch(Connection connection) throws SQLException {
+    int payloadBytes = 1 << 20;
+    InputStream payload =
+        new ByteArrayInputStream(new byte[payloadBytes]) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            if (pos >= payloadBytes / 2) {
+              pauseThread();
+            }
+            return super.read(buffer, offset, Math.min(length, 8192));
+          }
+        };
+    try (PreparedStatement statement =
+        connection.prepareStatement("UPDATE output SET payload = ? WHERE line = 'paused'")) {
+      statement.setBytes(1, new byte[1]);
+      statement.addBatch();
+      statement.setBinaryStream(1, payload, payloadBytes);
+      statement.addBatch();
+      statement.executeBatch();
+    }
+  }
+
+  private void assertFailsAfterPause(Future<Boolean> commit) {
+    pauseEnd.complete(null);
+    assertThatThrownBy(commit::get).hasCauseInstanceOf(SQLException.class);
+  }
+
+  private void assertState(Checkpoint checkpoint, String... lines) throws SQLException {
+    assertThat(readCheckpoints()).containsExactly(checkpoint);
+    assertThat(queryColumn(jdbcUrl, "SELECT line FROM output")).containsExactly(lines);
+  }
+
+  private List<Checkpoint> readCheckpoints() {
+    AtomicReference<List<Checkpoint>> result = new AtomicReference<>();
+    store.updateCheckpoints(
+        "topic",
+        "group",
+        checkpoints -> {
+          result.set(checkpoints);
+          return checkpoints;
+        });
+    return result.get();
+  }
+
+  private static boolean commitOutput(JdbcCheckpointStore target, OutputWriter writer)
+      throws SQLException {
+    return target.createTransaction(writer).commit("topic", "group", STORED, NEXT);
+  }
+
+  private static void claimAllKeys(JdbcCheckpointStore target) {
+    target.updateCheckpoints(
+        "topic", "group", stored -> List.of(new Checkpoint(2, stored.getFirst().cursor())));
+  }
+
+  private static List<Checkpoint> appendCheckpoint(List<Checkpoint> stored) {
+    return Stream.concat(stored.stream(), Stream.of(createCheckpoint(stored.size() + 1L, 0)))
+        .toList();
+  }
+
+  private static void insertLine(Connection connection, String line) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement("INSERT INTO output VALUES (?)")) {
+      statement.setString(1, line);
+      statement.executeUpdate();
+    }
+  }
+
+  private static Checkpoint createCheckpoint(long generation, long position) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, position);
+    TopicCursor cursor = new TopicCursor(1, TopicCursor.hashTopicName("topic"), line);
+    return new Checkpoint(generation, Cursor.parse(CursorCodec.encode(cursor)));
+  }
+}

@@ -1,0 +1,103 @@
+package io.rangelog.examples.scanner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.SequencedProducer;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores the scans from stdin in an outbox, and forwards each to "parcels" exactly once. */
+public final class ScannerGateway {
+  private static final Logger LOG = LoggerFactory.getLogger(ScannerGateway.class);
+  private static final long IDLE_DELAY_MILLIS = 20;
+  private static final long RETRY_DELAY_MILLIS = 1000;
+
+  /** The lengths keep out records that the cluster would refuse, which would block the outbox. */
+  private static final Pattern SCAN_LINE = Pattern.compile("(\\S{1,64}) (.{1,4096})");
+
+  private ScannerGateway() {}
+
+  public static void main(String[] arguments)
+      throws SQLException, InterruptedException, ExecutionException {
+    if (arguments.length != 2) {
+      System.err.println("Usage: java -jar scanner-gateway.jar BOOTSTRAP OUTBOX_FILE");
+      System.exit(2);
+    }
+    try (Outbox outbox = new Outbox(arguments[1]);
+        RangelogClient client = RangelogClient.connect(arguments[0])) {
+      FutureTask<?> input =
+          new FutureTask<>(
+              () -> {
+                acceptScans(outbox);
+                return null;
+              });
+      Thread inputThread = new Thread(input, "scanner-input");
+      inputThread.setDaemon(true);
+      inputThread.start();
+      while (!forwardScans(outbox, client, input)) {
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+      input.get();
+    }
+  }
+
+  /** Answers each line of stdin. This needs only the local disk, and not the cluster. */
+  private static void acceptScans(Outbox outbox) throws IOException, SQLException {
+    BufferedReader reader = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+      Matcher scan = SCAN_LINE.matcher(line);
+      if (scan.matches()) {
+        outbox.insertScan(scan.group(1), scan.group(2));
+        System.out.println("accepted");
+      } else {
+        System.out.println(
+            "rejected: expected 'PARCEL_ID EVENT', of at most 64 and 4096 characters");
+      }
+    }
+  }
+
+  /** Returns true once the input has ended and the outbox is empty, or false after a failure. */
+  private static boolean forwardScans(Outbox outbox, RangelogClient client, Future<?> input)
+      throws SQLException, InterruptedException {
+    try (SequencedProducer producer = client.createProducer("parcels", outbox.readProducerId())) {
+      while (true) {
+        boolean hasInputEnded = input.isDone();
+        List<Outbox.Scan> scans = outbox.readNextScans();
+        if (!scans.isEmpty()) {
+          sendScans(producer, scans);
+          // After a kill at this point, the next process sends the scans again, under the same ID
+          // and sequences. The brokers answer DUPLICATE and store nothing.
+          outbox.deleteScans(scans);
+        } else if (hasInputEnded) {
+          return true;
+        } else {
+          Thread.sleep(IDLE_DELAY_MILLIS);
+        }
+      }
+    } catch (RangelogException e) {
+      LOG.warn("The scans stay in the outbox until a retry succeeds: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private static void sendScans(SequencedProducer producer, List<Outbox.Scan> scans) {
+    for (Outbox.Scan scan : scans) {
+      var unused =
+          producer.send(
+              scan.sequence(), scan.parcelId().getBytes(UTF_8), scan.event().getBytes(UTF_8));
+    }
+    producer.flush(); // Throws if one of the sends has failed.
+  }
+}

@@ -1,0 +1,168 @@
+package io.rangelog.examples.scanner;
+
+import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.bench.cluster.LocalBroker;
+import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.examples.testing.ExampleFixture;
+import io.rangelog.examples.testing.ExampleProcess;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gateway processes and a broker process. */
+@Timeout(180)
+class ScannerGatewayIT {
+  private static final int SCANS_PER_PROCESS = 600;
+
+  @TempDir private Path directory;
+  private final List<String> expectedScans = new ArrayList<>();
+  private final List<String> unansweredScans = new ArrayList<>();
+  private ExampleFixture fixture;
+  private RangelogClient client;
+  private int scanCount;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    fixture = new ExampleFixture(directory);
+    LocalCluster cluster = fixture.getCluster();
+    cluster.startBrokers(1);
+    client = RangelogClient.connect(cluster.getBootstrap());
+    cluster.waitUntilReady();
+    client.getAdmin().createTopic("parcels");
+  }
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    client.close();
+    fixture.close();
+  }
+
+  @Test
+  void everyAcceptedScanIsStoredOnceAndInOrderAcrossKills() throws Exception {
+    killWhileTheClusterIsUnreachable();
+    killBetweenSendAndDeletion();
+    killWhileAcceptingScans();
+    runUntilEndOfInput("outbox.db");
+    // Sequences continue after the outbox was empty, and start again in a new file.
+    runUntilEndOfInput("outbox.db");
+    runUntilEndOfInput("replacement.db");
+
+    List<String> storedScans = readTopic();
+    assertThat(storedScans).doesNotHaveDuplicates();
+    // The scan that was being accepted at the kill may be stored without an answer.
+    unansweredScans.stream().findFirst().ifPresent(storedScans::remove);
+    assertThat(groupByParcel(storedScans)).isEqualTo(groupByParcel(expectedScans));
+  }
+
+  private void killWhileTheClusterIsUnreachable() throws Exception {
+    LocalBroker broker = fixture.getCluster().getBroker(0);
+    broker.pause();
+    ExampleProcess gateway = startGateway("outbox.db");
+    expectedScans.addAll(writeScans(gateway));
+    waitForAnswers(gateway, SCANS_PER_PROCESS);
+    gateway.killProcess();
+    broker.resume();
+  }
+
+  /** A write lock on the outbox lets the gateway send scans, but not delete them. */
+  private void killBetweenSendAndDeletion() throws Exception {
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("outbox.db"));
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN IMMEDIATE");
+      ExampleProcess gateway = startGateway("outbox.db");
+      waitUntil("the topic has scans", () -> !readTopic().isEmpty());
+      gateway.killProcess();
+    }
+  }
+
+  private void killWhileAcceptingScans() throws Exception {
+    ExampleProcess gateway = startGateway("outbox.db");
+    int storedCount = readTopic().size();
+    waitUntil("the gateway forwards scans", () -> readTopic().size() > storedCount);
+    List<String> scans = writeScans(gateway);
+    waitForAnswers(gateway, 1);
+    gateway.killProcess();
+    int acceptedCount = gateway.readOutputLines().size();
+    expectedScans.addAll(scans.subList(0, acceptedCount));
+    unansweredScans.addAll(scans.subList(acceptedCount, scans.size()));
+  }
+
+  private void runUntilEndOfInput(String outboxName) throws Exception {
+    ExampleProcess gateway = startGateway(outboxName);
+    expectedScans.addAll(writeScans(gateway));
+    try (Writer input = gateway.process().outputWriter(UTF_8)) {
+      input.write("no-event\n" + "x".repeat(2000) + " key-too-long\n");
+    }
+    assertThat(gateway.process().waitFor()).isZero();
+    List<String> answers = gateway.readOutputLines();
+    assertThat(answers.subList(0, SCANS_PER_PROCESS)).containsOnly("accepted");
+    assertThat(answers.subList(SCANS_PER_PROCESS, answers.size()))
+        .hasSize(2)
+        .allMatch(answer -> answer.startsWith("rejected: "));
+  }
+
+  private ExampleProcess startGateway(String outboxName) throws IOException {
+    return fixture.startProcess(
+        ScannerGateway.class,
+        fixture.getCluster().getBootstrap(),
+        directory.resolve(outboxName).toString());
+  }
+
+  private List<String> writeScans(ExampleProcess gateway) throws IOException {
+    List<String> scans =
+        IntStream.range(scanCount, scanCount + SCANS_PER_PROCESS)
+            .mapToObj(number -> "parcel-%d scan %d".formatted(number % 37, number))
+            .toList();
+    scanCount += SCANS_PER_PROCESS;
+    gateway.process().outputWriter(UTF_8).append(String.join("\n", scans)).append('\n').flush();
+    return scans;
+  }
+
+  private static void waitForAnswers(ExampleProcess gateway, int answerCount) throws Exception {
+    waitUntil(
+        "the gateway has answered " + answerCount + " scans",
+        () -> gateway.readOutputLines().size() >= answerCount);
+  }
+
+  private List<String> readTopic() {
+    List<String> scans = new ArrayList<>();
+    ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(true);
+    try (Consumer consumer = client.createConsumer("parcels", StartPosition.earliest(), options)) {
+      while (!consumer.isAtEnd()) {
+        for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
+          scans.add(
+              new String(record.getKey(), UTF_8) + " " + new String(record.getValue(), UTF_8));
+        }
+      }
+    }
+    return scans;
+  }
+
+  private static Map<String, List<String>> groupByParcel(List<String> scans) {
+    return scans.stream()
+        .collect(Collectors.groupingBy(scan -> scan.substring(0, scan.indexOf(' '))));
+  }
+}

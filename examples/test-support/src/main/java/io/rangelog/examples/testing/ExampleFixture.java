@@ -1,0 +1,62 @@
+package io.rangelog.examples.testing;
+
+import io.rangelog.bench.cluster.LocalCluster;
+import io.rangelog.bench.cluster.LocalClusterSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** The broker and example processes of one test. Closing it kills them. */
+public final class ExampleFixture implements AutoCloseable {
+  /** Without the optimizing compiler, several JVMs start quickly on a machine with two cores. */
+  static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
+
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final LocalCluster cluster;
+  private final List<ExampleProcess> processes = new ArrayList<>();
+
+  public ExampleFixture(Path directory) throws IOException {
+    this.directory = directory;
+    this.cluster =
+        LocalCluster.open(
+            directory.resolve("cluster"),
+            LocalClusterSettings.createDefault().withJvmOptions(List.of(FAST_START_OPTION)));
+  }
+
+  public LocalCluster getCluster() {
+    return cluster;
+  }
+
+  public ExampleProcess startProcess(Class<?> mainClass, String... arguments) throws IOException {
+    ExampleProcess process = ExampleProcess.startProcess(directory, mainClass, arguments);
+    processes.add(process);
+    return process;
+  }
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new AssertionError("timeout after " + WAIT_TIMEOUT + " waiting until " + description);
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  /** Prints the stderr of the example processes, and throws if a broker has crashed. */
+  @Override
+  public void close() throws IOException {
+    try (cluster) {
+      processes.forEach(example -> example.process().destroyForcibly().onExit().join());
+      for (ExampleProcess example : processes) {
+        System.err.print(example.readErrorOutput());
+      }
+      cluster.requireNoUnexpectedExit();
+    }
+  }
+}
