@@ -27,6 +27,9 @@ final class StreamReplacer {
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
 
+  /** Rack spread waits this many replacement delays for the rest of a returning rack. */
+  private static final int RACK_RETURN_DELAY_FACTOR = 6;
+
   private final Services services;
   private final MaintenanceConfig config;
   private final AssignmentDriver assignments;
@@ -49,6 +52,7 @@ final class StreamReplacer {
   private final long replacementIntervalNanos;
   private final PollTimer pollTimer;
   private int remainingRollCount;
+  private FollowerBalance balance;
 
   StreamReplacer(
       Services services,
@@ -64,10 +68,12 @@ final class StreamReplacer {
     this.planner = planner;
     this.replacementIntervalNanos = config.intervalNanos() / config.maxReplacementsPerInterval();
     this.pollTimer = new PollTimer(services.loop(), replacementIntervalNanos, this::poll);
+    this.balance = new FollowerBalance(services.brokers().getView(), List.of());
   }
 
   void resetBudgets() {
     remainingRollCount = MAX_ROLLS_PER_INTERVAL;
+    balance = new FollowerBalance(services.brokers().getView(), services.metadata().getTopics());
   }
 
   void onStreamEnded(long streamId) {
@@ -97,7 +103,9 @@ final class StreamReplacer {
     for (OpenStream stream : topic.getOpenStreams()) {
       selector.addMemberships(stream.getBrokerIds(), -1);
       Optional<List<Integer>> brokerIds =
-          planHealing(stream, selector).or(() -> planRoll(stream, selector));
+          planHealing(stream, selector)
+              .or(() -> planRelief(stream, selector))
+              .or(() -> planRoll(stream, selector));
       brokerIds.ifPresent(ids -> replaceStream(stream, ids));
       selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
     }
@@ -127,7 +135,8 @@ final class StreamReplacer {
     long sinceNanos =
         improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
     if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
-        || !assignments.isAvailable(stream)) {
+        || !assignments.isAvailable(stream)
+        || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
       return Optional.empty();
     }
     if (isReplaceable(stream) && tryReserveBrokers(stream, better.get())) {
@@ -136,6 +145,26 @@ final class StreamReplacer {
     deferredTopicIds.add(stream.getTopic().getTopicId());
     pollTimer.ensureScheduled();
     return Optional.empty();
+  }
+
+  private boolean isAwaitingRack(OpenStream stream, List<Integer> brokerIds, long waitedNanos) {
+    return waitedNanos < RACK_RETURN_DELAY_FACTOR * config.replacementDelayNanos()
+        && areAllReplicasWorking(stream)
+        && brokerIds.stream()
+            .anyMatch(id -> !stream.getBrokerIds().contains(id) && balance.isAheadOfItsRack(id));
+  }
+
+  private Optional<List<Integer>> planRelief(OpenStream stream, ReplicaSelector selector) {
+    return balance
+        .findRelievingReplicas(stream.getBrokerIds(), selector)
+        .filter(_ -> !keepsFollowers(stream.getTopic()))
+        .filter(_ -> areAllReplicasWorking(stream) && isReplaceable(stream))
+        .filter(brokerIds -> tryReserveBrokers(stream, brokerIds));
+  }
+
+  private boolean areAllReplicasWorking(OpenStream stream) {
+    return stream.getBrokerIds().stream().allMatch(services.brokers().getView()::isUsable)
+        && detector.getFailedFollowerIds(stream).isEmpty();
   }
 
   /**
@@ -163,8 +192,7 @@ final class StreamReplacer {
    */
   private long getReplacementDelayNanos(OpenStream stream) {
     ClusterView cluster = services.brokers().getView();
-    if (stream.getBrokerIds().stream().allMatch(cluster::isUsable)
-        && detector.getFailedFollowerIds(stream).isEmpty()) {
+    if (areAllReplicasWorking(stream)) {
       return 0;
     }
     return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
@@ -192,12 +220,10 @@ final class StreamReplacer {
     }
     remainingRollCount--;
     // Choosing the followers anew lets brokers that have joined take their share.
-    Topic topic = stream.getTopic();
-    boolean keepsFollowers = !topic.getSettings().getAutoscale() || isLayoutHeld(topic);
     return Optional.of(
         selector.selectReplicas(
             List.of(stream.getLeaderId()),
-            keepsFollowers ? stream.getBrokerIds() : List.of(),
+            keepsFollowers(stream.getTopic()) ? stream.getBrokerIds() : List.of(),
             detector.getFailedFollowerIds(stream)));
   }
 
@@ -234,8 +260,9 @@ final class StreamReplacer {
         && assignments.isAvailable(stream);
   }
 
-  private boolean isLayoutHeld(Topic topic) {
-    return ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+  private boolean keepsFollowers(Topic topic) {
+    return !topic.getSettings().getAutoscale()
+        || ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
   }
 
   private long getAgeNanos(OpenStream stream) {
@@ -243,6 +270,8 @@ final class StreamReplacer {
   }
 
   private void replaceStream(OpenStream stream, List<Integer> brokerIds) {
+    balance.addReplicas(stream.getBrokerIds(), -1);
+    balance.addReplicas(brokerIds, 1);
     Move.Target target = new Move.ToBrokers(brokerIds);
     List<Move> moves =
         stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();

@@ -66,8 +66,7 @@ class LargeClusterPlacementTest {
   @Test
   void rackLossAndReturnEachMoveLittleMoreThanAThird() {
     Topic topic = createBusyTopic();
-    List<FakeBroker> rack =
-        IntStream.range(0, BROKER_COUNT / 3).mapToObj(i -> cluster.brokers.get(3 * i)).toList();
+    List<FakeBroker> rack = getFirstRack();
 
     Map<Long, Integer> leaderIds = getLeaderIdsByRange(topic);
     rack.forEach(broker -> broker.setAlive(false));
@@ -80,6 +79,41 @@ class LargeClusterPlacementTest {
     cluster.runForSeconds(30);
     assertThat(countMovedRanges(leaderIds, topic)).isLessThan(RANGE_COUNT * 2 / 5);
     assertBalanced(BROKER_COUNT);
+  }
+
+  @Test
+  void firstBrokerOfAReturningRackIsNotOverloaded() {
+    createBusyTopic();
+    List<FakeBroker> rack = getFirstRack();
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(15);
+
+    for (FakeBroker broker : rack) {
+      broker.restart();
+      cluster.runForSeconds(2);
+      assertThat(countByBroker(OpenStream::getBrokerIds)).allMatch(count -> count <= 12);
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(countByBroker(OpenStream::getBrokerIds)).allMatch(count -> count <= 7);
+    assertAllStreamsSpanThreeRacks();
+  }
+
+  @Test
+  void soleBrokerOfARackTakesAllStreamsUntilTheOthersReturn() {
+    createBusyTopic();
+    List<FakeBroker> rack = getFirstRack();
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(15);
+
+    rack.getFirst().restart();
+    cluster.runForSeconds(45);
+    assertAllStreamsSpanThreeRacks();
+
+    rack.stream().skip(1).forEach(FakeBroker::restart);
+    cluster.runForSeconds(20);
+    assertThat(countByBroker(OpenStream::getBrokerIds)).allMatch(count -> count <= 8);
+    assertAllStreamsSpanThreeRacks();
   }
 
   @Test
@@ -107,6 +141,16 @@ class LargeClusterPlacementTest {
     cluster.setUniformTraffic(PEAK_RECORDS_PER_SECOND);
     cluster.runForSeconds(15);
     return cluster.getTopic();
+  }
+
+  private List<FakeBroker> getFirstRack() {
+    return IntStream.range(0, BROKER_COUNT / 3).mapToObj(i -> cluster.brokers.get(3 * i)).toList();
+  }
+
+  private void assertAllStreamsSpanThreeRacks() {
+    assertThat(cluster.getTopic().getOpenStreams())
+        .allMatch(
+            stream -> stream.getBrokerIds().stream().map(id -> id % 3).distinct().count() == 3);
   }
 
   private Collection<Long> countByBroker(Function<OpenStream, List<Integer>> getBrokerIds) {

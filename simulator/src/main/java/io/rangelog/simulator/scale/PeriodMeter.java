@@ -1,9 +1,9 @@
 package io.rangelog.simulator.scale;
 
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.proto.ConnectionKind;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.EnumMap;

@@ -47,10 +47,9 @@ record PeriodReport(
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "delayMs", "ctlB/s", "maxCtl", "dataB/s",
-"links", "elect", "split", "merge",
-          "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed", "maxRep", "load",
-          "cursor", "tasks", "cpuUs");
+          "period", "s", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect", "split",
+          "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed", "maxRep",
+          "load", "cursor", "tasks", "cpuUs");
 
   String formatRow() {
     return ROW_FORMAT.formatted(
