@@ -45,6 +45,12 @@ public interface Consumer extends AutoCloseable {
    */
   boolean isAtEnd();
 
+  /**
+   * Returns the memory of the records that were fetched and not yet polled. It can exceed {@link
+   * ConsumerOptions#prefetchBytes} by one frame per broker.
+   */
+  long getPrefetchedBytes();
+
   /** Closes the connections and discards prefetched records. Does not block. */
   @Override
   void close();

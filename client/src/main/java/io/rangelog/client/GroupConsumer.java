@@ -77,6 +77,9 @@ public interface GroupConsumer extends AutoCloseable {
    */
   boolean isAtEnd();
 
+  /** As {@link Consumer#getPrefetchedBytes}. */
+  long getPrefetchedBytes();
+
   /**
    * Sends the pending commits and leaves the group, which frees the keys at once. Commits nothing
    * by itself. Completes normally, at the latest after the session timeout.

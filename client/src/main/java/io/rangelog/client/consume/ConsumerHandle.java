@@ -82,6 +82,11 @@ public final class ConsumerHandle implements Consumer {
   }
 
   @Override
+  public long getPrefetchedBytes() {
+    return queue.getBufferedBytes();
+  }
+
+  @Override
   public void close() {
     closed = true;
     abort(new RangelogException(ErrorCode.CLOSED, "the consumer is closed"));

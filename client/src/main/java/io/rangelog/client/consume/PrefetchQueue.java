@@ -105,6 +105,15 @@ final class PrefetchQueue {
     }
   }
 
+  long getBufferedBytes() {
+    lock.lock();
+    try {
+      return bufferedBytes;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void releaseBytes(long sizeBytes) {
     runLocked(
         () -> {

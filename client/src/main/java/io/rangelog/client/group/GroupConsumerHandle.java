@@ -153,6 +153,11 @@ final class GroupConsumerHandle implements GroupConsumer {
   }
 
   @Override
+  public long getPrefetchedBytes() {
+    return worker.getPrefetchedBytes();
+  }
+
+  @Override
   public CompletableFuture<Void> closeAsync() {
     RangelogException reason = new RangelogException(ErrorCode.CLOSED, "the worker is closed");
     readinessCallback.set(null);

@@ -126,6 +126,11 @@ final class Worker {
     return !awaitsKeys && reader.isAtEnd();
   }
 
+  synchronized long getPrefetchedBytes() {
+    Consumer consumer = reader.getConsumer();
+    return consumer == null ? 0 : consumer.getPrefetchedBytes();
+  }
+
   synchronized Progress getProgress() {
     return new Progress(reader.getAssignment(), reader.getCommittedLine(), reader.canRelease());
   }
