@@ -23,7 +23,6 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final int MAX_CLIENT_COUNT = 64;
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
-  private static final long IDLE_CHECK_INTERVAL_SECONDS = 1;
 
   private final HttpServer server;
   private final Api api;
@@ -54,6 +53,7 @@ public final class Gateway implements AutoCloseable {
         new ApiLimits(
             MAX_CLIENT_COUNT,
             Math.clamp(heapBytes >> 22, 16, 4096),
+            heapBytes / 8,
             Math.clamp(heapBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
             SEND_TIMEOUT);
     this.api =
@@ -75,14 +75,7 @@ public final class Gateway implements AutoCloseable {
     routes.addAll(StaticFiles.createRoutes());
     routes.addAll(processRoutes);
     server.serveRoutes(routes);
-    var _ =
-        server
-            .getScheduler()
-            .scheduleWithFixedDelay(
-                api::closeIdleResources,
-                IDLE_CHECK_INTERVAL_SECONDS,
-                IDLE_CHECK_INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
+    closeIdleResources();
   }
 
   public int getPort() {
@@ -93,5 +86,13 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     server.close();
     api.close();
+  }
+
+  private void closeIdleResources() {
+    var _ =
+        server
+            .getScheduler()
+            .schedule(
+                this::closeIdleResources, api.closeIdleResources().toNanos(), TimeUnit.NANOSECONDS);
   }
 }

@@ -294,7 +294,9 @@ class HttpIT {
               new HttpLimits(16, 16, 1 << 20, 64 << 20, Duration.ofHours(1)),
               new OriginPolicy(List.of(), List.of(), /* usesTls= */ false));
       api =
-          new Api(_ -> RangelogClient.connect(config), new ApiLimits(1, 1, 1 << 20, SEND_TIMEOUT));
+          new Api(
+              _ -> RangelogClient.connect(config),
+              new ApiLimits(1, 1, 1 << 20, 1 << 20, SEND_TIMEOUT));
       server.serveRoutes(api.createRoutes());
       caller = new HttpCaller(CLIENT, "http://127.0.0.1:" + server.getPort(), "");
     }

@@ -2,6 +2,7 @@ package io.rangelog.gateway.api;
 
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.http.Route;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,8 +18,8 @@ public final class Api implements AutoCloseable {
   public Api(Function<String, RangelogClient> clientFactory, ApiLimits limits) {
     this.limits = limits;
     this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
-    this.consumers = new ConsumerPool(limits.maxConsumerCount(), System::nanoTime);
-    this.workers = new WorkerRegistry(consumers, System::nanoTime);
+    this.consumers = new ConsumerPool(limits, System::nanoTime);
+    this.workers = new WorkerRegistry(consumers, limits, System::nanoTime);
   }
 
   public List<Route> createRoutes() {
@@ -29,11 +30,13 @@ public final class Api implements AutoCloseable {
     return routes;
   }
 
-  /** Closes what no request has used for a while. Does not block. */
-  public void closeIdleResources() {
+  /** Closes what has timed out or exceeds a limit, and returns the delay until the next call. */
+  public Duration closeIdleResources() {
     workers.closeIdleWorkers();
     consumers.closeIdleLeases();
     clients.closeIdleClients();
+    // Consumers prefetch about a gigabyte per second, without any request.
+    return Duration.ofMillis(consumers.hasConsumers() ? 20 : 1000);
   }
 
   @Override

@@ -7,8 +7,13 @@ import java.time.Duration;
  *
  * @param maxClientCount bearer tokens in use at once
  * @param maxConsumerCount open consumers, idle ones included
+ * @param maxPrefetchedBytes of the consumers that wait for their callers, and again of such workers
  * @param maxUnacknowledgedBytes records of all tokens that wait for their outcome
  * @param sendTimeout how long a record waits for buffer space, and then for its acknowledgement
  */
 public record ApiLimits(
-    int maxClientCount, int maxConsumerCount, int maxUnacknowledgedBytes, Duration sendTimeout) {}
+    int maxClientCount,
+    int maxConsumerCount,
+    long maxPrefetchedBytes,
+    int maxUnacknowledgedBytes,
+    Duration sendTimeout) {}

@@ -47,6 +47,10 @@ final class ClientPool implements AutoCloseable {
       this.client = clientFactory.apply(token);
     }
 
+    boolean hasToken() {
+      return !token.isEmpty();
+    }
+
     RangelogClient getClient() {
       return client;
     }

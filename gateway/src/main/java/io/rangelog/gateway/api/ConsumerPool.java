@@ -7,8 +7,11 @@ import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,26 +29,27 @@ final class ConsumerPool {
   private record IdleLease(Object key, Lease lease, long releaseNanos) {}
 
   private final int maxConsumerCount;
+  private final long maxPrefetchedBytes;
   private final LongSupplier clock;
 
   /** Oldest first. Callers at the same cursor have equal keys. */
   private final List<IdleLease> idleLeases = new ArrayList<>();
 
+  private final Map<Session, Integer> countsBySession = new HashMap<>();
   private int consumerCount;
 
-  ConsumerPool(int maxConsumerCount, LongSupplier clock) {
-    this.maxConsumerCount = maxConsumerCount;
+  ConsumerPool(ApiLimits limits, LongSupplier clock) {
+    this.maxConsumerCount = limits.maxConsumerCount();
+    this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
     this.clock = clock;
   }
 
   Lease openLease(Session session, String topic, StartPosition start, ConsumerOptions options) {
-    reserveConsumer();
+    reserveConsumer(session);
     try {
-      Lease lease = new Lease(session, session.getClient().createConsumer(topic, start, options));
-      session.retain();
-      return lease;
+      return new Lease(session, session.getClient().createConsumer(topic, start, options));
     } catch (RuntimeException e) {
-      releaseConsumer();
+      releaseConsumer(session);
       throw e;
     }
   }
@@ -67,30 +71,59 @@ final class ConsumerPool {
 
   void closeLease(Lease lease) {
     lease.consumer().close();
-    lease.session().release();
-    releaseConsumer();
+    releaseConsumer(lease.session());
   }
 
+  /**
+   * Closes the idle consumers that have timed out, and the oldest ones above the memory limit. The
+   * count alone bounds little: each broker may exceed a consumer's prefetch limit by one frame.
+   */
   synchronized void closeIdleLeases() {
-    while (!idleLeases.isEmpty()
-        && clock.getAsLong() - idleLeases.getFirst().releaseNanos() >= IDLE_TIMEOUT.toNanos()) {
-      closeLease(idleLeases.removeFirst().lease());
+    long keptBytes = 0;
+    for (int i = idleLeases.size() - 1; i >= 0; i--) {
+      IdleLease idle = idleLeases.get(i);
+      long sizeBytes = idle.lease().consumer().getPrefetchedBytes();
+      if (keptBytes + sizeBytes > maxPrefetchedBytes
+          || clock.getAsLong() - idle.releaseNanos() >= IDLE_TIMEOUT.toNanos()) {
+        closeLease(idleLeases.remove(i).lease());
+      } else {
+        keptBytes += sizeBytes;
+      }
     }
   }
 
-  /** Takes room for a consumer, until {@link #releaseConsumer}. */
-  synchronized void reserveConsumer() {
-    if (consumerCount == maxConsumerCount) {
-      if (idleLeases.isEmpty()) {
-        throw HttpException.createOverloaded(
-            "the limit of " + maxConsumerCount + " consumers on this broker is reached");
-      }
-      closeLease(idleLeases.removeFirst().lease());
+  synchronized boolean hasConsumers() {
+    return consumerCount > 0;
+  }
+
+  /** Takes room for a consumer, and keeps the session open, until {@link #releaseConsumer}. */
+  synchronized void reserveConsumer(Session session) {
+    closeIdleLeases();
+    int maxCountPerToken = Math.ceilDiv(3 * maxConsumerCount, 4);
+    if (session.hasToken() && countsBySession.getOrDefault(session, 0) >= maxCountPerToken) {
+      closeOldestIdleLease(session::equals, maxCountPerToken + " consumers of one token");
+    } else if (consumerCount == maxConsumerCount) {
+      closeOldestIdleLease(_ -> true, maxConsumerCount + " consumers");
     }
     consumerCount++;
+    countsBySession.merge(session, 1, Integer::sum);
+    session.retain();
   }
 
-  synchronized void releaseConsumer() {
+  synchronized void releaseConsumer(Session session) {
     consumerCount--;
+    countsBySession.computeIfPresent(session, (_, count) -> count == 1 ? null : count - 1);
+    session.release();
+  }
+
+  private void closeOldestIdleLease(Predicate<Session> filter, String limitDescription) {
+    for (int i = 0; i < idleLeases.size(); i++) {
+      if (filter.test(idleLeases.get(i).lease().session())) {
+        closeLease(idleLeases.remove(i).lease());
+        return;
+      }
+    }
+    throw HttpException.createOverloaded(
+        "the limit of " + limitDescription + " on this broker is reached");
   }
 }

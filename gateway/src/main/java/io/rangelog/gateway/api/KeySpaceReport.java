@@ -109,13 +109,24 @@ final class KeySpaceReport {
         }
       }
     }
+    int[] rowLeaderIds = new int[ROW_COUNT];
     for (TopicState.Range range : topic.getRangesList()) {
       HashInterval interval = HashInterval.fromProto(range.getInterval());
       if (interval.overlaps(view)) {
-        int leaderId = leaderIds.getOrDefault(range.getStreamId(), -1);
-        for (int row = getFirstOwnedRow(interval); row < getEndRow(interval); row++) {
-          addRun(runs, row, row + 1, lastEndColumns[row], COLUMN_COUNT, leaderId);
-        }
+        Arrays.fill(
+            rowLeaderIds,
+            getFirstOwnedRow(interval),
+            getEndRow(interval),
+            leaderIds.getOrDefault(range.getStreamId(), -1));
+      }
+    }
+    int firstRow = 0;
+    for (int row = 1; row <= ROW_COUNT; row++) {
+      if (row == ROW_COUNT
+          || rowLeaderIds[row] != rowLeaderIds[firstRow]
+          || lastEndColumns[row] != lastEndColumns[firstRow]) {
+        addRun(runs, firstRow, row, lastEndColumns[firstRow], COLUMN_COUNT, rowLeaderIds[firstRow]);
+        firstRow = row;
       }
     }
   }

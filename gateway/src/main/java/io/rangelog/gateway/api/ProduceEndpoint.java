@@ -49,10 +49,12 @@ final class ProduceEndpoint {
             request.getPathParameter("topic"),
             ProduceInput.readProducerId(request));
     ProduceOutcomes outcomes = sendBody(request, key);
-    // Only the unacknowledged records now take memory, so a request that waits for an unavailable
-    // key does not keep the requests of other keys from being read.
-    request.releaseBody();
-    outcomes.waitForOutcomes();
+    if (!outcomes.waitForOutcomes(Duration.ZERO)) {
+      // Only the unacknowledged records now take memory, so a request that waits for an unavailable
+      // key does not keep the requests of other keys from being read.
+      request.releaseBody();
+      outcomes.waitForOutcomes();
+    }
     for (ErrorCode code : outcomes.getFailureCodes()) {
       session.reportFailure(code);
       if (code == ErrorCode.PERMISSION_DENIED) {

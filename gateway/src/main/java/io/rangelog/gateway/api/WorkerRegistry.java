@@ -3,9 +3,13 @@ package io.rangelog.gateway.api;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +26,8 @@ final class WorkerRegistry {
 
   /** A worker is found only with the token, topic and group with which it joined. */
   record Key(Session session, String topic, String group, String workerId) {}
+
+  private record IdleWorker(Key key, Entry entry, long idleNanos) {}
 
   private static final class Entry {
     final GroupConsumer consumer;
@@ -40,24 +46,25 @@ final class WorkerRegistry {
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final ConsumerPool consumers;
+  private final long maxPrefetchedBytes;
   private final LongSupplier clock;
 
-  WorkerRegistry(ConsumerPool consumers, LongSupplier clock) {
+  WorkerRegistry(ConsumerPool consumers, ApiLimits limits, LongSupplier clock) {
+    this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
     this.consumers = consumers;
     this.clock = clock;
   }
 
   /** Returns the new worker's ID. */
   String joinGroup(Session session, String topic, String group, GroupOptions options) {
-    consumers.reserveConsumer();
+    consumers.reserveConsumer(session);
     GroupConsumer consumer;
     try {
       consumer = session.getClient().joinGroup(topic, group, options);
     } catch (RuntimeException e) {
-      consumers.releaseConsumer();
+      consumers.releaseConsumer(session);
       throw e;
     }
-    session.retain();
     String workerId = UUID.randomUUID().toString();
     entries.put(
         new Key(session, topic, group, workerId),
@@ -73,7 +80,11 @@ final class WorkerRegistry {
           HttpResponseStatus.CONFLICT, "WORKER_BUSY", "another request of this worker is running");
     }
     try {
-      return action.apply(getEntry(key).worker);
+      return action.apply(entry.worker);
+    } catch (RangelogException e) {
+      // A worker that was closed during this request is reported as one that was closed before it.
+      getEntry(key);
+      throw e;
     } finally {
       entry.lastUseNanos = clock.getAsLong();
       entry.lock.release();
@@ -85,23 +96,34 @@ final class WorkerRegistry {
     closeEntry(key, getEntry(key)).join();
   }
 
+  /** Closes the workers that have timed out, and the longest unused ones above the memory limit. */
   void closeIdleWorkers() {
+    long nowNanos = clock.getAsLong();
+    List<IdleWorker> idleWorkers = new ArrayList<>();
     entries.forEach(
         (key, entry) -> {
-          if (entry.lock.tryAcquire()) {
-            if (clock.getAsLong() - entry.lastUseNanos > entry.processingTimeout.toNanos()) {
-              var _ = closeEntry(key, entry);
-            }
-            entry.lock.release();
+          if (entry.lock.availablePermits() > 0) {
+            idleWorkers.add(new IdleWorker(key, entry, nowNanos - entry.lastUseNanos));
           }
         });
+    idleWorkers.sort(Comparator.comparingLong(IdleWorker::idleNanos));
+    long keptBytes = 0;
+    for (IdleWorker idle : idleWorkers) {
+      long sizeBytes = idle.entry().consumer.getPrefetchedBytes();
+      if (keptBytes + sizeBytes > maxPrefetchedBytes
+          || idle.idleNanos() > idle.entry().processingTimeout.toNanos()) {
+        var _ = closeEntry(idle.key(), idle.entry());
+      } else {
+        keptBytes += sizeBytes;
+      }
+    }
   }
 
   private CompletableFuture<Void> closeEntry(Key key, Entry entry) {
+    boolean isRemoved = entries.remove(key, entry);
     CompletableFuture<Void> closed = entry.consumer.closeAsync();
-    if (entries.remove(key, entry)) {
-      consumers.releaseConsumer();
-      key.session().release();
+    if (isRemoved) {
+      consumers.releaseConsumer(key.session());
     }
     return closed;
   }
@@ -112,7 +134,7 @@ final class WorkerRegistry {
       throw new HttpException(
           HttpResponseStatus.NOT_FOUND,
           "WORKER_NOT_FOUND",
-          "the worker has left, has timed out, or belongs to another broker process; join again");
+          "the worker has left, has timed out, was evicted to free memory, or belongs to another broker process; join again");
     }
     return entry;
   }

@@ -46,19 +46,19 @@ public final class Request {
     if (text == null) {
       return defaultValue;
     }
-    String problem =
-        "parameter %s must be an integer from %d to %d, but is '%s'"
-            .formatted(name, minValue, maxValue, text);
-    long value;
+    NumberFormatException cause = null;
     try {
-      value = Long.parseLong(text);
+      long value = Long.parseLong(text);
+      if (value >= minValue && value <= maxValue) {
+        return value;
+      }
     } catch (NumberFormatException e) {
-      throw new IllegalArgumentException(problem, e);
+      cause = e;
     }
-    if (value < minValue || value > maxValue) {
-      throw new IllegalArgumentException(problem);
-    }
-    return value;
+    throw new IllegalArgumentException(
+        "parameter %s must be an integer from %d to %d, but is '%s'"
+            .formatted(name, minValue, maxValue, text),
+        cause);
   }
 
   public Duration getDuration(

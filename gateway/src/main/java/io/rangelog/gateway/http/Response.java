@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,9 @@ public final class Response {
   public static final String JSON_TYPE = "application/json";
 
   /** Pages may load only the server's own files, and no other page may embed them. */
-  private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+  private static final AsciiString CONTENT_SECURITY_POLICY =
+      AsciiString.cached(
+          "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
 
   final HttpResponseStatus status;
   final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
@@ -44,9 +47,12 @@ public final class Response {
     this.chunks = chunks;
     headers
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set("x-content-type-options", "nosniff");
+    // A browser runs nothing in JSON, and this header would be a third of a small response.
+    if (!contentType.equals(JSON_TYPE)) {
+      headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
+    }
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       headers.set(HttpHeaderNames.RETRY_AFTER, 1);
     } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
@@ -72,7 +78,8 @@ public final class Response {
 
   public static Response createJson(HttpResponseStatus status, JsonNode json) {
     byte[] bytes = JsonMapper.shared().writeValueAsBytes(json);
-    return create(status, JSON_TYPE, Unpooled.wrappedBuffer(bytes, new byte[] {'\n'}));
+    return create(
+        status, JSON_TYPE, Unpooled.buffer(bytes.length + 1).writeBytes(bytes).writeByte('\n'));
   }
 
   public static Response createError(HttpException error) {

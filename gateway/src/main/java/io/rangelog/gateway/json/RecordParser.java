@@ -54,7 +54,8 @@ public final class RecordParser {
       }
       InputRecord record = parseRecord(parser, hasSequence);
       if (parser.nextToken() != null) {
-        throw new MalformedDataException("the line has more than one JSON value");
+        throw new MalformedDataException(
+            "the line has more than one JSON value; each record must end with a line feed");
       }
       return record;
     } catch (JacksonException e) {

@@ -1,17 +1,18 @@
 // @ts-check
 // Draws a key space report: time runs to the right, and key hashes run down.
 
-/** @import {KeySpace} from "./api.js" */
+/** @import {KeySpace, Run} from "./api.js" */
 import { formatCount, getBrokerColor } from "./format.js";
 
 /** @typedef {{left: number, top: number, width: number, height: number}} Box */
 
-const MARGIN = { left: 64, top: 92, right: 132, bottom: 30 };
+const MARGIN = { left: 72, top: 92, right: 132, bottom: 30 };
 const COUNT_CHART = { top: 22, height: 58 };
 const RATE_CHART_GAP = 12;
 const TIME_TICK_SECONDS = [10, 30, 60, 300, 900, 3600, 10_800, 86_400, 172_800];
 const MIN_TIME_TICK_PIXELS = 110;
 const HASH_TICK_COUNT = 8;
+const LABEL_HEIGHT = 16;
 
 /** Later kinds are drawn over earlier ones, so the rarer stay visible. */
 const SEAL_KINDS = ["split", "merge", "handoff", "recovery"];
@@ -115,9 +116,27 @@ export class KeySpaceChart {
         context.fillRect(this.#getX(seal.column) - 1, y + 1, 2, this.#getY(seal.endRow) - y - 1);
       }
     }
+    for (const run of data.runs) {
+      this.#drawLeaderLabel(run);
+    }
     if (data.firstKnownColumn > 0) {
       this.#fillCells("rgb(255 255 255 / 0.6)", 0, data.rowCount, 0, data.firstKnownColumn);
-      this.#drawLabel("Older seals are not kept", this.#plot.left + 8, this.#plot.top + 14, "left");
+    }
+  }
+
+  /**
+   * Colors alone cannot tell 90 brokers apart.
+   * @param {Run} run
+   */
+  #drawLeaderLabel({ firstRow, endRow, firstColumn, endColumn, leader }) {
+    const text = `Broker ${leader}`;
+    const width = this.#context.measureText(text).width + 8;
+    const x = this.#getX(firstColumn) + 5;
+    const y = this.#getY(firstRow) + 3;
+    if (leader >= 0 && x + width < this.#getX(endColumn) && y + LABEL_HEIGHT < this.#getY(endRow)) {
+      this.#context.fillStyle = "rgb(255 255 255 / 0.8)";
+      this.#context.fillRect(x, y, width, LABEL_HEIGHT);
+      this.#drawLabel(text, x + 4, y + LABEL_HEIGHT / 2 + 1, "left");
     }
   }
 
@@ -138,7 +157,8 @@ export class KeySpaceChart {
     outline.lineTo(this.#getX(firstKnownColumn), bottom);
     this.#context.fillStyle = "rgb(29 78 216 / 0.09)";
     this.#context.fill(outline);
-    this.#drawLabel("Ranges in view", this.#plot.left, COUNT_CHART.top - 12, "left");
+    const note = firstKnownColumn > 0 ? " (earlier seals are no longer kept)" : "";
+    this.#drawLabel(`Ranges in view${note}`, this.#plot.left, COUNT_CHART.top - 12, "left");
     this.#drawLabel(formatCount(maxCount), this.#plot.left - 8, COUNT_CHART.top, "right");
     this.#drawLabel("0", this.#plot.left - 8, bottom - 6, "right");
   }
@@ -171,6 +191,10 @@ export class KeySpaceChart {
       const fraction = tick / HASH_TICK_COUNT;
       this.#drawLabel(this.#formatHash(fraction), left - 8, top + height * fraction + 6, "right");
     }
+    this.#context.save();
+    this.#context.rotate(-Math.PI / 2);
+    this.#drawLabel("Key hash", -top - height / 2, 8, "center");
+    this.#context.restore();
     const { startMillis, columnMillis, columnCount } = this.#data;
     const windowMillis = columnMillis * columnCount;
     const tickSeconds = TIME_TICK_SECONDS.find(
@@ -232,7 +256,7 @@ export class KeySpaceChart {
     this.#context.fillStyle = this.#getColor("muted");
     this.#context.textAlign = alignment;
     // A deeply zoomed hash is narrowed to the margin.
-    this.#context.fillText(text, x, y, alignment === "right" ? MARGIN.left - 8 : undefined);
+    this.#context.fillText(text, x, y, alignment === "right" ? MARGIN.left - 24 : undefined);
   }
 
   /** @param {string} name a custom property of the style sheet */

@@ -89,7 +89,12 @@ export function createGroupRows(groups) {
         ),
         createElement(
           "td",
-          Object.assign(createElement("meter"), { max: maxLagSeconds, value: group.lagSeconds }),
+          Object.assign(createElement("meter"), {
+            max: maxLagSeconds,
+            low: MIN_RANKED_LAG_SECONDS,
+            optimum: 0,
+            value: group.lagSeconds,
+          }),
         ),
         createElement("td", `${group.lagExact ? "" : "≤ "}${formatSeconds(group.lagSeconds)}`),
         createExpiryCell(group),

@@ -56,8 +56,7 @@ class KeySpaceReportTest {
 
     JsonNode report = createReport(0, 0);
     assertThat(listRows(report.get("runs")))
-        .hasSize(1 + KeySpaceReport.ROW_COUNT)
-        .contains("64 128 0 250 7", "63 64 0 600 7", "64 65 250 600 8");
+        .containsExactly("64 128 0 250 7", "0 64 0 600 7", "64 128 250 600 8");
     assertThat(report.get("recordsPerSecond").get(0).doubleValue()).isEqualTo(1);
   }
 

@@ -1,0 +1,125 @@
+package io.rangelog.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.gateway.api.ClientPool.Session;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConsumerPoolTest {
+  private long nowNanos;
+
+  /** The clients are never called, so they open no connection. */
+  private final ClientPool clients =
+      new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, () -> 0);
+
+  private final Session session = clients.acquireSession("");
+  private final ConsumerPool pool =
+      new ConsumerPool(new ApiLimits(2, 4, 100, 0, Duration.ZERO), () -> nowNanos);
+
+  @AfterEach
+  void closeClients() {
+    clients.close();
+  }
+
+  @Test
+  void newConsumerReplacesTheOldestIdleOneAndNoneInUse() {
+    List<FakeConsumer> idle = List.of(addIdleConsumer("a"), addIdleConsumer("b"));
+    for (int i = 0; i < 3; i++) {
+      pool.reserveConsumer(session);
+    }
+    assertThat(idle).map(consumer -> consumer.isClosed).containsExactly(true, false);
+    assertThat(pool.takeIdleLease(session, "b")).isNotNull();
+    assertThatThrownBy(() -> pool.reserveConsumer(session))
+        .hasMessageContaining("limit of 4 consumers");
+  }
+
+  @Test
+  void closesTheOldestHoldersAboveTheMemoryLimitAndAllAfterTheTimeout() {
+    List<FakeConsumer> idle =
+        List.of(addIdleConsumer("a"), addIdleConsumer("b"), addIdleConsumer("c"));
+    idle.get(1).prefetchedBytes = 60;
+    idle.get(2).prefetchedBytes = 60;
+    pool.closeIdleLeases();
+    assertThat(idle).map(consumer -> consumer.isClosed).containsExactly(false, true, false);
+
+    nowNanos += ConsumerPool.IDLE_TIMEOUT.toNanos();
+    pool.closeIdleLeases();
+    assertThat(idle).allMatch(consumer -> consumer.isClosed);
+    assertThat(pool.hasConsumers()).isFalse();
+  }
+
+  @Test
+  void idleConsumerGoesToOneRequestOfItsOwnToken() {
+    addIdleConsumer("a");
+    assertThat(pool.takeIdleLease(clients.acquireSession("other"), "a")).isNull();
+    assertThat(pool.takeIdleLease(session, "a")).isNotNull();
+    assertThat(pool.takeIdleLease(session, "a")).isNull();
+  }
+
+  @Test
+  void oneTokenCannotTakeAllConsumers() {
+    FakeConsumer other = addIdleConsumer("a");
+    Session greedy = clients.acquireSession("greedy");
+    for (int i = 0; i < 3; i++) {
+      pool.reserveConsumer(greedy);
+    }
+    assertThatThrownBy(() -> pool.reserveConsumer(greedy))
+        .hasMessageContaining("3 consumers of one token");
+    assertThat(other.isClosed).isFalse();
+  }
+
+  private FakeConsumer addIdleConsumer(String key) {
+    FakeConsumer consumer = new FakeConsumer();
+    pool.reserveConsumer(session);
+    pool.releaseLease(new ConsumerPool.Lease(session, consumer), key);
+    return consumer;
+  }
+
+  private static final class FakeConsumer implements Consumer {
+    long prefetchedBytes;
+    boolean isClosed;
+
+    @Override
+    public long getPrefetchedBytes() {
+      return prefetchedBytes;
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    @Override
+    public RecordBatch poll(Duration timeout, int maxRecordCount) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public RecordBatch pollNow(int maxRecordCount) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void notifyWhenReady(Runnable callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Cursor getCursor() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isAtEnd() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
