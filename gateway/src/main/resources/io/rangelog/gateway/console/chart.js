@@ -116,7 +116,11 @@ export class KeySpaceChart {
         context.fillRect(this.#getX(seal.column) - 1, y + 1, 2, this.#getY(seal.endRow) - y - 1);
       }
     }
-    for (const run of data.runs) {
+    const getArea = (/** @type {Run} */ run) =>
+      (run.endRow - run.firstRow) * (run.endColumn - run.firstColumn);
+    const sortedRuns = data.runs.toSorted((left, right) => getArea(left) - getArea(right));
+    // The map keeps the last, and so the largest, run of each leader.
+    for (const run of new Map(sortedRuns.map((item) => [item.leader, item])).values()) {
       this.#drawLeaderLabel(run);
     }
     if (data.firstKnownColumn > 0) {
@@ -134,7 +138,7 @@ export class KeySpaceChart {
     const x = this.#getX(firstColumn) + 5;
     const y = this.#getY(firstRow) + 3;
     if (leader >= 0 && x + width < this.#getX(endColumn) && y + LABEL_HEIGHT < this.#getY(endRow)) {
-      this.#context.fillStyle = "rgb(255 255 255 / 0.8)";
+      this.#context.fillStyle = "white";
       this.#context.fillRect(x, y, width, LABEL_HEIGHT);
       this.#drawLabel(text, x + 4, y + LABEL_HEIGHT / 2 + 1, "left");
     }
