@@ -40,7 +40,7 @@ import org.openqa.selenium.By;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The HTTP API and the console of three broker processes. The last tests kill brokers. */
+/** The HTTP API and the console of three broker processes. The last test kills one. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpIT {
@@ -198,29 +198,6 @@ class HttpIT {
 
   @Test
   @Order(5)
-  void producerAndStreamContinueOnAnotherBrokerAfterAKill() throws Exception {
-    CLUSTER.runCommand("topic create failover --ranges 6");
-    String produce = "/v1/topics/failover/records?producerId=p&firstSequence=0";
-    String events = "/v1/topics/failover/events?maxRecords=50";
-    assertThat(createCaller(0).sendPost(produce, createInput(0, 500)).status()).isEqualTo(200);
-    StringBuilder output = new StringBuilder();
-    String lastEventId = readEvents(createCaller(0).openEvents(events, ""), 120, output);
-    CLUSTER.getBroker(0).kill();
-
-    JsonNode result = createCaller(1).sendPost(produce, createInput(0, 1000)).body();
-    assertThat(result.get("duplicates").intValue()).isEqualTo(500);
-    readEvents(createCaller(2).openEvents(events + "&untilEnd", lastEventId), 1000, output);
-    assertExactRecords(output.toString(), 0, 1000);
-    browser.driver.get(urls.get(2));
-    browser.waitForText("#racks", "rack-0 · 0 of 1 up Broker 0 ?down");
-    browser.driver.get("about:blank");
-
-    CLUSTER.startMissingBrokers(3);
-    assertThat(createCaller(0).sendGet("/v1/topics/failover").status()).isEqualTo(200);
-  }
-
-  @Test
-  @Order(6)
   void recordWithoutQuorumHasAnUnknownOutcomeAndIsSafeToRepeat() throws Exception {
     CLUSTER.runCommand("topic create quorum --ranges 1");
     String produce = "/v1/topics/quorum/records?producerId=p&firstSequence=0";
@@ -249,6 +226,25 @@ class HttpIT {
     }
     assertThat(createCaller(1).sendPost(produce, createInput(0, 3)).status()).isEqualTo(200);
     assertExactRecords(CLUSTER.runCommand("consume quorum --until-end").output(), 0, 3);
+  }
+
+  @Test
+  @Order(6)
+  void producerAndStreamContinueOnAnotherBrokerAfterAKill() throws Exception {
+    CLUSTER.runCommand("topic create failover --ranges 6");
+    String produce = "/v1/topics/failover/records?producerId=p&firstSequence=0";
+    String events = "/v1/topics/failover/events?maxRecords=50";
+    assertThat(createCaller(0).sendPost(produce, createInput(0, 500)).status()).isEqualTo(200);
+    StringBuilder output = new StringBuilder();
+    String lastEventId = readEvents(createCaller(0).openEvents(events, ""), 120, output);
+    CLUSTER.getBroker(0).kill();
+
+    JsonNode result = createCaller(1).sendPost(produce, createInput(0, 1000)).body();
+    assertThat(result.get("duplicates").intValue()).isEqualTo(500);
+    readEvents(createCaller(2).openEvents(events + "&untilEnd", lastEventId), 1000, output);
+    assertExactRecords(output.toString(), 0, 1000);
+    browser.driver.get(urls.get(2));
+    browser.waitForText("#racks", "rack-0 · 0 of 1 up Broker 0 ?down");
   }
 
   /** Appends whole events as JSON Lines until there are enough, and returns the last event ID. */
