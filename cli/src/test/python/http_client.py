@@ -100,6 +100,8 @@ class Client:
             return all(self.matches_schema(value, part) for part in schema["allOf"])
         if "anyOf" in schema:
             return any(self.matches_schema(value, part) for part in schema["anyOf"])
+        if "enum" in schema:
+            return value in schema["enum"]
         type_names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
         if not any(isinstance(value, JSON_TYPES[name]) for name in type_names):
             return False
@@ -111,7 +113,7 @@ class Client:
                 for name, field_schema in schema.get("properties", {}).items()
                 if name in value
             )
-        return value in schema.get("enum", [value])
+        return True
 
     def resolve_reference(self, node: Any) -> Any:
         if "$ref" not in node:
