@@ -32,6 +32,7 @@
     <module>cli</module>
     <module>audit</module>
     <module>bench-kafka</module>
+    <module>examples</module>
   </modules>
 
   <properties>
