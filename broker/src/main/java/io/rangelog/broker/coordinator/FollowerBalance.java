@@ -20,8 +20,8 @@ final class FollowerBalance {
   /** A broker is overloaded with more than one replica above this factor of its rack's mean. */
   private static final double OVERLOAD_FACTOR = 1.5;
 
-  /** A shard with few streams reaches this count by chance. */
-  private static final int MIN_LIMIT_COUNT = 3;
+  /** A shard with few streams has them on adjacent leaders, which share their followers. */
+  private static final int MIN_LIMIT_COUNT = 6;
 
   private static final class Rack {
     int registeredCount;
