@@ -20,6 +20,9 @@ final class ConnectionPool {
   /** The brokers whose next connection goes through a relay. */
   private final Set<String> unreachableAddresses = new HashSet<>();
 
+  /** The brokers whose last connection closed, perhaps because they were overloaded. */
+  private final Set<String> disconnectedAddresses = new HashSet<>();
+
   private long clientId;
   private long connectionCount;
 
@@ -45,6 +48,9 @@ final class ConnectionPool {
           unreachableAddresses.remove(address) ? context.brokers().selectAddress(address) : address;
       connection =
           new ProduceConnection(context, address, firstHopAddress, hello, requestWriter, listener);
+      if (disconnectedAddresses.remove(address)) {
+        connection.restartCongestionWindow();
+      }
       connections.put(address, connection);
     }
     return connection;
@@ -57,6 +63,7 @@ final class ConnectionPool {
 
   void removeConnection(ProduceConnection connection) {
     connections.remove(connection.getAddress(), connection);
+    disconnectedAddresses.add(connection.getAddress());
     if (connection.isPathSuspected()) {
       unreachableAddresses.add(connection.getAddress());
     }

@@ -16,10 +16,12 @@ final class InFlightWindow {
   private static final class Request {
     final long firstSerial;
     final @Nullable PendingRecord[] records;
+    final long sendNanos;
     int remainingCount;
 
-    Request(long firstSerial, List<PendingRecord> records) {
+    Request(long firstSerial, List<PendingRecord> records, long sendNanos) {
       this.firstSerial = firstSerial;
+      this.sendNanos = sendNanos;
       this.records = records.toArray(new PendingRecord[0]);
       this.remainingCount = records.size();
     }
@@ -32,9 +34,10 @@ final class InFlightWindow {
   private final TreeMap<Long, Request> requestsByLastSerial = new TreeMap<>();
   private long nextSerial;
   private long sizeBytes;
+  private long lastAnsweredSendNanos;
 
-  void addRequest(List<PendingRecord> records) {
-    Request request = new Request(nextSerial, records);
+  void addRequest(List<PendingRecord> records, long nowNanos) {
+    Request request = new Request(nextSerial, records, nowNanos);
     requestsByLastSerial.put(request.getLastSerial(), request);
     nextSerial += records.size();
     for (PendingRecord record : records) {
@@ -44,6 +47,11 @@ final class InFlightWindow {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns when the record that {@link #removeSerials} removed last was transmitted. */
+  long getLastAnsweredSendNanos() {
+    return lastAnsweredSendNanos;
   }
 
   /** Removes the records with the given serial numbers, ignoring those already removed. */
@@ -71,6 +79,7 @@ final class InFlightWindow {
         PendingRecord record = request.records[index];
         if (record != null) {
           clearSlot(request, index, record);
+          lastAnsweredSendNanos = request.sendNanos;
           if (request.remainingCount == 0) {
             requestsByLastSerial.remove(request.getLastSerial());
           }

@@ -58,6 +58,7 @@ final class ProduceConnection implements ConnectionHandler {
   private final Connection connection;
   private final CoalescedTask flushTask;
   private final InFlightWindow window = new InFlightWindow();
+  private final CongestionWindow congestionWindow;
   private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
   private long attempt;
   private int silentTickCount;
@@ -81,6 +82,9 @@ final class ProduceConnection implements ConnectionHandler {
     this.address = address;
     this.writer = writer;
     this.listener = listener;
+    this.congestionWindow =
+        new CongestionWindow(
+            context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
     this.connection =
         firstHopAddress.equals(address)
@@ -91,6 +95,10 @@ final class ProduceConnection implements ConnectionHandler {
   /** Returns whether the connection ended in a way that another network path might avoid. */
   boolean isPathSuspected() {
     return pathSuspected;
+  }
+
+  void restartCongestionWindow() {
+    congestionWindow.restart();
   }
 
   String getAddress() {
@@ -162,7 +170,11 @@ final class ProduceConnection implements ConnectionHandler {
         ProduceRejection rejection = Messages.parse(ProduceRejection.parser(), payload);
         IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
         attempt++;
+        long inFlightBytes = window.getSizeBytes();
         listener.onRejection(this, rejection.getTopicId(), intervals, rejection.getLeaderAddress());
+        if (rejection.getLeaderAddress().isEmpty()) {
+          congestionWindow.onDropped(inFlightBytes - window.getSizeBytes());
+        }
       }
       case BARRIER_RESPONSE ->
           listener.onBarrierResponse(Messages.parse(BarrierResponse.parser(), payload));
@@ -180,7 +192,15 @@ final class ProduceConnection implements ConnectionHandler {
 
   private void handleAcknowledgement(WireReader reader) {
     ProduceOutcome outcome = ProduceOutcome.read(reader);
+    long inFlightBytes = window.getSizeBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
+    if (window.getSizeBytes() < inFlightBytes) {
+      congestionWindow.onAcknowledged(
+          inFlightBytes - window.getSizeBytes(),
+          inFlightBytes,
+          window.getLastAnsweredSendNanos(),
+          context.loop().getMonotonicNanos());
+    }
     if (!unsentRecords.isEmpty()) {
       flushTask.request();
     }
@@ -240,7 +260,7 @@ final class ProduceConnection implements ConnectionHandler {
         writeRecord(records.get(i));
       }
     }
-    window.addRequest(records);
+    window.addRequest(records, nowNanos);
     connection.send(FrameType.PRODUCE, writer);
   }
 
@@ -253,6 +273,6 @@ final class ProduceConnection implements ConnectionHandler {
   }
 
   private long getFreeWindowBytes() {
-    return context.config().connectionWindowBytes() - window.getSizeBytes();
+    return congestionWindow.getSizeBytes() - window.getSizeBytes();
   }
 }

@@ -1,0 +1,74 @@
+package io.rangelog.client.produce;
+
+/**
+ * Limits the unacknowledged bytes of one connection by the delay of its acknowledgements. The
+ * backlog of an overload then stays in the clients. In a broker's queues it would trip the failure
+ * detectors, and each recovery would make every client send it again (journal/overload.md).
+ */
+final class CongestionWindow {
+  private static final long MIN_SIZE_BYTES = 4 << 10;
+  private static final long RESTART_SIZE_BYTES = 16 << 10;
+  private static final long QUEUEING_LIMIT_NANOS = 200_000_000;
+
+  /** Below the time after which a leader counts as stalled. */
+  private static final long MAX_DELAY_LIMIT_NANOS = 750_000_000;
+
+  /** The base delay is the lowest of the last one to two periods, so it follows a slower disk. */
+  private static final long BASE_PERIOD_NANOS = 5_000_000_000L;
+
+  private final long maxSizeBytes;
+  private long sizeBytes;
+  private long lastDecreaseNanos;
+  private long periodStartNanos;
+  private long periodMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
+  private long previousMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
+
+  CongestionWindow(long maxSizeBytes, long nowNanos) {
+    this.maxSizeBytes = maxSizeBytes;
+    this.sizeBytes = maxSizeBytes;
+    this.lastDecreaseNanos = nowNanos;
+    this.periodStartNanos = nowNanos;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * Doubles the window per round trip while acknowledgements are timely, and otherwise halves it.
+   *
+   * @param sendNanos when the newest of the acknowledged records was transmitted
+   * @param inFlightBytes the unacknowledged bytes before this acknowledgement
+   */
+  void onAcknowledged(long acknowledgedBytes, long inFlightBytes, long sendNanos, long nowNanos) {
+    long delayNanos = nowNanos - sendNanos;
+    if (delayNanos <= updateDelayLimitNanos(delayNanos, nowNanos)) {
+      sizeBytes = Math.min(maxSizeBytes, sizeBytes + acknowledgedBytes);
+    } else if (sendNanos - lastDecreaseNanos >= 0) {
+      sizeBytes = Math.min(sizeBytes, Math.max(MIN_SIZE_BYTES, inFlightBytes / 2));
+      lastDecreaseNanos = nowNanos;
+    }
+  }
+
+  /** Starts small again if a broker has dropped more than a small window's worth of records. */
+  void onDropped(long droppedBytes) {
+    if (droppedBytes > RESTART_SIZE_BYTES) {
+      restart();
+    }
+  }
+
+  void restart() {
+    sizeBytes = Math.min(sizeBytes, RESTART_SIZE_BYTES);
+  }
+
+  private long updateDelayLimitNanos(long delayNanos, long nowNanos) {
+    if (nowNanos - periodStartNanos > BASE_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      previousMinDelayNanos = periodMinDelayNanos;
+      periodMinDelayNanos = delayNanos;
+    }
+    periodMinDelayNanos = Math.min(periodMinDelayNanos, delayNanos);
+    long baseNanos = Math.min(periodMinDelayNanos, previousMinDelayNanos);
+    return Math.min(MAX_DELAY_LIMIT_NANOS, 2 * baseNanos + QUEUEING_LIMIT_NANOS);
+  }
+}
