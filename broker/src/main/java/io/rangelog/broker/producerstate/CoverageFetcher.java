@@ -27,6 +27,7 @@ public final class CoverageFetcher {
   private static final long MIN_RETRY_DELAY_NANOS = 25_000_000;
   private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
   private static final long COPY_NANOS_PER_PRODUCER = 1_000;
+  private static final long PAGE_TIMEOUT_NANOS = 200_000_000;
 
   private final DataContext context;
   private final TransferClient transferClient;
@@ -157,11 +158,21 @@ public final class CoverageFetcher {
                   return;
                 }
                 // A long copy that is making progress is not started again from another source.
-                if (countPartialPages() == partialPageCount) {
+                if (countPartialPages() == partialPageCount && !isPageExpected()) {
                   pullFromNextSource();
                 }
                 scheduleRetry(Math.min(delayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS));
               });
+    }
+
+    /**
+     * Under load a page may take longer than a retry, and each further source costs a full copy.
+     */
+    private boolean isPageExpected() {
+      long nowNanos = context.loop().getMonotonicNanos();
+      return sources.stream()
+          .anyMatch(
+              source -> source.pulling && nowNanos - source.pullStartNanos < PAGE_TIMEOUT_NANOS);
     }
 
     private long countCopies() {
@@ -180,6 +191,7 @@ public final class CoverageFetcher {
     private long importedVersion;
     private long partialPageCount;
     private long copyCount;
+    private long pullStartNanos;
     private boolean refusalLogged;
     private boolean pulling;
     // The response in flight may predate what the latest request needs.
@@ -206,6 +218,7 @@ public final class CoverageFetcher {
         return;
       }
       pulling = true;
+      pullStartNanos = context.loop().getMonotonicNanos();
       TransferRequest.Builder request = TransferRequest.newBuilder();
       request
           .getFetchProducerStateBuilder()
