@@ -94,3 +94,7 @@ for 30 s, whenever a leader died before one follower had heard of the stream.
 
 Two tests had expected a closure within 1 s and 3 s while the possible holder had been down for only a
 moment, which is the loss itself. They now let it be down for 30 s first, and allow 1 s.
+
+Seed 7145026 then missed the simulator's failover deadline: one broker restarted, another went down at
+once, and the wait outlasted the 15 s plus 10 s in which the checker expects service after a double fault.
+The deadline stayed, and the wait is now 20 s.

@@ -179,7 +179,7 @@ final class RecoveryDriver {
    * copying, and lets the recovery finish if the holder of a longer log fails. But a restarted
    * replica may have lost its last writes unnoticed, if the witnesses of its sync counter lost
    * power too (I8). A majority that needs such a replica is therefore used only once the other
-   * replicas have been unavailable for as long as I8 waits for a witness.
+   * replicas have been unavailable for the rollback witness timeout.
    */
   private @Nullable Reply selectLongestLog(Recovery recovery, List<Reply> sortedReplies) {
     int majorityCount = recovery.stream.getMajorityCount();

@@ -28,6 +28,6 @@ public record SealConfig(
         MILLISECONDS.toNanos(900),
         SECONDS.toNanos(10),
         SECONDS.toNanos(10),
-        SECONDS.toNanos(30));
+        SECONDS.toNanos(20));
   }
 }

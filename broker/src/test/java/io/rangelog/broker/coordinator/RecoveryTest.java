@@ -72,7 +72,7 @@ class RecoveryTest {
 
     firstFollower.restart();
     secondFollower.restart();
-    cluster.runForSeconds(28);
+    cluster.runForSeconds(18);
     leader.restart();
     cluster.waitUntilReplaced(stream, 1);
 
@@ -85,9 +85,9 @@ class RecoveryTest {
     long acknowledgedPosition = leader.getCopy(stream).lastPosition;
     cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
     List.of(leader, firstFollower, secondFollower).forEach(FakeBroker::restart);
-    cluster.runForSeconds(10);
+    cluster.runForSeconds(8);
     leader.setAlive(false);
-    cluster.runForSeconds(10);
+    cluster.runForSeconds(8);
 
     cluster.dropsCommand = (brokerId, command) -> false;
     leader.restart();
