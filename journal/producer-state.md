@@ -75,3 +75,17 @@ Every broker merges the sketches and refuses new IDs at 1.5 times its limit, so 
 tables stays under twice the limit. A Prepare also fails at three times the limit, where a dropped
 handoff costs nothing, and leaves the rest for Opens. `producerIdsOnDisjointBrokersFitOnOneReplicaSet`
 fills four disjoint replica sets and then moves everything to one.
+
+## Pages in change order never ended under load
+
+On nine overloaded machines, streams that a recovery had opened waited about 60 s for their open
+markers. A copy followed the change list to its end, one page of 64 KiB per round trip. Rows that
+changed meanwhile moved to the end again, so a copy ended only if the network was faster than the
+producers. At 100,000 producers a broker changes about 50,000 rows per second, which is within a
+factor of three of what pages carry at a 20 ms round trip, even without overload.
+
+Doubling the page size on each lap was considered. It needs the whole table in one page in the worst
+case, and blocks the data loop for that long. A *scan* now records the version and coverage at its
+start, and visits each row once, in row order. Sets only grow, so it ends with everything that this
+coverage stands for. An incremental scan reads one version per row instead of only the changed rows.
+A compaction no longer ends in the present, so it also keeps the pages that were appended while it ran.

@@ -187,14 +187,13 @@ public final class CoverageFetcher {
   /** How much of one broker's table has been imported. */
   private final class Source {
     private final String address;
-    private long tableId;
-    private long importedVersion;
+    private final PageCursor cursor = new PageCursor(0, 0);
     private long partialPageCount;
     private long copyCount;
     private long pullStartNanos;
     private boolean refusalLogged;
     private boolean pulling;
-    // The response in flight may predate what the latest request needs.
+    // The scan in progress may predate what the latest request needs.
     private boolean pullAgain;
 
     Source(String address) {
@@ -203,9 +202,12 @@ public final class CoverageFetcher {
 
     void pull() {
       pullAgain = pulling;
-      if (pulling) {
-        return;
+      if (!pulling) {
+        requestPage();
       }
+    }
+
+    private void requestPage() {
       if (!budget.canImportProducers()) {
         // The interval stays closed here, which is safer than exhausting the heap.
         if (!refusalLogged) {
@@ -220,11 +222,7 @@ public final class CoverageFetcher {
       pulling = true;
       pullStartNanos = context.loop().getMonotonicNanos();
       TransferRequest.Builder request = TransferRequest.newBuilder();
-      request
-          .getFetchProducerStateBuilder()
-          .setTopicId(topicId)
-          .setTableId(tableId)
-          .setAfterVersion(importedVersion);
+      request.setFetchProducerState(cursor.createRequest().toBuilder().setTopicId(topicId));
       transferClient.send(address, request, this::onResponse);
     }
 
@@ -233,16 +231,16 @@ public final class CoverageFetcher {
       if (!response.hasPage()) {
         return;
       }
-      ProducerStatePage page = response.getPage();
+      ProducerStatePage page = cursor.advance(response.getPage());
       state.importPage(page);
-      tableId = page.getTableId();
-      importedVersion = page.getThroughVersion();
       if (page.getIsLast()) {
         copyCount++;
       } else {
         partialPageCount++;
       }
-      if (pullAgain || !page.getIsLast()) {
+      if (!page.getIsLast()) {
+        requestPage();
+      } else if (pullAgain) {
         pull();
       }
     }

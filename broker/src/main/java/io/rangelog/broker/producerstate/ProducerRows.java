@@ -60,6 +60,11 @@ final class ProducerRows {
     return producerCount;
   }
 
+  /** Returns one more than the highest row. A producer keeps its row until it is removed. */
+  int getRowLimit() {
+    return bucketCount;
+  }
+
   /** Returns the producer's row, or {@link #NO_ROW}. */
   int findRow(ProducerId id) {
     int row = getLink(computeBucket(id.high(), id.low()), LinkColumn.BUCKET_HEAD);

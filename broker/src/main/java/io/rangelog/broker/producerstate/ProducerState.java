@@ -3,6 +3,7 @@ package io.rangelog.broker.producerstate;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.MalformedDataException;
@@ -66,15 +67,15 @@ public final class ProducerState {
     retentionMillis = Math.max(retentionMillis, topicRetentionMillis);
   }
 
-  /**
-   * Returns the page after the one that had {@code previousTableId} and {@code afterVersion}.
-   * Coverage goes only into the last page, when the receiver has every entry that it stands for.
-   */
-  public ProducerStatePage exportPage(long previousTableId, long afterVersion) {
+  /** Returns the page that a {@link PageCursor} asks for. */
+  public ProducerStatePage exportPage(FetchProducerState request) {
+    FetchProducerState position =
+        request.getTableId() == tableId ? request : FetchProducerState.getDefaultInstance();
     WireWriter entries = new WireWriter();
-    long throughVersion =
+    int nextRow =
         table.writeEntries(
-            previousTableId == tableId ? afterVersion : 0,
+            position.getAfterVersion(),
+            position.getNextRow(),
             entries,
             pageBytes,
             loop.getMonotonicNanos());
@@ -82,11 +83,12 @@ public final class ProducerState {
         ProducerStatePage.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setTableId(tableId)
-            .setThroughVersion(throughVersion)
+            .setNextRow(nextRow)
+            .setIsLast(nextRow == 0)
             .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()))
             .setRetentionMillis(retentionMillis);
-    if (throughVersion == table.getVersion()) {
-      page.setIsLast(true).addAllCoverage(coverage.toProto());
+    if (position.getNextRow() == 0) {
+      page.getScanStartBuilder().setVersion(table.getVersion()).addAllCoverage(coverage.toProto());
     }
     return page.build();
   }

@@ -6,6 +6,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a topic's producer state in a state log, as the same pages that peers receive. It encodes
@@ -28,14 +29,17 @@ final class ProducerStateWriter {
   private final StateLog log;
   private final EventLoop loop;
   private List<Runnable> callbacks = new ArrayList<>();
-  private long appendedVersion;
+  private final PageCursor appendCursor;
   private long appendedChangeCount;
   private long durableChangeCount;
   private long compactedBytes;
-  // Pages through this version are written at the background rate, and later ones at the full rate,
-  // so that the writer catches up with any rate of changes.
-  private long backgroundVersion;
+  private long appendedVersion;
+  private boolean sealWaiting;
   private boolean appending;
+
+  /** While a compaction collects pages: those, and the ones appended meanwhile. */
+  private @Nullable List<byte[]> compactionPages;
+
   private boolean compacting;
   private boolean deleted;
 
@@ -48,14 +52,15 @@ final class ProducerStateWriter {
       state.importPage(Messages.parse(ProducerStatePage.parser(), entry));
     }
     appendedVersion = state.getTable().getVersion();
+    appendCursor = new PageCursor(state.getTableId(), appendedVersion);
     appendedChangeCount = state.getChangeCount();
     durableChangeCount = appendedChangeCount;
   }
 
   /** Runs {@code onDurable}, never inline, once the state as of this call is durable. */
   void persist(Runnable onDurable) {
-    backgroundVersion = 0;
     appendChanges(onDurable);
+    sealWaiting = appending;
   }
 
   /** Returns whether a large table has changed too much to wait for the periodic checkpoint. */
@@ -74,16 +79,13 @@ final class ProducerStateWriter {
     callbacks.add(onDurable);
     if (!appending) {
       appending = true;
-      loop.execute(this::appendPage);
+      loop.execute(this::startAppend);
     }
   }
 
   /** Bounds the blocks to replay after a restart, and the size of the log. */
   void checkpoint() {
     if (state.getChangeCount() != appendedChangeCount) {
-      if (!appending) {
-        backgroundVersion = state.getTable().getVersion();
-      }
       appendChanges(this::compactIfLarge);
     }
   }
@@ -93,57 +95,68 @@ final class ProducerStateWriter {
     log.delete();
   }
 
-  private void appendPage() {
-    if (deleted) {
-      return;
-    }
-    ProducerStatePage page = state.exportPage(state.getTableId(), appendedVersion);
-    appendedVersion = page.getThroughVersion();
-    if (!page.getIsLast()) {
-      log.append(page.toByteArray(), () -> {});
-      loop.schedule(getPageDelayNanos(page, backgroundVersion), this::appendPage);
-      return;
-    }
+  private void startAppend() {
     long changeCount = state.getChangeCount();
     List<Runnable> completedCallbacks = callbacks;
     callbacks = new ArrayList<>();
     appendedChangeCount = changeCount;
-    appending = false;
-    log.append(
-        page.toByteArray(),
+    appendedVersion = state.getTable().getVersion();
+    appendPage(
         () -> {
           durableChangeCount = changeCount;
           completedCallbacks.forEach(Runnable::run);
         });
   }
 
-  private static long getPageDelayNanos(ProducerStatePage page, long backgroundVersion) {
-    return page.getThroughVersion() < backgroundVersion
-        ? BACKGROUND_PAGE_DELAY_NANOS
-        : PAGE_DELAY_NANOS;
+  private void appendPage(Runnable onScanDurable) {
+    if (deleted) {
+      return;
+    }
+    ProducerStatePage page = readPage(appendCursor);
+    byte[] entry = page.toByteArray();
+    if (compactionPages != null) {
+      compactionPages.add(entry);
+    }
+    if (!page.getIsLast()) {
+      log.append(entry, () -> {});
+      loop.schedule(
+          sealWaiting ? PAGE_DELAY_NANOS : BACKGROUND_PAGE_DELAY_NANOS,
+          () -> appendPage(onScanDurable));
+      return;
+    }
+    appending = !callbacks.isEmpty();
+    sealWaiting &= appending;
+    if (appending) {
+      loop.execute(this::startAppend);
+    }
+    log.append(entry, onScanDurable);
   }
 
   private void compactIfLarge() {
     long limitBytes = Math.max(MIN_COMPACTION_BYTES, compactedBytes * COMPACTION_GROWTH_FACTOR);
     if (!compacting && !deleted && log.getSizeBytes() > limitBytes) {
       compacting = true;
-      collectPage(new ArrayList<>(), 0, state.getTable().getVersion());
+      compactionPages = new ArrayList<>();
+      collectPage(compactionPages, new PageCursor(state.getTableId(), 0));
     }
   }
 
-  private void collectPage(List<byte[]> pages, long afterVersion, long startVersion) {
+  private void collectPage(List<byte[]> pages, PageCursor cursor) {
     if (deleted) {
       return;
     }
-    ProducerStatePage page = state.exportPage(state.getTableId(), afterVersion);
+    ProducerStatePage page = readPage(cursor);
     pages.add(page.toByteArray());
     if (page.getIsLast()) {
+      compactionPages = null;
       compactedBytes = pages.stream().mapToLong(bytes -> bytes.length).sum();
       log.replace(pages, () -> compacting = false);
     } else {
-      loop.schedule(
-          getPageDelayNanos(page, startVersion),
-          () -> collectPage(pages, page.getThroughVersion(), startVersion));
+      loop.schedule(BACKGROUND_PAGE_DELAY_NANOS, () -> collectPage(pages, cursor));
     }
+  }
+
+  private ProducerStatePage readPage(PageCursor cursor) {
+    return cursor.advance(state.exportPage(cursor.createRequest()));
   }
 }

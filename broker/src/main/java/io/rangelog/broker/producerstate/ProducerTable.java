@@ -17,18 +17,14 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The exact set of stored sequences of each producer of one topic. Each change takes the next
- * version, and rows are linked in version order, so exporting the changes since a version costs
- * only those changes. A set of one span is held in its row, any other in a {@link SparseSequences}.
+ * version, so a reader can skip the rows that it has. Rows are linked in version order, the idle
+ * ones first. A set of one span is held in its row, any other in a {@link SparseSequences}.
  */
 public final class ProducerTable {
-  private static final int MAX_PAGE_END_COUNT = 16;
-
   /** Bounds the duration of one call of {@link #removeIdleProducers}. */
   private static final int MAX_REMOVAL_COUNT = 4096;
 
@@ -45,8 +41,6 @@ public final class ProducerTable {
   private final Hasher64 idHasher;
   // The change list is circular: the row after NO_ROW is the one that changed longest ago.
   private final ProducerRows rows;
-  // The last row of recent pages by version, from which the next page continues without a search.
-  private final SequencedMap<Long, Integer> pageEnds = new LinkedHashMap<>();
   // Holds the span of a row during one operation. Its floor is always 0.
   private SparseSequences scratchSequences = new SparseSequences();
   private long sparseProducerCount;
@@ -91,32 +85,27 @@ public final class ProducerTable {
   }
 
   /**
-   * Writes entries that changed after {@code afterVersion}, until {@code writer} has {@code
-   * maxBytes}. Returns the version through which all changes were written.
+   * Writes the rows from {@code firstRow} on that changed after {@code afterVersion}, until {@code
+   * writer} has {@code maxBytes}. Returns the row at which to continue, or 0 if none is left.
    */
-  long writeEntries(long afterVersion, WireWriter writer, int maxBytes, long nowNanos) {
-    int row = rows.getLink(findLastRowThrough(afterVersion), NEXT_CHANGED);
-    for (; row != NO_ROW; row = rows.getLink(row, NEXT_CHANGED)) {
+  int writeEntries(
+      long afterVersion, int firstRow, WireWriter writer, int maxBytes, long nowNanos) {
+    for (int row = Math.max(1, firstRow); row < rows.getRowLimit(); row++) {
+      // A removed row has version 0.
+      if (rows.getLong(row, VERSION) <= Math.max(0, afterVersion)) {
+        continue;
+      }
+      if (writer.getSize() >= maxBytes) {
+        return row;
+      }
       SparseSequences sequences = loadSequences(row);
       new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)).write(writer);
       writer.writeVarint(sequences.getStaleFloor());
       writer.writeVarint(
           TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
       sequences.spans.write(writer);
-      if (writer.getSize() >= maxBytes) {
-        rememberPageEnd(row);
-        return rows.getLong(row, VERSION);
-      }
     }
-    rememberPageEnd(rows.getLink(NO_ROW, PREVIOUS_CHANGED));
-    return version;
-  }
-
-  private void rememberPageEnd(int row) {
-    pageEnds.put(rows.getLong(row, VERSION), row);
-    if (pageEnds.size() > MAX_PAGE_END_COUNT) {
-      pageEnds.pollFirstEntry();
-    }
+    return 0;
   }
 
   /** Forms the union with entries that {@link #writeEntries} wrote. */
@@ -233,21 +222,6 @@ public final class ProducerTable {
     sparseProducerCount += deltaProducerCount;
     sparseSpanCount += deltaSpanCount;
     budget.addSparseProducers(deltaProducerCount, deltaSpanCount);
-  }
-
-  private int findLastRowThrough(long maxVersion) {
-    if (maxVersion < rows.getLong(rows.getLink(NO_ROW, NEXT_CHANGED), VERSION)) {
-      return NO_ROW;
-    }
-    Integer pageEnd = pageEnds.get(maxVersion);
-    if (pageEnd != null && rows.getLong(pageEnd, VERSION) == maxVersion) {
-      return pageEnd;
-    }
-    int row = rows.getLink(NO_ROW, PREVIOUS_CHANGED);
-    while (row != NO_ROW && rows.getLong(row, VERSION) > maxVersion) {
-      row = rows.getLink(row, PREVIOUS_CHANGED);
-    }
-    return row;
   }
 
   private void markChanged(int row, long activeNanos) {

@@ -66,7 +66,7 @@ public final class TransferServer implements ConnectionHandler {
       TransferRequest.FetchProducerState request, TransferResponse.Builder response) {
     ProducerState state = store.getProducerStates().findState(request.getTopicId());
     if (state != null) {
-      response.setPage(state.exportPage(request.getTableId(), request.getAfterVersion()));
+      response.setPage(state.exportPage(request));
     }
     sendResponse(response);
   }

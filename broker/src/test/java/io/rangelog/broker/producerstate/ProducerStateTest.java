@@ -24,6 +24,7 @@ class ProducerStateTest {
   private final EventLoop loop = scheduler.createProcess("broker").createLoop("data");
   private final ProducerState source = createState();
   private final ProducerState target = createState();
+  private final PageCursor cursor = new PageCursor(0, 0);
 
   @Test
   void coverageNeverTravelsAheadOfItsEntries() {
@@ -37,7 +38,7 @@ class ProducerStateTest {
     int pageCount = 0;
     while (!page.getIsLast()) {
       assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
-      page = source.exportPage(page.getTableId(), page.getThroughVersion());
+      page = readPage();
       target.importPage(page);
       addSequence(source, pageCount++, 2);
     }
@@ -45,18 +46,37 @@ class ProducerStateTest {
     assertThat(pageCount).isGreaterThan(2);
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(100);
     assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
+    target.importPage(readPage());
     assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
         .isEqualTo(ProducerTable.SequenceStatus.STORED);
+  }
+
+  @Test
+  void scanEndsAlthoughAllRowsChangeBetweenPagesAndClaimsOnlyItsStart() {
+    int pageCount = 0;
+    ProducerStatePage page;
+    do {
+      for (int index = 0; index < PRODUCER_COUNT; index++) {
+        addSequence(source, index, pageCount);
+      }
+      source.addCoverage(HashInterval.ALL, pageCount, pageCount + 1);
+      page = readPage();
+      target.importPage(page);
+    } while (++pageCount < 100 && !page.getIsLast());
+
+    assertThat(pageCount).isBetween(2, 99);
+    assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(1);
+    assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
   }
 
   @Test
   void laterPageHoldsOnlyChangedEntries() {
     addSequence(source, 0, 1);
     addSequence(source, 1, 1);
-    ProducerStatePage first = source.exportPage(0, 0);
+    readPage();
     addSequence(source, 0, 2);
 
-    target.importPage(source.exportPage(first.getTableId(), first.getThroughVersion()));
+    target.importPage(readPage());
 
     assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
         .isEqualTo(ProducerTable.SequenceStatus.STORED);
@@ -80,7 +100,7 @@ class ProducerStateTest {
     addSequence(source, 0, 1);
     target.extendRetention(TimeUnit.DAYS.toMillis(10));
     scheduler.runFor(TimeUnit.DAYS.toNanos(7));
-    target.importPage(source.exportPage(0, 0));
+    target.importPage(readPage());
 
     assertProducerCounts(1, 1);
     scheduler.runFor(TimeUnit.DAYS.toNanos(3));
@@ -142,6 +162,10 @@ class ProducerStateTest {
     public void delete() {
       entries.clear();
     }
+  }
+
+  private ProducerStatePage readPage() {
+    return cursor.advance(source.exportPage(cursor.createRequest()));
   }
 
   private void assertProducerCounts(int sourceCount, int targetCount) {

@@ -39,7 +39,7 @@ class ProducerTableTest {
       }
     }
     WireWriter entries = new WireWriter();
-    table.writeEntries(0, entries, Integer.MAX_VALUE, 50_000);
+    table.writeEntries(0, 0, entries, Integer.MAX_VALUE, 50_000);
     ProducerTable copy = new ProducerTable(budget, 1, 2);
     copy.readEntries(new WireReader(entries.toByteArray()), 0);
 

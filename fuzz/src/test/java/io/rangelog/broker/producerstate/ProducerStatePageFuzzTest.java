@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.fuzz.ParserCheck;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Messages;
@@ -20,7 +21,7 @@ class ProducerStatePageFuzzTest {
   private static final EventLoop LOOP = new Scheduler(1).createProcess("broker").createLoop("data");
 
   static Stream<byte[]> createSeeds() {
-    return Stream.of(createState().exportPage(0, 0).toByteArray());
+    return Stream.of(readFirstPage(createState()).toByteArray());
   }
 
   @MethodSource("createSeeds")
@@ -35,19 +36,24 @@ class ProducerStatePageFuzzTest {
             state.importPage(page);
           } finally {
             // A rejected page may be half imported, and the state is still stored and sent.
-            ParserCheck.checkAccepted(() -> checkExport(state, page.getThroughVersion()));
+            ParserCheck.checkAccepted(() -> checkExport(state, page));
           }
         });
   }
 
-  private static void checkExport(ProducerState state, long afterVersion) {
-    state.exportPage(state.getTableId(), afterVersion);
+  private static void checkExport(ProducerState state, ProducerStatePage page) {
+    state.exportPage(FetchProducerState.newBuilder().setTableId(state.getTableId()).setAfterVersion(page.getScanStart().getVersion()).setNextRow(page.getNextRow()).build());
     ProducerState copy = createState();
-    copy.importPage(state.exportPage(0, 0));
+    copy.importPage(readFirstPage(state));
     assertThat(copy.getTable().getProducerCount()).isEqualTo(state.getTable().getProducerCount());
     assertThat(copy.getCoveredThrough(HashInterval.ALL, 0))
         .isEqualTo(state.getCoveredThrough(HashInterval.ALL, 0));
     state.removeIdleProducers();
+  }
+
+  private static ProducerStatePage readFirstPage(ProducerState state) {
+    PageCursor cursor = new PageCursor(0, 0);
+    return cursor.advance(state.exportPage(cursor.createRequest()));
   }
 
   private static ProducerState createState() {

@@ -1,0 +1,40 @@
+package io.rangelog.broker.producerstate;
+
+import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
+
+/**
+ * A reader's progress through the scans of one producer table. A scan visits each row once, so it
+ * ends however fast the table changes. Sets only grow, so a finished scan has every entry that the
+ * coverage at its start stands for.
+ */
+final class PageCursor {
+  private final FetchProducerState.Builder request = FetchProducerState.newBuilder();
+  private ProducerStatePage.ScanStart scanStart = ProducerStatePage.ScanStart.getDefaultInstance();
+
+  /** Starts after {@code afterVersion} of the table {@code tableId}, or at any other's start. */
+  PageCursor(long tableId, long afterVersion) {
+    request.setTableId(tableId).setAfterVersion(afterVersion);
+  }
+
+  FetchProducerState createRequest() {
+    return request.build();
+  }
+
+  /** Moves past {@code page}, and returns it as it may be imported or stored. */
+  ProducerStatePage advance(ProducerStatePage page) {
+    if (page.getTableId() != request.getTableId()) {
+      request.setTableId(page.getTableId()).setAfterVersion(0);
+    }
+    if (page.hasScanStart()) {
+      scanStart = page.getScanStart();
+    }
+    request.setNextRow(page.getNextRow());
+    ProducerStatePage.Builder usable = page.toBuilder().clearScanStart();
+    if (page.getIsLast()) {
+      request.setAfterVersion(scanStart.getVersion());
+      usable.addAllCoverage(scanStart.getCoverageList());
+    }
+    return usable.build();
+  }
+}
