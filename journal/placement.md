@@ -18,8 +18,8 @@ Two designs were considered; only the second was built.
 
 The second moves more ranges: growing from 6 to 9 brokers handed off 2,260 of 4,096 ranges, where a
 third would be the minimum. A handoff moves no records and one operation covers a whole interval, so
-this was accepted. All moves of a layout start at once; whether that needs pacing at 90 brokers has
-not been measured.
+this was accepted. All moves of a layout start at once, unless it loads a
+[cold broker](surge-latency.md).
 
 A layout is planned if the leader count is wrong, a leader has two runs, or the heaviest run is 25%
 above the best achievable. A topic takes one leader per 5,000 records/s, and at least one per 16
@@ -60,6 +60,21 @@ With fake brokers in virtual time (`AutoscalingTest`):
 With 4 broker processes on a shared 32-core machine, one run, threshold 10: a rise from 3 k to 30 k
 records/s gave 4,165 splits and 1,554 handed-off ranges. After the fall, 4,166 ranges merged to 2,226
 in 20 s and 1,126 in 30 s. No recovery occurred, and every record was verified.
+
+## Splitting against a capacity limit
+
+`autoscale.json` takes one range from 4,500 to 45,000 records/s on 9 brokers whose logs take 8 MiB/s.
+By arithmetic one replica set holds about 30,000 records/s, and nine brokers three times that. One run
+each, on 12 cores of an overloaded machine (load average 65 to 75), whose p99 was near 55 ms even at
+the base rate:
+
+| Autoscaling | Rate at the peak | p99 | Worst 2 s p99 | Ranges and streams at the peak | 40 s after the fall began |
+|---|---|---|---|---|---|
+| Off | About 27,000 | 26.6 s | 27.1 s | 1, 1 | 1, 1 |
+| On | 45,000 | 200 ms | 444 ms | 67, 9 | 13, 2 |
+
+Without autoscaling, the saturated stream was also handed off 22 times, probably because its brokers'
+disks looked slow. That helped nothing.
 
 ## Not done
 
