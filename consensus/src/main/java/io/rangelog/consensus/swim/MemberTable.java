@@ -133,6 +133,16 @@ final class MemberTable {
    * @param pulled whether the update answers this member's digest
    */
   boolean merge(MemberUpdate update, boolean pulled) {
+    return merge(update, pulled, false);
+  }
+
+  /**
+   * Like {@link #merge(MemberUpdate, boolean)}, for an update from another member.
+   *
+   * @param senderDead whether the sender is dead here. Its message may then be as old as a
+   *     partition
+   */
+  boolean merge(MemberUpdate update, boolean pulled, boolean senderDead) {
     MemberRecord record = records.get(update.getBrokerId());
     if (record == null) {
       return false;
@@ -147,7 +157,7 @@ final class MemberTable {
             && record.hasOlderPayloadThan(update.getGeneration(), update.getVersion());
     boolean urgentPayload = newPayload && adoptPayload(record, update);
     boolean newSuspector = false;
-    if (update.getDead()
+    if ((update.getDead() || (senderDead && update.getSuspectorIdsCount() > 0))
         && !firstContact
         && record.getState() == MemberState.ALIVE
         && update.getGeneration() == record.generation) {

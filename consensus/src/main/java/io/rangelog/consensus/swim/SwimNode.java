@@ -105,9 +105,11 @@ public final class SwimNode {
   public void receive(SwimMessage message) {
     clock.advance();
     int senderId = message.getSenderId();
+    MemberRecord sender = table.getRecord(senderId);
+    boolean senderDead = sender != null && sender.dead;
     boolean urgent = false;
     for (MemberUpdate update : message.getUpdatesList()) {
-      urgent |= table.merge(update, message.hasAck());
+      urgent |= table.merge(update, message.hasAck(), senderDead);
     }
     switch (message.getBodyCase()) {
       case PING ->
