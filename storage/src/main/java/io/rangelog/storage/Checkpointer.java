@@ -93,9 +93,6 @@ final class Checkpointer implements WriteAheadLog.Listener {
       startCheckpoint();
     } else if (flusher.isFlushDue()) {
       flusher.startFlush(this::finishFlush);
-    } else if (!log.isBandwidthLimited()) {
-      // Otherwise the groups write these streams through, which a running flush would prevent.
-      flusher.flushBusyStreams(this::finishFlush);
     }
   }
 

@@ -8,8 +8,7 @@ package io.rangelog.storage;
  * @param writeThroughBytes bytes of one stream in one group, from which the group writes them to
  *     the stream's data file instead of the log
  * @param writeThroughPercent share of the recent commits' duration that their writes must have
- *     taken, for a group to write any stream through. Their mean size must also have reached {@code
- *     writeThroughBytes}. 0 removes both conditions.
+ *     taken, for a group to write any stream through
  * @param checkpointBytes growth of the write-ahead log that starts a checkpoint
  * @param maxLogBytes size of the write-ahead log at which commits wait for a checkpoint
  * @param tailCacheBytes budget of the tail cache, shared by all streams

@@ -62,31 +62,6 @@ final class WriteThroughTest {
   }
 
   @Test
-  void oneLargeGroupAmongSmallOnesCausesNoWriteThrough() {
-    fixture.config = fixture.config.withWriteThrough(RECORD_BYTES, 1);
-    fixture.restart();
-    fixture.writeStream(2, 20, 100);
-    long syncCount = fixture.disk.getSyncCount();
-    commitLargeBlocks(1);
-    assertThat(fixture.disk.getSyncCount()).isEqualTo(syncCount + 1);
-  }
-
-  @Test
-  void onlyBusyLoggedStreamIsFlushedBeforeTheCacheFills() {
-    fixture.config = fixture.config.withWriteThrough(Integer.MAX_VALUE, 33);
-    fixture.restart();
-    fixture.writeStream(2, 1, 100);
-    commitLargeBlocks(2);
-    fixture.scheduler.runFor(SECOND_NANOS);
-    assertThat(fixture.listFiles(".*\\.data"))
-        .containsExactlyElementsOf(fixture.listFiles(DATA_FILE));
-    assertThat(fixture.disk.getFileSizeBytes(fixture.listFiles(DATA_FILE).getFirst()))
-        .isGreaterThanOrEqualTo(sumSizes(blocks));
-    fixture.restartAfterPowerLoss();
-    fixture.assertStreamEquals(1, blocks);
-  }
-
-  @Test
   void damagedExtentOfLastGroupLowersSyncCounterPermanently() {
     commitLargeBlocks(3);
     long syncCounter = fixture.storage.getSyncCounter();

@@ -41,10 +41,6 @@ public final class StoredStream {
   volatile long writtenBytes;
   volatile long writtenPosition;
   BlockBoundary writeThroughEnd = BlockBoundary.START;
-  boolean lastFlushLarge;
-
-  /** Until its flush has completed, a padded write may reach the device after a write-through. */
-  volatile boolean paddedFlushRunning;
 
   /** Set before the files are deleted. */
   volatile boolean discarded;
@@ -134,11 +130,6 @@ public final class StoredStream {
     } finally {
       fileLock.unlock();
     }
-  }
-
-  /** Returns the size of the durable blocks that no flush has written or indexed. */
-  long getUnwrittenBytes() {
-    return durableBytes - writtenBytes;
   }
 
   void addDurableBlock(Block block) {

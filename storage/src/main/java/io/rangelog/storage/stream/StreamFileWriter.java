@@ -58,9 +58,7 @@ public final class StreamFileWriter {
       return null;
     }
     try {
-      return stream.discarded || stream.paddedFlushRunning
-          ? null
-          : writeThroughLocked(stream, blocks, unsyncedFiles);
+      return stream.discarded ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
     } catch (DiskFullException e) {
       // The log may still have preallocated space, and can wait for more.
       return null;
@@ -69,13 +67,7 @@ public final class StreamFileWriter {
     }
   }
 
-  /** Returns the size from which a range is written with direct I/O. */
-  int getMinDirectBytes() {
-    return buffer.capacity() / 4;
-  }
-
-  /** While {@code recovering}, extents that are not replayed yet may follow the blocks. */
-  void writeDurableBlocks(StoredStream stream, boolean recovering) throws IOException {
+  void writeDurableBlocks(StoredStream stream) throws IOException {
     long durablePosition = stream.durablePosition;
     long syncedPosition = Math.min(stream.syncedPosition, durablePosition);
     while (stream.writtenPosition < durablePosition) {
@@ -86,7 +78,7 @@ public final class StreamFileWriter {
       if (selection == null) {
         throw createEvictionError(stream);
       }
-      if (!synced && (recovering || !appendDirectly(stream, selection))) {
+      if (!synced) {
         writeData(stream, selection);
       }
       writeIndex(stream, selection);
@@ -150,31 +142,6 @@ public final class StreamFileWriter {
         .setSizeBytes(sizeBytes)
         .setChecksum((int) checksum.getValue())
         .build();
-  }
-
-  /**
-   * Writes a busy stream's blocks in whole sectors, so that the file gets no dirty pages, which
-   * would fragment it and delay the next fsync. Returns false if it wrote nothing.
-   */
-  private boolean appendDirectly(StoredStream stream, CachedBlocks.Selection selection)
-      throws IOException {
-    boolean large = selection.sizeBytes() >= getMinDirectBytes();
-    boolean busy = large || stream.lastFlushLarge;
-    stream.lastFlushLarge = large;
-    // The padding would erase the blocks of a group that has written through but is not durable.
-    if (!busy
-        || stream.writeThroughEnd.position() > selection.getLastPosition()
-        || !copyPrecedingBytes(selection, stream.writtenBytes)) {
-      return false;
-    }
-    stream.paddedFlushRunning = true;
-    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE_DIRECT)) {
-      if (!copyBlocks(
-          selection, stream.writtenBytes, (offset, _, end) -> writePadded(file, offset, end))) {
-        throw createEvictionError(stream);
-      }
-    }
-    return true;
   }
 
   /** Puts the bytes of the sector before {@code offset} in the buffer, unless they are evicted. */
@@ -246,7 +213,7 @@ public final class StreamFileWriter {
     int alignmentBytes = disk.getAlignmentBytes();
     int alignedStart = Math.ceilDiv(start, alignmentBytes) * alignmentBytes;
     int alignedEnd = end - end % alignmentBytes;
-    if (alignedEnd - alignedStart >= getMinDirectBytes()) {
+    if (alignedEnd - alignedStart >= buffer.capacity() / 4) {
       writeRange(stream, Disk.OpenMode.CREATE, bufferOffset, start, alignedStart);
       writeRange(stream, Disk.OpenMode.CREATE_DIRECT, bufferOffset, alignedStart, alignedEnd);
       start = alignedEnd;

@@ -25,7 +25,6 @@ public final class StreamFlusher {
   private final DiskQueue deleteQueue;
 
   private final Set<StoredStream> unwrittenStreams = new LinkedHashSet<>();
-  private final Set<StoredStream> busyStreams = new LinkedHashSet<>();
   private long durableAddress;
   private int runningFlushCount;
 
@@ -47,9 +46,6 @@ public final class StreamFlusher {
   public synchronized void addDurableBlock(StoredStream stream, Block block, long address) {
     stream.addDurableBlock(block);
     unwrittenStreams.add(stream);
-    if (stream.getUnwrittenBytes() >= writer.getMinDirectBytes()) {
-      busyStreams.add(stream);
-    }
     durableAddress = Math.max(durableAddress, address + block.getSizeBytes());
   }
 
@@ -66,26 +62,23 @@ public final class StreamFlusher {
 
   /** Writes all blocks that are durable now, and then runs {@code onComplete} on a disk thread. */
   public synchronized void startFlush(Runnable onComplete) {
-    submitBatch(createBatch(), onComplete);
-  }
-
-  /**
-   * Writes the streams that have enough blocks for a direct write, unless there are none or a flush
-   * is running. Left to the next full flush, they would occupy the device for milliseconds at once.
-   */
-  public synchronized void flushBusyStreams(Runnable onComplete) {
-    if (runningFlushCount > 0 || busyStreams.isEmpty()) {
-      return;
-    }
-    List<StoredStream> streams = List.copyOf(busyStreams);
-    busyStreams.clear();
-    submitBatch(new Batch(streams, cache.getWrittenAddress()), onComplete);
+    Batch batch = createBatch();
+    runningFlushCount++;
+    flushQueue.submit(
+        () -> writeBatch(batch),
+        () -> {
+          synchronized (this) {
+            runningFlushCount--;
+            finishBatch(batch);
+          }
+          onComplete.run();
+        });
   }
 
   /** Writes all durable blocks on the calling thread, during recovery. */
   public synchronized void flushNow() throws IOException {
     Batch batch = createBatch();
-    writeBatch(batch, /* recovering= */ true);
+    writeBatch(batch);
     finishBatch(batch);
   }
 
@@ -146,35 +139,15 @@ public final class StreamFlusher {
     return new Batch(List.copyOf(unwrittenStreams), durableAddress);
   }
 
-  private void submitBatch(Batch batch, Runnable onComplete) {
-    runningFlushCount++;
-    flushQueue.submit(
-        () -> writeBatch(batch, /* recovering= */ false),
-        () -> {
-          synchronized (this) {
-            runningFlushCount--;
-            finishBatch(batch);
-          }
-          onComplete.run();
-        });
-  }
-
-  private void writeBatch(Batch batch, boolean recovering) throws IOException {
+  private void writeBatch(Batch batch) throws IOException {
     for (StoredStream stream : batch.streams()) {
-      writeDataFile(stream, () -> writer.writeDurableBlocks(stream, recovering));
+      writeDataFile(stream, () -> writer.writeDurableBlocks(stream));
     }
   }
 
   private void finishBatch(Batch batch) {
-    for (StoredStream stream : batch.streams()) {
-      stream.paddedFlushRunning = false;
-      if (stream.discarded || stream.writtenPosition == stream.durablePosition) {
-        unwrittenStreams.remove(stream);
-      }
-      if (stream.discarded || stream.getUnwrittenBytes() < writer.getMinDirectBytes()) {
-        busyStreams.remove(stream);
-      }
-    }
+    unwrittenStreams.removeIf(
+        stream -> stream.discarded || stream.writtenPosition == stream.durablePosition);
     cache.setWrittenAddress(batch.endAddress());
   }
 }

@@ -39,7 +39,6 @@ public final class WriteAheadLog {
   private long lastGroupNumber;
   private long averageWriteNanos;
   private long averageCommitNanos;
-  private long averageGroupBytes;
 
   // Offsets in the sequence of this process's record bytes.
   private long appendedOffset;
@@ -104,11 +103,6 @@ public final class WriteAheadLog {
   /** Returns how long the latest group took to write and sync, or 0. */
   public long getLastCommitNanos() {
     return lastCommitNanos;
-  }
-
-  /** Returns whether recent groups were large and spent much of their time in writes. */
-  public boolean isBandwidthLimited() {
-    return bandwidthLimited;
   }
 
   /** Returns the size of the filled segments that no checkpoint has released. */
@@ -188,15 +182,13 @@ public final class WriteAheadLog {
   /** Runs on the committer's thread, so the group includes what arrived while that woke up. */
   private synchronized List<LogRecord> takeGroup(Committer committer) {
     List<LogRecord> records = new ArrayList<>();
-    long startOffset = groupedOffset;
-    long limit = startOffset + (long) MAX_GROUP_SEGMENT_COUNT * config.logSegmentBytes();
+    long limit = groupedOffset + (long) MAX_GROUP_SEGMENT_COUNT * config.logSegmentBytes();
     while (!pendingRecords.isEmpty() && groupedOffset < limit) {
       LogRecord record = pendingRecords.remove();
       records.add(record);
       groupedOffset += record.getSizeBytes();
     }
     requestedOffset = Math.max(requestedOffset, groupedOffset);
-    averageGroupBytes += (groupedOffset - startOffset - averageGroupBytes) / AVERAGED_COMMIT_COUNT;
     committer.groupNumber = ++lastGroupNumber;
     committer.endOffset = groupedOffset;
     return records;
@@ -224,16 +216,11 @@ public final class WriteAheadLog {
     resumeCommits();
   }
 
-  /**
-   * Neither condition suffices. Where fsync latency dominates, groups are large although the disk
-   * has spare bandwidth. Where an fsync is fast, even a small write is much of a commit.
-   */
+  /** Where fsync latency dominates, groups are large although the disk has spare bandwidth. */
   private void updateBandwidthEstimate(long writeNanos) {
     averageWriteNanos += (writeNanos - averageWriteNanos) / AVERAGED_COMMIT_COUNT;
     averageCommitNanos += (lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
-    bandwidthLimited =
-        averageWriteNanos * 100 >= averageCommitNanos * config.writeThroughPercent()
-            && averageGroupBytes >= config.writeThroughBytes();
+    bandwidthLimited = averageWriteNanos * 100 >= averageCommitNanos * config.writeThroughPercent();
   }
 
   private void notifyWaiters() {
@@ -270,7 +257,7 @@ public final class WriteAheadLog {
     private void writeGroup() throws IOException {
       if (!writer.hasUnwrittenFrames()) {
         records = takeGroup(this);
-        if (bandwidthLimited || config.writeThroughPercent() == 0) {
+        if (bandwidthLimited) {
           records = listener.prepareGroup(records, files::addFile);
         }
         writer.startGroup(groupNumber, durableGroupNumber, records);
