@@ -13,10 +13,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.simulated.Frame;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -187,6 +189,28 @@ class ConsumerTest {
     assertThat(consumer.pollNow().getRecordCount()).isBetween(1, 1000);
     assertPollFailure(consumer, ErrorCode.CURSOR_EXPIRED);
     assertPollFailure(consumer, ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void onlyConnectionGetsAllCreditAfterItsFirstGrant() {
+    appendRecords(500);
+    Cursor lowerSlice =
+        simulation
+            .awaitResult(simulation.client.resolveCursorAsync(TOPIC, StartPosition.earliest()))
+            .split(2)
+            .get(0);
+    Consumer consumer =
+        simulation.createConsumer(
+            StartPosition.after(lowerSlice),
+            ConsumerOptions.createDefault().withPrefetchBytes(6000));
+    simulation.pollValues(consumer, 200);
+
+    List<Long> grants =
+        simulation.listFrames(FrameType.CREDIT).stream()
+            .map(frame -> Messages.parse(Credit.parser(), frame.payload()).getSizeBytes())
+            .toList();
+    assertThat(grants.get(0)).isEqualTo(1000);
+    assertThat(grants.subList(1, grants.size())).isNotEmpty().allMatch(grant -> grant >= 1500);
   }
 
   @Test

@@ -31,8 +31,8 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   /** Unused connections are closed this rarely, so that retries during a seal can reuse them. */
   private static final int IDLE_CHECK_TICK_COUNT = 16;
 
-  /** Credit cannot be revoked, so the first connections leave some for later ones. */
-  private static final int MIN_CREDIT_SHARE_COUNT = 3;
+  /** Credit cannot be revoked, so a connection's first grant leaves some for later connections. */
+  private static final int MIN_INITIAL_SHARE_COUNT = 3;
 
   /**
    * Where an interval is read.
@@ -130,7 +130,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
             (source, intervals) ->
                 connection.sendSubscription(
                     source.route().getStreamId(), progress.getPositions(intervals)));
-    grantCredit(connection);
+    grantCredit(connection, Math.max(MIN_INITIAL_SHARE_COUNT, connections.size()));
   }
 
   @Override
@@ -240,8 +240,11 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   private void grantCredit(ConsumeConnection connection) {
-    long targetBytes =
-        Math.max(1, totalCreditBytes / Math.max(MIN_CREDIT_SHARE_COUNT, connections.size()));
+    grantCredit(connection, Math.max(1, connections.size()));
+  }
+
+  private void grantCredit(ConsumeConnection connection, int shareCount) {
+    long targetBytes = Math.max(1, totalCreditBytes / shareCount);
     if (connection.needsCredit(targetBytes)
         && queue.checkSpace(() -> connections.values().forEach(this::grantCredit))) {
       connection.raiseCredit(targetBytes);
