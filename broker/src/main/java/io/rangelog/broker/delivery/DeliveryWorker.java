@@ -23,6 +23,9 @@ final class DeliveryWorker {
   /** About three times the cost of one socket write, which caps their share of the loop. */
   private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
 
+  /** About three times the cost of copying one byte into a socket. */
+  private static final long FLUSH_DELAY_NANOS_PER_BYTE = 1;
+
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 
   private final DataPlaneConfig config;
@@ -36,6 +39,7 @@ final class DeliveryWorker {
   private final LongAdder deliveredBytes = new LongAdder();
   private long flushNumber;
   private int writtenConnectionCount;
+  private long writtenBytes;
   private boolean ticking;
 
   DeliveryWorker(
@@ -91,6 +95,8 @@ final class DeliveryWorker {
     if (previousFlushNumber != flushNumber) {
       writtenConnectionCount++;
     }
+    // A pause for its bytes would only slow a lone consumer that is catching up.
+    writtenBytes += writtenConnectionCount > 1 ? sizeBytes : 0;
     return flushNumber;
   }
 
@@ -104,12 +110,15 @@ final class DeliveryWorker {
     flushScheduled.set(false);
     flushNumber++;
     writtenConnectionCount = 0;
+    writtenBytes = 0;
     subscribersByStreamId.forEach(
         (streamId, subscribers) ->
             subscribers.serve(views.getOrDefault(streamId, StreamView.UNKNOWN)));
     long delayNanos =
         Math.min(
-            writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION, config.maxFlushDelayNanos());
+            writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION
+                + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
+            config.maxFlushDelayNanos());
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS && flushScheduled.compareAndSet(false, true)) {
       loop.schedule(delayNanos, this::flush);
     }
