@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The pacing of a coordinator's background work.
  *
  * @param intervalNanos between evaluations of scaling, placement, rolling, repair and retention
- * @param rollSizeBytes the size at which a stream is replaced
+ * @param rollSizeBytes the size at which a stream is replaced; 16 times as much during the first
+ *     sixtieth of {@code rollAgeNanos}
  * @param rollAgeNanos the age at which a stream with records is replaced, or a quarter of the
  *     topic's retention if that is less
  * @param replacementDelayNanos how long an open stream keeps a failed replica that could be

@@ -24,6 +24,14 @@ final class StreamReplacer {
   /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
   private static final int MIN_AGE_INTERVALS = 2;
 
+  /**
+   * A roll holds a stream's records for several commits. A stream that reaches the size limit in
+   * less than this fraction of the age limit may therefore grow further (journal/throughput.md).
+   */
+  private static final int YOUNG_AGE_DIVISOR = 60;
+
+  private static final int YOUNG_SIZE_FACTOR = 16;
+
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
 
@@ -205,9 +213,11 @@ final class StreamReplacer {
         Math.min(
             config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
     long ageNanos = getAgeNanos(stream);
+    int sizeFactor = ageNanos < config.rollAgeNanos() / YOUNG_AGE_DIVISOR ? YOUNG_SIZE_FACTOR : 1;
     LeaderStatus status = assignments.getStatus(stream);
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
-        || (ageNanos < maxAgeNanos && status.getSizeBytes() < config.rollSizeBytes())) {
+        || (ageNanos < maxAgeNanos
+            && status.getSizeBytes() / sizeFactor < config.rollSizeBytes())) {
       return Optional.empty();
     }
     if (status.getLastRecordPosition() == 0) {

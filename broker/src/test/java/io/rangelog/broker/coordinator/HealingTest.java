@@ -102,12 +102,35 @@ class HealingTest {
   void streamRollsAtSizeLimit() {
     FakeCluster cluster = createCluster(3, 1);
     OpenStream stream = cluster.getStream();
+    cluster.runForSeconds(60);
     cluster.setUniformTraffic(500_000);
 
     cluster.waitUntilReplaced(stream, 12);
 
     assertThat(cluster.getReplica(stream, 0).getCopy(stream).sizeBytes).isGreaterThan(1 << 30);
     assertThat(cluster.getStream().getLeaderId()).isEqualTo(stream.getLeaderId());
+  }
+
+  @Test
+  void streamAboveSizeLimitRollsAfterOneMinute() {
+    FakeCluster cluster = createCluster(3, 1);
+    OpenStream stream = cluster.getStream();
+    cluster.setUniformTraffic(500_000);
+    cluster.runForSeconds(55);
+    assertThat(cluster.isOpen(stream)).isTrue();
+
+    cluster.waitUntilReplaced(stream, 10);
+  }
+
+  @Test
+  void youngStreamRollsAtSixteenTimesTheSizeLimit() {
+    FakeCluster cluster = createCluster(3, 1);
+    OpenStream stream = cluster.getStream();
+    cluster.setUniformTraffic(8_000_000);
+
+    cluster.waitUntilReplaced(stream, 12);
+
+    assertThat(cluster.getReplica(stream, 0).getCopy(stream).sizeBytes).isGreaterThan(16L << 30);
   }
 
   @Test
