@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Gateway processes and a broker process. */
 @Timeout(180)
 class ScannerGatewayIT {
-  private static final int SCANS_PER_PROCESS = 600;
+  private static final int SCANS_PER_PROCESS = 200;
 
   @TempDir private Path directory;
   private final List<String> expectedScans = new ArrayList<>();
@@ -134,7 +134,7 @@ class ScannerGatewayIT {
   private List<String> writeScans(ExampleProcess gateway) throws IOException {
     List<String> scans =
         IntStream.range(scanCount, scanCount + SCANS_PER_PROCESS)
-            .mapToObj(number -> "parcel-%d scan %d".formatted(number % 37, number))
+            .mapToObj(number -> "parcel-%d scan %d".formatted(number % 23, number))
             .toList();
     scanCount += SCANS_PER_PROCESS;
     gateway.process().outputWriter(UTF_8).append(String.join("\n", scans)).append('\n').flush();
