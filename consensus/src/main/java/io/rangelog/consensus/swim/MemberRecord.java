@@ -21,6 +21,7 @@ final class MemberRecord {
   List<Integer> suspectorIds = List.of();
   long suspicionStartNanos;
   boolean dead;
+  long recentlyDeadUntilNanos = Long.MIN_VALUE;
 
   MemberRecord(int brokerId) {
     this.brokerId = brokerId;

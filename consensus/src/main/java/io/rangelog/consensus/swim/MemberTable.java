@@ -80,6 +80,12 @@ final class MemberTable {
     return unknownRecords;
   }
 
+  /** Returns whether a member is dead or has just returned, so that its messages may be old. */
+  boolean isRecentlyDead(int brokerId) {
+    MemberRecord record = records.get(brokerId);
+    return record != null && (record.dead || clock.getNanos() < record.recentlyDeadUntilNanos);
+  }
+
   Overlay getOverlay() {
     if (overlay == null) {
       overlay = Overlay.compute(records, self.brokerId);
@@ -139,8 +145,7 @@ final class MemberTable {
   /**
    * Like {@link #merge(MemberUpdate, boolean)}, for an update from another member.
    *
-   * @param senderDead whether the sender is dead here. Its message may then be as old as a
-   *     partition
+   * @param senderDead whether {@link #isRecentlyDead} holds for the sender
    */
   boolean merge(MemberUpdate update, boolean pulled, boolean senderDead) {
     MemberRecord record = records.get(update.getBrokerId());
@@ -274,6 +279,7 @@ final class MemberTable {
       suspectedRecords.remove(record);
     }
     if (record.dead != (previousState == MemberState.DEAD)) {
+      record.recentlyDeadUntilNanos = clock.getNanos() + config.minSuspicionNanos();
       overlay = null;
     }
   }

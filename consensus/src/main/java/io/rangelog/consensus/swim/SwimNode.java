@@ -105,8 +105,7 @@ public final class SwimNode {
   public void receive(SwimMessage message) {
     clock.advance();
     int senderId = message.getSenderId();
-    MemberRecord sender = table.getRecord(senderId);
-    boolean senderDead = sender != null && sender.dead;
+    boolean senderDead = table.isRecentlyDead(senderId);
     boolean urgent = false;
     for (MemberUpdate update : message.getUpdatesList()) {
       urgent |= table.merge(update, message.hasAck(), senderDead);
