@@ -99,8 +99,8 @@ class ScannerGatewayIT {
   }
 
   private void killWhileAcceptingScans() throws Exception {
-    ExampleProcess gateway = startGateway("outbox.db");
     int storedCount = readTopic().size();
+    ExampleProcess gateway = startGateway("outbox.db");
     waitUntil("the gateway forwards scans", () -> readTopic().size() > storedCount);
     List<String> scans = writeScans(gateway);
     waitForAnswers(gateway, 1);

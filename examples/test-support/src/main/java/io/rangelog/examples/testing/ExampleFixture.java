@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 
 /** The broker and example processes of one test. Closing it kills them. */
@@ -25,7 +26,9 @@ public final class ExampleFixture implements AutoCloseable {
     this.cluster =
         LocalCluster.open(
             directory.resolve("cluster"),
-            LocalClusterSettings.createDefault().withJvmOptions(List.of(FAST_START_OPTION)));
+            LocalClusterSettings.createDefault()
+                .withJvmOptions(List.of(FAST_START_OPTION))
+                .withBrokerProperties(Map.of("warm-up", "0s")));
   }
 
   public LocalCluster getCluster() {
