@@ -101,6 +101,25 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void commitThatArrivesAfterItsWorkerWasReplacedIsRefused() {
+    TestWorker isolated = new TestWorker(run, DEFAULTS);
+    SentRecord record = producer.sendAndWait(Keys.LOWER);
+    GroupBatch batch = isolated.waitForBatch();
+    Cursor cursorBefore = describeGroup().cursor();
+    FrameRules.Rule heldFrames =
+        run.getFrameRules()
+            .hold(frame -> frame.getSourceHost().equals(isolated.getHost().getHost()));
+    CompletableFuture<Boolean> commit = isolated.getConsumer().commitAsync(batch);
+    TestWorker successor = new TestWorker(run, DEFAULTS);
+    assertThat(successor.toRecords(successor.waitForBatch())).containsExactly(record);
+
+    heldFrames.release();
+
+    assertThat(run.await(commit)).isFalse();
+    assertThat(describeGroup().cursor()).isEqualTo(cursorBefore);
+  }
+
+  @Test
   void workerThatStopsPollingLeavesUntilItPollsAgain() {
     TestWorker worker = new TestWorker(run, DEFAULTS.withProcessingTimeout(Duration.ofSeconds(5)));
     SentRecord record = producer.sendAndWait(Keys.LOWER);
