@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -131,21 +132,25 @@ public final class GroupBenchmark {
   private void startWorker(GroupConsumer worker, int[] nextNumbers) {
     AtomicReference<GroupBatch> lastBatch = new AtomicReference<>(worker.pollNow());
     drainWorker(worker, nextNumbers, lastBatch);
-    long delayNanos = Math.floorMod(System.identityHashCode(worker) * 7919L, SECOND_NANOS);
-    AtomicLong scheduledNanos = new AtomicLong(System.nanoTime() + delayNanos);
+    long phaseNanos = ThreadLocalRandom.current().nextLong(SECOND_NANOS);
+    scheduleCommit(worker, lastBatch, System.nanoTime() + phaseNanos);
+  }
+
+  private void scheduleCommit(
+      GroupConsumer worker, AtomicReference<GroupBatch> lastBatch, long scheduledNanos) {
     Runnable commit =
         () -> {
-          long startNanos = scheduledNanos.getAndAdd(SECOND_NANOS);
+          scheduleCommit(worker, lastBatch, scheduledNanos + SECOND_NANOS);
           var _ =
               worker
                   .commitAsync(lastBatch.get())
                   .whenComplete(
                       (isCommitted, error) -> {
-                        commitNanos.recordValue(Math.max(0, System.nanoTime() - startNanos));
+                        commitNanos.recordValue(Math.max(0, System.nanoTime() - scheduledNanos));
                         failedCommitCount.addAndGet(error == null && isCommitted ? 0 : 1);
                       });
         };
-    var _ = executor.scheduleAtFixedRate(commit, delayNanos, SECOND_NANOS, TimeUnit.NANOSECONDS);
+    var _ = executor.schedule(commit, scheduledNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private void drainWorker(
