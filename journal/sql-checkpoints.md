@@ -25,8 +25,8 @@ cursor from before the commit. Only `READ COMMITTED` showed it; the two stricter
 | The successor terminates the holder of the checkpoint row | Not built. A successor that waits for an output row of the paused worker never reaches its claim. |
 | The idle timeout, and any worker that reaches its lock timeout terminates the stalled writers of the store's tables | Chosen. Both cases have a test. |
 
-In `BillingIT`, with two workers paused and two killed, all accounts had caught up 3.0 to 3.4 s after
-the last fault in three runs (about 1,000 charges/s, a busy machine). That is the session timeout of
+In `BillingIT`, with two workers paused and two killed, all accounts had caught up 3.0 to 3.9 s after
+the last fault in six runs (up to 1,000 charges/s, a busy machine). That is the session timeout of
 3 s, which the stall timeout overlaps.
 
 ## One more round trip per commit

@@ -4,6 +4,7 @@ import static io.rangelog.examples.billing.PostgresServer.executeStatement;
 import static io.rangelog.examples.billing.PostgresServer.queryColumn;
 import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Checkpoint;
@@ -160,7 +161,8 @@ class JdbcCheckpointStoreIT {
       unrelated.setAutoCommit(false);
       insertLine(unrelated, "unrelated");
 
-      claimAllKeys(new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT));
+      JdbcCheckpointStore successorStore = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT);
+      assertThatCode(() -> claimAllKeys(successorStore)).doesNotThrowAnyException();
 
       unrelated.commit();
     }
