@@ -14,7 +14,7 @@ final class PageCursor {
 
   /** Starts after {@code afterVersion} of the table {@code tableId}, or at any other's start. */
   PageCursor(long tableId, long afterVersion) {
-    request.setTableId(tableId).setAfterVersion(afterVersion);
+    request.setSupportsScans(true).setTableId(tableId).setAfterVersion(afterVersion);
   }
 
   FetchProducerState createRequest() {
@@ -24,7 +24,12 @@ final class PageCursor {
   /** Moves past {@code page}, and returns it as it may be imported or stored. */
   ProducerStatePage advance(ProducerStatePage page) {
     if (page.getTableId() != request.getTableId()) {
-      request.setTableId(page.getTableId()).setAfterVersion(0);
+      request.setTableId(page.getTableId()).setAfterVersion(0).setNextRow(0);
+    }
+    // A page that neither starts nor continues a scan is from a broker that predates scans.
+    if (!page.hasScanStart() && request.getNextRow() == 0) {
+      request.setAfterVersion(page.getThroughVersion());
+      return page;
     }
     if (page.hasScanStart()) {
       scanStart = page.getScanStart();

@@ -72,25 +72,33 @@ public final class ProducerState {
     FetchProducerState position =
         request.getTableId() == tableId ? request : FetchProducerState.getDefaultInstance();
     WireWriter entries = new WireWriter();
-    int nextRow =
-        table.writeEntries(
-            position.getAfterVersion(),
-            position.getNextRow(),
-            entries,
-            pageBytes,
-            loop.getMonotonicNanos());
+    long afterVersion = position.getAfterVersion();
+    long nowNanos = loop.getMonotonicNanos();
     ProducerStatePage.Builder page =
         ProducerStatePage.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setTableId(tableId)
-            .setNextRow(nextRow)
-            .setIsLast(nextRow == 0)
-            .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()))
             .setRetentionMillis(retentionMillis);
-    if (position.getNextRow() == 0) {
-      page.getScanStartBuilder().setVersion(table.getVersion()).addAllCoverage(coverage.toProto());
+    if (request.getSupportsScans()) {
+      int nextRow =
+          table.writeEntries(afterVersion, position.getNextRow(), entries, pageBytes, nowNanos);
+      page.setNextRow(nextRow).setIsLast(nextRow == 0);
+      if (position.getNextRow() == 0) {
+        page.getScanStartBuilder()
+            .setVersion(table.getVersion())
+            .addAllCoverage(coverage.toProto());
+      }
+    } else {
+      // A broker that predates scans asks during a rolling upgrade.
+      page.setThroughVersion(
+          table.writeEntriesInChangeOrder(afterVersion, entries, pageBytes, nowNanos));
+      if (page.getThroughVersion() == table.getVersion()) {
+        page.setIsLast(true).addAllCoverage(coverage.toProto());
+      }
     }
-    return page.build();
+    return page.setEntries(
+            UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()))
+        .build();
   }
 
   /** Forms the union with a page. All earlier pages of its table must have been imported. */

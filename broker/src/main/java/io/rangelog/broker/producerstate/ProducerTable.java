@@ -98,14 +98,37 @@ public final class ProducerTable {
       if (writer.getSize() >= maxBytes) {
         return row;
       }
-      SparseSequences sequences = loadSequences(row);
-      new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)).write(writer);
-      writer.writeVarint(sequences.getStaleFloor());
-      writer.writeVarint(
-          TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
-      sequences.spans.write(writer);
+      writeEntry(row, writer, nowNanos);
     }
     return 0;
+  }
+
+  /**
+   * Writes the rows that changed after {@code afterVersion} in version order, until {@code writer}
+   * has {@code maxBytes}. Returns the version through which all changes were written.
+   */
+  long writeEntriesInChangeOrder(
+      long afterVersion, WireWriter writer, int maxBytes, long nowNanos) {
+    int row = rows.getLink(NO_ROW, PREVIOUS_CHANGED);
+    while (row != NO_ROW && rows.getLong(row, VERSION) > afterVersion) {
+      row = rows.getLink(row, PREVIOUS_CHANGED);
+    }
+    while ((row = rows.getLink(row, NEXT_CHANGED)) != NO_ROW) {
+      writeEntry(row, writer, nowNanos);
+      if (writer.getSize() >= maxBytes) {
+        return rows.getLong(row, VERSION);
+      }
+    }
+    return version;
+  }
+
+  private void writeEntry(int row, WireWriter writer, long nowNanos) {
+    SparseSequences sequences = loadSequences(row);
+    new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)).write(writer);
+    writer.writeVarint(sequences.getStaleFloor());
+    writer.writeVarint(
+        TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
+    sequences.spans.write(writer);
   }
 
   /** Forms the union with entries that {@link #writeEntries} wrote. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerStateTest {
   private static final int PRODUCER_COUNT = 20_000;
@@ -67,6 +71,84 @@ class ProducerStateTest {
     assertThat(pageCount).isBetween(2, 99);
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(1);
     assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
+  void readerThatPredatesScansReceivesAllEntriesAndTheCoverage() {
+    addToAllProducers(PRODUCER_COUNT, 1);
+
+    ProducerStatePage page = ProducerStatePage.getDefaultInstance();
+    for (int pageCount = 0; pageCount < 100 && !page.getIsLast(); pageCount++) {
+      assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+      page =
+          source.exportPage(
+              FetchProducerState.newBuilder()
+                  .setTableId(page.getTableId())
+                  .setAfterVersion(page.getThroughVersion())
+                  .build());
+      target.importPage(page);
+    }
+
+    assertCovers(target, PRODUCER_COUNT, 1);
+  }
+
+  @Test
+  void cursorFollowsASourceThatPredatesScans() {
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      addToAllProducers(PRODUCER_COUNT, sequence);
+
+      ProducerStatePage page = ProducerStatePage.getDefaultInstance();
+      for (int pageCount = 0; pageCount < 100 && !page.getIsLast(); pageCount++) {
+        FetchProducerState.Builder request = cursor.createRequest().toBuilder();
+        page = cursor.advance(source.exportPage(request.clearSupportsScans().build()));
+        target.importPage(page);
+      }
+
+      assertCovers(target, PRODUCER_COUNT, sequence);
+    }
+  }
+
+  @Test
+  void cursorStartsOverWhenItsSourceRestartsDuringAScan() {
+    addToAllProducers(PRODUCER_COUNT, 1);
+    target.importPage(readPage());
+    ProducerState restarted = createState();
+    addSequence(restarted, 0, 1);
+
+    target.importPage(cursor.advance(restarted.exportPage(cursor.createRequest())));
+
+    assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+    assertThat(cursor.createRequest().getAfterVersion()).isEqualTo(1);
+  }
+
+  /** The offset selects the page of the compaction at which the appends start. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 50, 70})
+  void compactionKeepsWhatBecameDurableWhileItRan(int offsetMillis) {
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(source, log, loop);
+    int producerCount = 60_000;
+    addToAllProducers(producerCount, 1);
+    writer.persist(() -> {});
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+    byte[] firstEntry = log.entries().getFirst();
+    // A checkpoint of one page starts the compaction at once.
+    addSequence(source, 0, 0);
+    writer.checkpoint();
+    scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(offsetMillis + 1));
+    assertThat(log.entries().getFirst())
+        .as("first entry before the replacement")
+        .isSameAs(firstEntry);
+
+    addToAllProducers(producerCount, 2);
+    AtomicBoolean durable = new AtomicBoolean();
+    writer.persist(() -> durable.set(true));
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(durable).isTrue();
+    assertThat(log.entries().getFirst()).isNotSameAs(firstEntry);
+    var _ = new ProducerStateWriter(target, log, loop);
+    assertCovers(target, producerCount, 2);
   }
 
   @Test
@@ -162,6 +244,23 @@ class ProducerStateTest {
     public void delete() {
       entries.clear();
     }
+  }
+
+  /** Stores {@code sequence} for each producer of the source, at the position {@code sequence}. */
+  private void addToAllProducers(int producerCount, long sequence) {
+    for (int index = 0; index < producerCount; index++) {
+      addSequence(source, index, sequence);
+    }
+    source.addCoverage(HashInterval.ALL, sequence - 1, sequence);
+  }
+
+  private static void assertCovers(ProducerState state, int producerCount, long sequence) {
+    assertThat(state.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(sequence);
+    assertThat(
+            IntStream.range(0, producerCount)
+                .mapToObj(index -> state.getTable().getStatus(new ProducerId(0, index), sequence))
+                .distinct())
+        .containsExactly(ProducerTable.SequenceStatus.STORED);
   }
 
   private ProducerStatePage readPage() {
