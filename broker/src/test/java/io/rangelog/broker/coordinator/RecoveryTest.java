@@ -14,8 +14,8 @@ class RecoveryTest {
   /** Shorter than any resend interval, so that only steps driven by events fit into it. */
   private static final double EVENT_DRIVEN_SECONDS = 0.02;
 
-  /** I8 keeps a restarted broker from answering until a silent peer has been down for this long. */
-  private static final double WITNESS_TIMEOUT_SECONDS = 30;
+  /** How long a recovery that depends on a restarted replica waits for an unavailable one. */
+  private static final double WITNESS_TIMEOUT_SECONDS = 20;
 
   private final FakeCluster cluster = new FakeCluster(6);
   private OpenStream stream;
@@ -120,6 +120,17 @@ class RecoveryTest {
     cluster.waitUntilReplaced(stream, EVENT_DRIVEN_SECONDS);
 
     assertThat(getClosedEnd()).isEqualTo(secondFollower.getCopy(stream).lastPosition);
+  }
+
+  @Test
+  void waitForAThirdReplicaThatHasJustFailedEndsAtTheWitnessTimeout() {
+    List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
+
+    firstFollower.restart();
+    secondFollower.restart();
+    cluster.waitUntilReplaced(stream, WITNESS_TIMEOUT_SECONDS + 1);
+
+    assertThat(getClosedEnd()).isEqualTo(firstFollower.getCopy(stream).lastPosition);
   }
 
   @Test

@@ -39,7 +39,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs an echo server on loopback, on each transport of this platform. */
 @ParameterizedClass
@@ -47,6 +49,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NettyRuntimeTest {
   private static final Hello HELLO =
+      Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+  private static final Hello PEER_HELLO =
       Hello.newBuilder().setKind(ConnectionKind.PEER_TRANSFER).build();
   private static final Failure REFUSAL =
       Failure.newBuilder().setCode(StatusCode.WRONG_CLUSTER).setMessage("refused").build();
@@ -77,7 +81,7 @@ class NettyRuntimeTest {
         .listen(
             "127.0.0.1:" + port,
             hello ->
-                hello.getKind() == ConnectionKind.PEER_TRANSFER
+                hello.getKind() == HELLO.getKind() || hello.getKind() == PEER_HELLO.getKind()
                     ? new Network.Accept(serverLoop, EchoHandler::new)
                     : new Network.Refuse(REFUSAL));
   }
@@ -88,17 +92,18 @@ class NettyRuntimeTest {
     assertThat(fatalErrors).isEmpty();
   }
 
-  @Test
-  void deliversFramesOfAllSizesInOrder() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversFramesOfAllSizesInOrder(boolean isPeer) throws Exception {
+    int maxBytes = isPeer ? Limits.MAX_FRAME_BYTES : ClientLimits.MAX_REQUEST_BYTES;
     Random random = new Random(1);
     List<byte[]> payloads = new ArrayList<>();
     for (int i = 0; i < 500; i++) {
-      byte[] payload =
-          new byte[i == 250 ? Limits.MAX_FRAME_BYTES : random.nextInt(1 << random.nextInt(19))];
+      byte[] payload = new byte[i == 250 ? maxBytes : random.nextInt(1 << random.nextInt(19))];
       random.nextBytes(payload);
       payloads.add(payload);
     }
-    Client client = new Client("localhost:" + port, HELLO);
+    Client client = new Client("localhost:" + port, isPeer ? PEER_HELLO : HELLO);
     clientLoop.execute(() -> payloads.forEach(p -> client.connection.send(FrameType.PRODUCE, p)));
     for (byte[] expected : payloads) {
       assertThat(Arrays.equals(client.payloads.take(), expected)).isTrue();
@@ -188,17 +193,21 @@ class NettyRuntimeTest {
     assertEchoWorks();
   }
 
-  @Test
-  void invalidFrameClosesOnlyItsConnection() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invalidFrameClosesOnlyItsConnection(boolean isPeer) throws Exception {
+    int maxBytes = isPeer ? Limits.MAX_FRAME_BYTES : ClientLimits.MAX_REQUEST_BYTES;
     for (byte[] input :
         List.of(
-            encodeHeader(Limits.MAX_FRAME_BYTES + 1, FrameType.PRODUCE.getCode()),
+            encodeHeader(maxBytes + 1, FrameType.PRODUCE.getCode()),
             encodeHeader(-1, FrameType.PRODUCE.getCode()),
             encodeHeader(0, 255),
             encodeHeader(0, FrameType.HELLO.getCode()),
             encodeHeader(0, FrameType.CREDIT.getCode()))) {
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-        socket.getOutputStream().write(ByteBufUtil.getBytes(Handshake.encodeHello(HELLO)));
+        socket
+            .getOutputStream()
+            .write(ByteBufUtil.getBytes(Handshake.encodeHello(isPeer ? PEER_HELLO : HELLO)));
         assertThat(readResponse(socket).getVersion()).isEqualTo(Handshake.MAX_VERSION);
         socket.getOutputStream().write(input);
         assertThat(socket.getInputStream().read()).isEqualTo(-1);

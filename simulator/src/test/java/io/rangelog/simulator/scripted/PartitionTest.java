@@ -126,7 +126,7 @@ class PartitionTest {
 
     // As a replica of the source, it completes the Prepare without a copy.
     List<Integer> targetIds = List.of(laggingId, spareIds.get(0), spareIds.get(1));
-    var _ = run.startHandoff(Keys.UPPER, targetIds);
+    run.await(run.startHandoff(Keys.UPPER, targetIds));
     run.waitUntil("the seal", () -> run.getReplicaIds(Keys.UPPER).equals(targetIds));
 
     healAndCheckDelay(run, consumers, producer);
