@@ -42,7 +42,13 @@ class ProducerStatePageFuzzTest {
   }
 
   private static void checkExport(ProducerState state, ProducerStatePage page) {
-    state.exportPage(FetchProducerState.newBuilder().setSupportsScans(!page.getIsLast()).setTableId(state.getTableId()).setAfterVersion(page.getScanStart().getVersion()).setNextRow(page.getNextRow()).build());
+    state.exportPage(
+        FetchProducerState.newBuilder()
+            .setSupportsScans(!page.getIsLast())
+            .setTableId(state.getTableId())
+            .setAfterVersion(page.getScanStart().getVersion())
+            .setNextRow(page.getNextRow())
+            .build());
     ProducerState copy = createState();
     copy.importPage(readFirstPage(state));
     assertThat(copy.getTable().getProducerCount()).isEqualTo(state.getTable().getProducerCount());
