@@ -89,3 +89,18 @@ case, and blocks the data loop for that long. A *scan* now records the version a
 start, and visits each row once, in row order. Sets only grow, so it ends with everything that this
 coverage stands for. An incremental scan reads one version per row instead of only the changed rows.
 A compaction no longer ends in the present, so it also keeps the pages that were appended while it ran.
+
+## Scans broke the rolling upgrade
+
+The first version of scans dropped `through_version` from pages. A review (model-reviewed) found that an
+older broker could then finish no copy from a newer one, nor a newer one from it a copy of several pages.
+No test mixed versions. A request now says whether its sender supports scans, and the change order
+remains for those that do not.
+
+Six broker processes were upgraded from 3fd3b87, one every 16 s, under the audit at 2,000 records/s and
+with 64-byte pages. One run each, on a shared and overloaded machine:
+
+| Target | Longest acknowledgement | Handoff calls that timed out | Recoveries | Lost or repeated records |
+|---|---|---|---|---|
+| Scans only | 24.0 s | 2 | 146 | 0 |
+| Both orders | 2.3 s | 0 | 36 | 0 |

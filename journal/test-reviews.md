@@ -104,7 +104,7 @@ the product must not wait. The campaign would thus miss a needless wait of up to
 `#absentBrokerDoesNotDelayRestartOfWholeCluster` script these two cases. The sampler was not narrowed; it
 should count only a witness that has been down for less than the witness timeout.
 
-All three were narrowed later, which no other model has reviewed yet. The sampler excuses a wait only until
+All three were narrowed later (e3fbc28, reviewed below). The sampler excuses a wait only until
 every other broker has been down, or has run unimpaired, for the witness timeout and 5 s; it still does not
 see the absent mark. A process with flipped bits keeps running after a destruction while three other brokers
 are unimpaired. The loss budget again counts brokers that have not joined, since the product
@@ -117,3 +117,40 @@ Three fixes had only a seed. Each now has a test that failed with the fixes reve
 | 22208 | `ProduceRoutingTest#brokerOverItsMemoryLimitRejectsRecordsOnceItHasNoWorkingLeader` |
 | 184668 | `ReplicationTest#followerAcknowledgesAfterADelayedStartFromAnAbandonedConnection` |
 | 125480 | `ReplicaSelectorTest#drainingFlagCountsOnlyForLiveBrokers` |
+
+## Changes after 3fd3b87 (model-reviewed)
+
+A model that wrote none of them read every later change that alters or removes an assertion, limit,
+timing, workload, seed, checker or scenario. None hid a product fault. Three were weaker than needed.
+
+| Weaker change | What was no longer checked | Now |
+|---|---|---|
+| `NettyRuntimeTest` connects as a peer (9a72b7a) | Only its largest frame exceeds the new client limit, but the whole class left the client path, with its accounting and eviction. | It connects as a client again. The tests of frame sizes and invalid frames run for both kinds, each at its own limit. |
+| Two `RecoveryTest` cases let the third replica be down for 30 s first (0f2e47d) | The old cases were wrong: they required the closure that loses the record. But the 30 s stayed when the wait became 20 s, and no test bounded the wait for a replica that has just failed. | They use 20 s. `waitForAThirdReplicaThatHasJustFailedEndsAtTheWitnessTimeout` allows 21 s. |
+| A `PartitionTest` case waits for the seal instead of its handoff call (91d3964) | That the call succeeds during the cut. | It waits for both; 20 seeds pass. |
+
+| Change | Verdict |
+|---|---|
+| The third replica returns after 18 s instead of 28 s, and after 8 + 8 s instead of 10 + 10 s (63b0eaf) | Justified. Seed 7145026 failed, the product changed, and its deadline did not. Both cases follow the documented wait, and are as near to it as before. The guarantee itself is weaker than at 30 s; at 3fd3b87 the wait was 1.8 s. |
+| `coverageNeverTravelsAheadOfItsEntries` reads one more page before it looks for a concurrent change (c2e3a7f) | Justified. A scan claims only the coverage of its start, which a new case checks. The assertions on coverage are unchanged. |
+| Two exemptions narrowed, and two of four brokers destroyed again (e3fbc28) | Stricter: each excuses fewer schedules than before. No seed was removed. |
+| `DamageTest` flips the bit in every matching file (8c221f2) | Justified, with unchanged assertions. The old test could damage only an obsolete catalog. A damaged catalog beside an intact obsolete one is not scripted; recovery reads the one that the manifest names. |
+| The surge's brokers join at 105 s instead of 60 s (ea7e324) | Harder: 99,000 instead of 49,000 records/s at the join. Figures from before the change are not comparable. |
+| The convergence check of groups (127f7d3) | Unchanged since its first commit. Its failures (700085 and others) were a product fault, fixed in 3ba99f5. |
+| `GroupChecker` fences by record instead of by key (268c2bd) | Comparable. It now also fails a commit that began before the record was polled again, but skips covered batches of an earlier generation. The workload became harsher. |
+| `keysOfADeadWorkerFlowWithinFiveSeconds` takes three phases instead of three seeds (3ba99f5) | The limit and the count of runs are unchanged. |
+| `ClientFrameObserver` skips frames to and from a relay (5d713be) | Justified: they would count twice. The history checkers still see what the client received. |
+| Groups draw from the workload's random generator (127f7d3) | No seed was edited, but, as after most product changes, a regression seed need not reach its original schedule. |
+| `SecurityIT` sends 3 MiB instead of 200 KiB to be evicted (fdb64fc) | Justified. The old test depended on how reads were cut. Eviction is still required. |
+| Longer waits before a precondition in `PartitionTest` (91d3964), `AutoscalingTest` (a034b99) and `streamRollsAtSizeLimit` (97f7c18) | Justified; the last two follow product changes that have their own cases. The deadlines are unchanged. |
+| `HttpIT` kills its broker last and no longer restarts it (cf9ea8d) | The failover assertions are unchanged. That a restarted broker serves HTTP is no longer checked there. |
+| The handshake limit of all addresses is 2 instead of 4 times that of one (9babd21) | Follows the product. |
+| Two `WriteThroughTest` cases removed (bc81ed0) | Removed with the feature that they tested. |
+
+### A failure that needed no change
+
+`scrubRepairsBitFlipsThatNoReadFinds` failed on seed 2 while busy streams were flushed continuously.
+That flush padded the file with zeros, and the test, which draws a bit from the whole file, flipped one
+29 bytes before the end. All blocks were intact, and nothing reads or repairs padding. A draw from the
+blocks only passed 40 seeds. It was dropped when bc81ed0 removed that flush for its cost: the original
+test passes 40 seeds again. It will need that draw if its stream is ever written through.
