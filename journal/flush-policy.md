@@ -54,3 +54,24 @@ resumed the stream before the 100 ms tick. A timer that starts at 50 µs now doe
 Surge runs showed delivery spikes of 100 to 900 ms while acknowledgements stayed under 15 ms. TCP
 retransmission timeouts looked likely, but the kernel counted none. The spikes went away with more
 consumer threads in the generator, fewer blocks, and less compiler work on the joining brokers.
+
+## Fan-out: credit and the cost of bytes
+
+One run of `fanout.json` changed a setting every 3.5 s. [roofline.md](roofline.md) has the limit, and why
+zero-copy sends were not built.
+
+| Variant | Broker cores | Delivery threads, user + kernel | p50 / p99, ms |
+|---|---|---|---|
+| Before: a pause of 3.3 ms (three phases; one profiled, one with a short scheduler slice) | 6.6 | 0.9 + 3.8 | 6.8 / 24 to 159 |
+| All credit for the only connection | 5.7 | 0.7 + 3.5 | 6.5 / 11 |
+| A pause of 6 ms | 5.3 | 0.6 + 3.2 | 8.3 / 15 |
+| **Both**, with the short slice | 5.1 | 0.4 + 3.1 | 7.9 / 14 |
+| Both, and a pause of 8.7 ms | 4.9 | 0.4 + 2.8 | 10 / 18 |
+
+A consumer kept two thirds of its credit for connections that it never opened. The rest, 174 KB, was
+16 ms of records, so it sent a credit message for nearly every flush, and a consumer that fell behind
+could hardly catch up. Only a connection's first grant is now a third.
+
+The pause counted connections and ignored that a write of 58 KB costs twice as much as a small one. It
+now adds 1 ns per byte, which takes this load to the limit of 6 ms and hardly changes small frames. A longer
+limit gains 5% and leaves no room under the p99 target of 20 ms.

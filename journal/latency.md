@@ -1,0 +1,52 @@
+# Where the p99 goes at 500,000 records/s
+
+Two runs of `latency.json` on an idle 32-core virtual machine changed one setting every 3.5 s, after
+20 s of warm-up. Each figure is one such phase, so differences below about 1 ms in p99 are noise: the
+unchanged phases gave 5.6, 5.9, 6.2 and 7.5 ms. An earlier attempt with one short run per variant
+mostly measured the JIT compiler and the host's other tenants. [roofline.md](roofline.md) has the stages.
+
+## Wrong guess: the disk
+
+Data files are written in bursts of 8 MiB, and the C program showed that 1 MiB writes triple a commit's
+p99. The commit "Flush busy streams continuously instead of in bursts of 8 MiB" wrote each 256 KiB at once,
+padded, and started write-through only after several large groups.
+
+| Flush | Commit p99 per record, ms | Delivery p99, ms | Broker cores |
+|---|---|---|---|
+| In bursts | 2.38 | 5.3, 5.6 | 3.25, 3.10 |
+| Continuous | 2.26 | 6.2, 5.6 | 3.53, 3.20 |
+| In bursts, threads pinned | 1.76 | 4.6 | 2.93 |
+| Continuous, threads pinned | 1.37 | 5.3 | 3.21 |
+
+It cost CPU and gained nothing end to end, so "Remove the continuous flush of busy streams" removes it.
+`CrashConsistencyTest` had found that its padding could erase a later write-through on the simulated disk.
+Checkpoints every 512 MiB instead of 64 gained nothing either (5.9 ms).
+
+## The tail is waiting for a core
+
+Every stage had maxima of 4 to 8 ms, even the wake-up of a commit thread, which does no I/O. A woken
+thread waits behind a compiler thread although the broker has idle cores.
+
+| Variant, set from outside the process | p50 / p99, ms | Broker cores |
+|---|---|---|
+| Compiler threads at `SCHED_IDLE` | 2.05 / 4.1; 1.95 / 4.3 | 3.33; 3.12 |
+| A 0.1 ms scheduler slice for the data and commit threads | 2.05 / 5.9; 1.95 / 4.8 | 3.33; 3.13 |
+| Data and commit threads on their own cores, delivery beside the compiler | 1.95 / 5.6 | 3.38 |
+| The generator's threads on their own cores | 1.95 / 5.0 | 3.24 |
+
+Only the first row clearly helps. It was not adopted: a saturated broker would never compile, and would
+stay saturated. It needs a native call, and it was not tried on 2-core brokers in a surge.
+
+## Shorter waits buy the median, not the tail
+
+With the short slice, idle compiler threads and rare checkpoints:
+
+| Variant | p50 / p99, ms | Broker cores |
+|---|---|---|
+| None | 2.05 / 4.6 | 3.33 |
+| The commit notice leaves at once | 1.95 / 4.8 | 3.40 |
+| The same, and no minimum block interval | 1.76 / 5.0 | 3.52 |
+| The notice at once, 0.25 ms intervals in client and broker, threads pinned instead | 1.60 / 5.0 | 3.60 |
+
+None was adopted. Each run also had one stall of 110 to 140 ms in the commits, about 60 s in. In one the
+log's write and fsync took that long; the cause was not found.
