@@ -46,6 +46,30 @@ without a request. The bound is soft by what arrives in that time, and by what r
 24 connections that sent 8 MiB bodies of empty records, or of empty headers, to a broker with 256 MiB
 got 18 successes and 406 `OVERLOADED` in 14 s. Small requests were answered in 0.6 s meanwhile.
 
+## Throughput
+
+The target was 200,000 records/s each way through one broker. The figures and their conditions are in
+`docs/http.md`. Two versions ran alternately, three times each, in thousands of records/s:
+
+| | Before | With less work per request, and the byte bound above |
+|---|---|---|
+| Produce, 1 per request | 12, 13, 14 | 12, 12, 15 |
+| Produce, 1,000 per request | 338, 370, 384 | 263, 288, 338 |
+| Produce, 10,000 per request | 223, 245, 247 | 239, 276, 285 |
+| Events | 568, 598, 626 | 405, 439, 535 |
+| Group worker | 170, 177, 178 | 172, 179, 179 |
+
+The guess that small requests were slow because of an eagerly formatted error message, a long header
+and a second hop to the event loop was wrong: removing them gained nothing measurable. In the profile,
+the HTTP thread is the largest user, and 44% of it is the `write` system call. More HTTP threads were
+not tried. The lower rates of events and of 1,000 per request are unexplained; the machine's load
+average fell from 68 to 17 during the runs.
+
+The group worker was the one bulk path below the target, and its rate did not follow the machine's
+load. It waits for one commit per batch, and a batch is at most half of the prefetch limit. Raising
+that limit from 1 to 2 MiB gave 261 and 276, in shorter runs. A larger one would evict lagging workers
+sooner.
+
 ## The console at 30,000 ranges
 
 The description of such a topic is 6.4 MB of JSON. The gateway reduces it to a grid of 128 by 600

@@ -30,6 +30,9 @@ final class GroupEndpoints {
   private static final Duration DEFAULT_PROCESSING_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_PROCESSING_TIMEOUT = Duration.ofMinutes(10);
 
+  /** A worker reads at most half of this per commit, which limits its rate. */
+  private static final long WORKER_PREFETCH_BYTES = 2 << 20;
+
   private final WorkerRegistry workers;
 
   GroupEndpoints(WorkerRegistry workers) {
@@ -105,7 +108,7 @@ final class GroupEndpoints {
                 StartPositions.parseStartPosition(
                     "field \"from\"", body.findString("from").orElse("earliest")))
             .withProcessingTimeout(timeout)
-            .withConsumerOptions(ConsumerPool.OPTIONS);
+            .withConsumerOptions(ConsumerPool.OPTIONS.withPrefetchBytes(WORKER_PREFETCH_BYTES));
     String workerId = workers.joinGroup(session, getTopic(request), getGroup(request), options);
     return Response.createJson(
         HttpResponseStatus.CREATED, createObject().put("workerId", workerId));
