@@ -3,6 +3,7 @@ package io.rangelog.consensus.swim;
 import static io.rangelog.consensus.VirtualScheduler.NANOS_PER_MILLI;
 
 import io.rangelog.consensus.VirtualScheduler;
+import io.rangelog.consensus.proto.MemberUpdate;
 import io.rangelog.consensus.proto.SwimMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ final class SwimCluster {
     MemberState[] states;
     long[] payloadNanos;
     long resumeNanos;
+
+    /** The latest own generation that this broker has sent. */
+    long generation;
+
     private long nextPayloadNanos;
 
     Broker(int brokerId) {
@@ -55,6 +60,11 @@ final class SwimCluster {
     public void send(int recipientId, SwimMessage message) {
       sentBytes += message.getSerializedSize();
       contactedIds.set(recipientId);
+      for (MemberUpdate update : message.getUpdatesList()) {
+        if (update.getBrokerId() == brokerId) {
+          generation = update.getGeneration();
+        }
+      }
       if (!linkCut.test(brokerId, recipientId) && random.nextDouble() >= lossProbability) {
         Broker recipient = brokers.get(recipientId);
         recipient.schedule(

@@ -3,6 +3,8 @@ package io.rangelog.consensus.swim;
 import static io.rangelog.consensus.VirtualScheduler.NANOS_PER_MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.consensus.proto.MemberUpdate;
+import io.rangelog.consensus.proto.SwimMessage;
 import io.rangelog.consensus.swim.SwimCluster.Broker;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,31 @@ class SwimSimulationTest {
 
     assertThat(cluster.suspectedIds.stream()).isEmpty();
     assertThat(cluster.brokers).allMatch(broker -> broker.contactedIds.cardinality() < 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspicionThatAPartitionHeldMakesNobodyLookDown(boolean arrivesAfterRefutation) {
+    SwimCluster cluster = SwimCluster.createConverged(1, 9);
+    Broker observer = cluster.brokers.get(0);
+    cluster.partition(id -> id == 8);
+    cluster.waitUntilAccurate();
+    cluster.heal();
+    if (arrivesAfterRefutation) {
+      cluster.scheduler.runUntil(
+          "the refutation", 10_000, 50, () -> observer.states[8] == MemberState.ALIVE);
+    }
+    MemberUpdate.Builder suspicion =
+        MemberUpdate.newBuilder()
+            .setBrokerId(1)
+            .setGeneration(cluster.brokers.get(1).generation)
+            .addSuspectorIds(8);
+
+    observer.node.receive(SwimMessage.newBuilder().setSenderId(8).addUpdates(suspicion).build());
+    assertThat(observer.states[1]).isEqualTo(MemberState.ALIVE);
+
+    observer.node.receive(SwimMessage.newBuilder().setSenderId(2).addUpdates(suspicion).build());
+    assertThat(observer.states[1]).isEqualTo(MemberState.SUSPECT);
   }
 
   @Test
