@@ -21,6 +21,9 @@ third would be the minimum. A handoff moves no records and one operation covers 
 this was accepted. All moves of a layout start at once, unless it loads a
 [cold broker](surge-latency.md).
 
+At 90 brokers the target layout moved too much, so a topic with more than 12 leaders now sheds only
+its excess load ([scale-costs.md](scale-costs.md#one-leader-more-or-fewer-moved-most-ranges)).
+
 A layout is planned if the leader count is wrong, a leader has two runs, or the heaviest run is 25%
 above the best achievable. A topic takes one leader per 5,000 records/s, and at least one per 16
 created ranges. It shrinks when its peak load fits on three quarters of its leaders at half that

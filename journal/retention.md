@@ -24,8 +24,8 @@ repetitions in one JVM:
 | Snapshot encoding (28.7 MB) | 582 ms | 391 ms |
 | Snapshot decoding | 678 ms | 350 ms |
 
-The snapshot is encoded on the control loop, and at this size takes about as long as the 500 ms
-failure timeouts. That is not solved.
+That blocked the control loop for about as long as the 500 ms failure timeouts.
+[scale-costs.md](scale-costs.md#a-week-of-history) has the fix.
 
 Each replica's completion is committed, once a second in a batch. Keeping it in memory would make
 every new coordinator send Close to the whole history. Repair scans the history only when a broker's

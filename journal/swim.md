@@ -30,6 +30,9 @@ what is new to them, so a suspicion from the other side can die out among member
 it, before it reaches its subject. A member that hears "dead" about one that it held alive now pings
 it directly. After that, 40 seeds each with 3 and 90 members healed with no false death.
 
+At 240 brokers those pings and suspicions were a cost of their own, and such verdicts are now deferred
+([scale-costs.md](scale-costs.md#a-healed-partition-made-healthy-brokers-look-down)).
+
 ## Figures
 
 Simulated, one seed, 80-byte payloads that change every second, message delay up to 4 ms. Traffic is
