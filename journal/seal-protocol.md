@@ -98,3 +98,7 @@ moment, which is the loss itself. They now let it be down for 30 s first, and al
 Seed 7145026 then missed the simulator's failover deadline: one broker restarted, another went down at
 once, and the wait outlasted the 15 s plus 10 s in which the checker expects service after a double fault.
 The deadline stayed, and the wait is now 20 s.
+
+Seeds 1113336 and 1167885 stalled a single failover. Their topic was created before the coordinator knew
+one founder's incarnation, so that founder counted as restarted. A broker whose process initialized its
+disk now never reports a copy as created by a fence: it has no earlier writes to lose.

@@ -187,7 +187,12 @@ class ReplicationTest extends DataPlaneFixture {
     stream.fence(b);
     assertThat(stream.getStatuses(b, State.FENCED).getLast().getCreatedFenced()).isFalse();
     unknown.fence(b);
-    assertThat(unknown.getStatuses(b, State.FENCED).getLast().getCreatedFenced()).isTrue();
+    assertThat(unknown.getStatuses(b, State.FENCED).getLast().getCreatedFenced())
+        .as("a new disk has lost nothing")
+        .isFalse();
+    c.restart();
+    unknown.fence(c);
+    assertThat(unknown.getStatuses(c, State.FENCED).getLast().getCreatedFenced()).isTrue();
   }
 
   @Test

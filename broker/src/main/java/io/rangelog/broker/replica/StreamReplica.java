@@ -227,7 +227,8 @@ public final class StreamReplica {
     ReplicaStatus.Builder status = createStatus(getReportedState());
     if (status.getState() == ReplicaStatus.State.FENCED) {
       status.setLastPosition(durablePosition).setLastRecordPosition(durableRecordPosition);
-      status.setRestarted(restarted).setCreatedFenced(!restarted && !everActive);
+      status.setRestarted(restarted);
+      status.setCreatedFenced(!restarted && !everActive && !context.storage().isNewDisk());
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());
