@@ -162,3 +162,14 @@ sections above: seven product faults, and errors in the harness's accounting of 
 one of the latter: a second copy of an open stream was damaged before the first was repaired. The
 second campaign, on `46ed25f`, used mostly the same seed numbers and had no failure. The fixes shift
 schedules, but a campaign on new seed numbers is still to be run.
+
+## A campaign on new seeds, with consumer groups
+
+Seeds from 1,000,001 ran on 100 machines, of which 78 had finished their 2,020 when the run was
+stopped for the fixes. Five seeds failed, all by a delay.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1113336, 1167885 | The wait for a third replica, after a follower's incarnation was unknown | See [seal-protocol](seal-protocol.md) |
+| 1084086 | The same wait, for a broker that had returned twice with a new disk, each time between two resends of the fence | A replaced disk is not awaited |
+| 1031479, 1061863 | A lost Delete is repeated when the broker reports that copy. It reported 128 closed copies per 10 s, and held over a thousand. | 512 per 10 s. A week of data at the peak then takes about two minutes, and 1 to 2 kB/s. |

@@ -151,6 +151,12 @@ final class BrokerDirectory {
     return getView().isAlive(replica.brokerId()) ? getReplicaId(replica.brokerId()) : replica;
   }
 
+  /** Returns whether the replica's broker was last seen with another disk. */
+  boolean isDiskReplaced(ReplicaId replica) {
+    Entry entry = entries.get(replica.brokerId());
+    return entry != null && entry.diskId != replica.diskId();
+  }
+
   /** The broker must be registered. */
   ReplicaId getReplicaId(int brokerId) {
     return new ReplicaId(brokerId, requireNonNull(entries.get(brokerId)).diskId);

@@ -205,12 +205,13 @@ final class RecoveryDriver {
   }
 
   private boolean isReplyAwaited(Recovery recovery) {
-    return recovery.stream.getBrokerIds().stream()
+    return recovery.stream.getReplicas().stream()
         .anyMatch(
-            id ->
-                !recovery.repliesByBrokerId.containsKey(id)
-                    && !recovery.unknownBrokerIds.contains(id)
-                    && !isAbandoned(id));
+            replica ->
+                !recovery.repliesByBrokerId.containsKey(replica.brokerId())
+                    && !recovery.unknownBrokerIds.contains(replica.brokerId())
+                    && !services.brokers().isDiskReplaced(replica)
+                    && !isAbandoned(replica.brokerId()));
   }
 
   private boolean isAbandoned(int brokerId) {

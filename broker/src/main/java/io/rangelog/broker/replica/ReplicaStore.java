@@ -31,7 +31,7 @@ public final class ReplicaStore {
   /** Complete copies are reported in turn, so that a Delete that was lost is sent again. */
   private static final long INVENTORY_INTERVAL_NANOS = 10_000_000_000L;
 
-  private static final int INVENTORY_BATCH_SIZE = 128;
+  private static final int INVENTORY_BATCH_SIZE = 512;
 
   private final DataContext context;
   private final DeliveryService delivery;

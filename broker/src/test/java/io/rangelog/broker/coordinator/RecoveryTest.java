@@ -113,6 +113,17 @@ class RecoveryTest {
   }
 
   @Test
+  void recoveryDoesNotWaitForAReplacedDisk() {
+    cluster.dropsCommand = (brokerId, command) -> brokerId == leader.brokerId;
+    leader.restartWithEmptyDisk();
+    firstFollower.restart();
+
+    cluster.waitUntilReplaced(stream, 1);
+
+    assertThat(getClosedEnd()).isEqualTo(secondFollower.getCopy(stream).lastPosition);
+  }
+
+  @Test
   void runningReplicaThatNeverReceivedTheStreamIsTrusted() {
     firstFollower.copies.clear();
 
