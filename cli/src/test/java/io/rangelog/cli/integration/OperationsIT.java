@@ -126,6 +126,8 @@ class OperationsIT {
   @Order(3)
   void drainAndDecommissionUnderLoadLoseNothing() throws Exception {
     CLUSTER.runCommand("topic create traffic --ranges 8");
+    // Brokers 0 and 3 share a rack, and the decommission below needs history on broker 0.
+    CLUSTER.runCommand("topic handoff traffic --count 8 --to 1,0,2");
     try (RangelogClient client = CLUSTER.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "traffic")) {
       traffic.waitForProgress();
