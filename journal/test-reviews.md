@@ -145,6 +145,8 @@ timing, workload, seed, checker or scenario. None hid a product fault. Three wer
 | Longer waits before a precondition in `PartitionTest` (91d3964), `AutoscalingTest` (a034b99) and `streamRollsAtSizeLimit` (97f7c18) | Justified; the last two follow product changes that have their own cases. The deadlines are unchanged. |
 | `HttpIT` kills its broker last and no longer restarts it (cf9ea8d) | The failover assertions are unchanged. That a restarted broker serves HTTP is no longer checked there. |
 | The handshake limit of all addresses is 2 instead of 4 times that of one (9babd21) | Follows the product. |
+| `fenceReplyTellsWhetherTheFenceCreatedTheCopy` expects no flag from a new disk (d2edafe) | Justified: a disk's first process has no earlier writes to lose. The earlier assertion now runs on a restarted broker. |
+| `OperationsIT` hands its topic to broker 0 before the decommission (7db8e6c) | Justified. It establishes a precondition that the test had left to placement. |
 | Two `WriteThroughTest` cases removed (bc81ed0) | Removed with the feature that they tested. |
 
 ### A failure that needed no change
