@@ -104,3 +104,29 @@ with 64-byte pages. One run each, on a shared and overloaded machine:
 |---|---|---|---|---|
 | Scans only | 24.0 s | 2 | 146 | 0 |
 | Both orders | 2.3 s | 0 | 36 | 0 |
+
+## 500,000 producers on a quiet machine
+
+**Roofline.** One record per request costs a leader a read and a write of about 15 µs each, so 17,000
+records/s take half a data loop, and three quarters after a kill. The table adds a few cache misses per
+record and replica. Its checkpoint is 24 bytes per change, 1.2 MB/s.
+
+The first run of `producers.json` had a peak every 5 s, and a kill cost 2 s. A profile of the seconds
+after a kill showed two causes:
+
+- Three quarters of a checkpoint's samples were in the search for its first row, backwards through all
+  changes in one task. The pages then left in one burst.
+- The survivors copied the whole table from each other, although both had it. Their own replica had not
+  provided the coverage within the 25 ms after which they ask another.
+
+A large table is now appended after 16,384 changes, at one page per 4 ms unless a seal waits, and
+continues from the last page's end. A broker waits for its own replica for 1 µs per producer, up to
+400 ms. The changes were timed together, one run each, at 50,000 records/s on 3 brokers of 4 cores:
+
+| | p99 outside the failover | Worst second before the kill: p99 | Longest delay after the kill |
+|---|---|---|---|
+| Before | 42.2 ms | 61 ms | 2,023 ms |
+| After | 15.7 ms | 23 ms | 967 ms |
+
+The kill still misses its 500 ms, and the rest was not traced. All 1,000 clients open a new control
+connection and ask for routes at once, which is the next suspect.

@@ -76,3 +76,19 @@ since an even lower compiler priority gained less.
 It was 601 or about 1,090, depending on where the layout inserted the new leaders. At 60 s the topic
 has 1,850 ranges, so the good case missed the 1,000 that the scenario must reach. The brokers now join
 at 105 s, with twice the ranges and twice the load.
+
+## The full scenario
+
+| Version | p99 | Boundary p99 | Maximum | Handed off | Host wait, s |
+|---|---|---|---|---|---|
+| Before | 13.2 | 78.3 | 243 | 1,139 | 14 |
+| A, B and C | 12.8 | 33.3 | 143 | 2,427 | 62 |
+| With the join delay | 14.3 | 35.3 | 255 | 1,228 | 33 |
+| With the join delay | 11.8 | 13.2 | 70 | 1,223 | 4 |
+
+The first new run handed off twice the minimum, probably because its brokers joined on both sides of
+a layout. A layout now waits 2 s after a join. That run also recovered one range with no fault
+injected, which was not traced.
+
+The steady p99 fell from 12 to 11 ms, not from 13 as in the short runs, whose old brokers were still
+compiling. On a noisy host the last and largest step still costs over 100 ms.
