@@ -92,3 +92,5 @@ injected, which was not traced.
 
 The steady p99 fell from 12 to 11 ms, not from 13 as in the short runs, whose old brokers were still
 compiling. On a noisy host the last and largest step still costs over 100 ms.
+Both runs with the join delay also peaked at 157 to 158 s, by 255 and 40 ms. The same second in two
+runs suggests a cause in the system, which is not identified.
