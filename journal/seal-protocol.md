@@ -102,3 +102,7 @@ The deadline stayed, and the wait is now 20 s.
 Seeds 1113336 and 1167885 stalled a single failover. Their topic was created before the coordinator knew
 one founder's incarnation, so that founder counted as restarted. A broker whose process initialized its
 disk now never reports a copy as created by a fence: it has no earlier writes to lose.
+
+A model review found two more gaps by reading. The 20 s ran from the first majority, so a holder that
+replied after 19 s had one second to be copied; each further reply now restarts the timeout. And one
+delayed message from a broker's previous disk could have ended the wait; the registry must now agree.

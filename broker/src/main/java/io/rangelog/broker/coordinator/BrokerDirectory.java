@@ -151,10 +151,12 @@ final class BrokerDirectory {
     return getView().isAlive(replica.brokerId()) ? getReplicaId(replica.brokerId()) : replica;
   }
 
-  /** Returns whether the replica's broker was last seen with another disk. */
+  /** Returns whether both the registry and the broker's last message name another disk. */
   boolean isDiskReplaced(ReplicaId replica) {
     Entry entry = entries.get(replica.brokerId());
-    return entry != null && entry.diskId != replica.diskId();
+    return entry != null
+        && entry.diskId != replica.diskId()
+        && entry.gossip.diskId() != replica.diskId();
   }
 
   /** The broker must be registered. */

@@ -32,8 +32,6 @@ final class RecoveryDriver {
   /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
   private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
 
-  private static final long NO_MAJORITY = Long.MIN_VALUE;
-
   /** Why a recovery started. */
   enum Cause {
     REPLICA_STOPPED,
@@ -51,7 +49,9 @@ final class RecoveryDriver {
     final long startNanos;
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
     final Set<Integer> unknownBrokerIds = new HashSet<>();
-    long majorityNanos = NO_MAJORITY;
+    // The most replies while one was of a restarted replica, and when the last of them came.
+    int witnessCount;
+    long witnessNanos;
     long sentNanos;
     long copyPosition;
     boolean leadershipConfirmed;
@@ -188,10 +188,12 @@ final class RecoveryDriver {
       return ofAnyMajority;
     }
     long nowNanos = services.getElapsedNanos();
-    if (recovery.majorityNanos == NO_MAJORITY) {
-      recovery.majorityNanos = nowNanos;
+    // A late reply restarts the timeout, so that its log can still be copied.
+    if (sortedReplies.size() > recovery.witnessCount) {
+      recovery.witnessCount = sortedReplies.size();
+      recovery.witnessNanos = nowNanos;
     }
-    if (nowNanos - recovery.majorityNanos >= config.rollbackWitnessTimeoutNanos()) {
+    if (nowNanos - recovery.witnessNanos >= config.rollbackWitnessTimeoutNanos()) {
       return ofAnyMajority;
     }
     List<Reply> continuous = sortedReplies.stream().filter(reply -> !reply.restarted).toList();
@@ -266,7 +268,7 @@ final class RecoveryDriver {
   private boolean poll() {
     long nowNanos = services.getElapsedNanos();
     for (Recovery recovery : recoveries.values()) {
-      if (!recovery.proposed && recovery.majorityNanos != NO_MAJORITY) {
+      if (!recovery.proposed && recovery.witnessCount > 0) {
         advance(recovery);
       }
       long intervalNanos =

@@ -113,6 +113,23 @@ class RecoveryTest {
   }
 
   @Test
+  void holderThatReturnsJustBeforeTheTimeoutIsStillCopied() {
+    leader.getCopy(stream).lastPosition += 100;
+    long acknowledgedPosition = leader.getCopy(stream).lastPosition;
+    cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
+    leader.setAlive(false);
+    firstFollower.restart();
+    cluster.runForSeconds(19);
+    leader.restart();
+    cluster.runForSeconds(5);
+
+    cluster.dropsCommand = (brokerId, command) -> false;
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(getClosedEnd()).isEqualTo(acknowledgedPosition);
+  }
+
+  @Test
   void recoveryDoesNotWaitForAReplacedDisk() {
     cluster.dropsCommand = (brokerId, command) -> brokerId == leader.brokerId;
     leader.restartWithEmptyDisk();
