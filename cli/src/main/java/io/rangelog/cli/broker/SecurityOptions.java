@@ -79,7 +79,7 @@ final class SecurityOptions {
     if (!(requiresTokens() || insecure || resolved.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
           "listening on "
-              + address
+              + address.host()
               + ", beyond loopback, requires --tls-cert, --tls-key, --tls-ca and --tokens-file."
               + " On a trusted network, pass --insecure instead");
     }

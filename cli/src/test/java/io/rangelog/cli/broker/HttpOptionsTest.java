@@ -50,7 +50,7 @@ class HttpOptionsTest {
   @Test
   void refusesUnprotectedAddressAndWildcardOrigin() {
     assertThatThrownBy(() -> openGateway(7400, "--http-listen=0.0.0.0:0"))
-        .hasMessageContaining("--insecure");
+        .hasMessageContainingAll("listening on 0.0.0.0, beyond loopback", "--insecure");
     assertThatThrownBy(() -> openGateway(7400, ANY_PORT, "--http-allow-origins=*"))
         .hasMessageContaining("https://HOST[:PORT]");
   }
