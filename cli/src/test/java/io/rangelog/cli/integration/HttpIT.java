@@ -120,6 +120,10 @@ class HttpIT {
     browser.waitForText("#view", "1/8 of the keys");
     browser.findElement("#zoom-out").click();
     browser.waitForText("#view", "All keys");
+
+    CLUSTER.runCommand("broker drain 0");
+    browser.waitForText("#racks", "Broker 0 ?up, drained .*Broker 1 ?up 127");
+    CLUSTER.runCommand("broker activate 0");
     assertThat(browser.takeErrors()).isEmpty();
 
     // The error repeats the window from the URL.

@@ -2,7 +2,7 @@
 // The console's only requests: GET calls of the HTTP API, whose types follow openapi.json.
 
 /**
- * @typedef {{id: number, rack: string, address: string, alive: boolean}} Broker
+ * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string}} Broker
  * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[]}} Cluster
  * @typedef {{name: string, workerCount: number, state: string, lagSeconds: number,
  *   lagExact: boolean, expiresInSeconds: number | null}} Group

@@ -56,6 +56,7 @@ export function createRacks(cluster) {
         "div",
         createElement("strong", `Broker ${broker.id}`),
         broker.alive ? "up" : "down",
+        broker.mode === "active" ? "" : `, ${broker.mode}`,
         createElement("div", broker.address),
       );
       card.className = broker.alive ? "broker" : "broker down";
