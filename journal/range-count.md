@@ -29,6 +29,12 @@ The tail is in the acknowledgement (p99 49 ms) and was not traced; a checkpoint 
 files per broker on the shared disk is the first suspect. A longer block interval would not close the
 CPU gap: at 2 ms a block would hold 1.6 records. Only streams that several topics share would.
 
+On a busy machine the per-second p99 was high throughout, not only at checkpoints, and the three data
+loops each took 77 to 88% of a core. Queueing in those loops is thus the likelier cause. A flush
+interval of 60 µs per waiting stream, up to 6 ms, was tried in two alternating pairs of runs there. It
+lowered the CPU from 6.0 to 5.3 and 5.4 cores, but the p99 was 153 and 109 ms, against 76 and 94 ms
+without it. It was dropped.
+
 ## Slow disks
 
 **Roofline.** Two committers overlap by half an fsync, so a record waits for 1 to 1.5 fsyncs, plus the
