@@ -77,3 +77,52 @@ each, and neither had a violation:
 | A broker is cut from five peers, twice | 20.1 s and 20.1 s, for 5% and 6% | 1.06 s and 1.15 s |
 | The client is cut from a broker | 10.8 s (earlier run) | 0.91 s |
 | A rack loses power 12 s after another was started | 8.3 s (earlier run) | 1.08 s |
+
+## The repeat after relays, security and the longest-log rule
+
+The partition fixes, the recovery rule and the speed work had changed the code under all earlier results,
+and the run with kills, pauses and clocks had not been repeated since its `STALE_SEQUENCE` defect. The
+checker and the workload were unchanged.
+
+The machines were available for 25 minutes, so the schedules were compressed. Each partition, pause, kill
+and disk fault kept its duration. The gaps shrank: from 10 s to 5 s between partitions, and from 30 s to
+21 s between power losses of all brokers. A clock stayed 3 h ahead for 8 s instead of 15 s, and a rack's
+clocks 3 h behind for 15 s instead of 20 s. The power loss during recovery came after 8 s instead of 7 s,
+because the warm-up is 1 s longer. The first three histories were checked on the client machine, at idle
+priority, during the start of the next run. That may explain the partition run's 1.28 s in its first 20 s; the other
+runs had 0.47 to 0.67 s.
+
+| Run | Commit | Load | Acknowledged records | Splits, merges, handoffs | Recoveries | Violations |
+|---|---|---|---|---|---|---|
+| Power loss, buffered | `d2edafe` | 220 s | 4,923,547 | 1,326, 519, 1,300 | 4,459 | None |
+| Partitions, slow disk, destroyed machine | `d2edafe` | 358 s | 8,147,770 | 2,995, 2,782, 3,242 | 866 | None |
+| Kills, pauses, clocks, disks | `d2edafe` | 338 s | 7,732,176 | 2,774, 2,320, 2,783 | 909 | None |
+| Replaced machine, then power loss, buffered | `d92c9b1` | 212 s | 4,736,168 | 1,456, 711, 1,335 | 2,091 | None |
+| Control: buffered, without fsync | `d92c9b1` | 36 s | 811,930 | 533, 68, 40 | 200 | **236,348 `LOST`**, and others |
+
+The partition run's schedule had an error: copying the programs to the replacement machine took 16 s, so its
+broker joined only 2 s before the load ended. The fourth run repeats that fault with 130 s of load after the
+join, and covers two changes to recovery that were made during the first three.
+
+| Fault | Longest delay before | Now |
+|---|---|---|
+| Graceful restart; `kill -9` of a broker | 0.34 s; 0.27 s | 0.12 s; 0.26 s |
+| `kill -9` of a rack | 25.5 s | 0.26 s |
+| 20 s pause of a broker; of a rack | 1.21 s; 1.75 s | 0.95 s; 1.13 s |
+| A rack is cut from the other brokers, after another returned | 1.26 s, after 10 s | 1.38 s, after 5 s |
+| Power loss of all brokers | 8 to 9 s | **10.5 to 12.0 s** |
+| All racks cut from each other for 15 s | 15.7 s | **17.5 s** (17.4 s in the first run) |
+
+The first three rows had a client machine of 2 cores before, so part of their gain is the client's. After
+a power loss of all brokers, one broker's log shows 6.3 to 7.2 s until it listens and 1.1 to 1.7 s more until its disk is
+confirmed. The warm-up on loopback sockets accounts for up to 1 s of the increase. The rest, and the longer
+delay after the cut of all racks, were not diagnosed; the machines differ between runs by up to a factor of 2.
+
+Two findings in the logs, neither of which affected a client:
+
+- 173 starts logged 23 warnings with a stack trace, `RejectedExecutionException: IoEventLoop is shutting
+  down`, from the warm-up's acceptor thread.
+- Each broker that resumed from a 20 s pause reported its disk as hung, and as recovered 2 s later.
+
+Not repeated: power loss with `O_DIRECT` and with write-through (both last at `46f6a4f`, with no violation),
+and the client cut from a whole rack (0.94 s at `5d713be`).
