@@ -49,4 +49,7 @@ With the short slice, idle compiler threads and rare checkpoints:
 | The notice at once, 0.25 ms intervals in client and broker, threads pinned instead | 1.60 / 5.0 | 3.60 |
 
 None was adopted. Each run also had one stall of 110 to 140 ms in the commits, about 60 s in. In one the
-log's write and fsync took that long; the cause was not found.
+log's write and fsync took that long. The end of the disk's burst is the likely cause, and was not confirmed.
+
+In the final runs the p99 was 6.2 to 6.9 ms, against 5.3 and 6.4 ms for the tag `baseline`, which cuts a block in every
+loop pass and takes 7% more CPU. None of this work lowered the p99.

@@ -24,7 +24,8 @@ each, as three brokers on one disk.
 | 4 readers of 256 KiB; of 1 MiB | 3,924; 5,644 | |
 | 3 x 12 KiB commits beside 3 readers of 256 KiB; of 1 MiB | 3,072; 5,043 read | 687 / 1,243; 1,837 / 2,932 |
 
-These are burst rates, which the host's page cache probably serves. `fallocate` gains nothing, because
+These are burst rates, which the host's page cache probably serves. Three writers that offered 2.1 GB/s
+for 16 s got it for 6 s, about 13 GB, and then **470 to 610 MB/s**. `fallocate` gains nothing, because
 the first write still converts the extent, so preallocating stream files was not built.
 
 One thread writes the same bytes to 200 loopback connections, which four `epoll` threads read:
@@ -49,6 +50,7 @@ A record takes about 235 B in a block, and so 705 B of the shared disk if it is 
 
 | Resource | Demand | Limit, records/s |
 |---|---|---|
+| Disk after its burst, written once | 570 MB/s | **0.8 M** |
 | Disk in a burst, written once | 3.3 to 3.8 GB/s | About 5 M |
 | Disk in a burst, written twice | | About 2.5 M |
 | Data thread, kernel only | 0.30 to 0.35 cores per broker at 1.4 M records/s | About 4 M |

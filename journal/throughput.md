@@ -5,10 +5,10 @@ stated. Temporary histograms timed each stage, and `/proc` gave each thread's CP
 
 ## Problem
 
-The search for the highest rate ended at 1.21 M records/s, and the disk was suspected. That was wrong:
-it takes 3.3 GB/s in a burst ([roofline.md](roofline.md)), and was writing 1.2 to 1.4. Shorter schedules
-ended at 1.35, 1.39 and 1.45 M. What these runs shared was not a rate but a byte count. Each ended at
-its **first stream roll**, after about 14 M records.
+The search for the highest rate ended at 1.21 M records/s, and shorter schedules at 1.35, 1.39 and 1.45 M.
+What these runs shared was not a rate but a byte count. Each ended near its **first stream roll**, after
+about 14 M records. The disk had been suspected, and was ruled out because a C program wrote 3.3 GB/s to it.
+That was half wrong; see "The disk after all".
 
 ## Sequences scattered over the streams
 
@@ -48,6 +48,17 @@ At that rate a stream reaches 1 GiB every 10 s. A stream in its first minute may
 **This makes rolls rarer and no shorter**, and a run of under a minute now has none. The price is a
 larger unit of repair and retention for streams above 18 MB/s. A roll onto the same replicas without a
 pause, as in a split, would remove the cause; it was not built.
+
+## The disk after all
+
+With these changes three runs reached 1.74, 1.54 and 1.80 M records/s, and then fell to 0.6 to 0.8 M without
+any roll. The C program had never written for more than 1.5 s. In 16 s it showed that the disk drops to
+570 MB/s after about 13 GB ([roofline.md](roofline.md)), which is 0.8 M records/s. The search now measures
+how far the rate has risen when that burst is used up.
+
+The first roll came at 10 GB of blocks, plus those written twice, so the earlier runs had both causes close
+together. The run that showed the CPU collapse had no commit above 17 ms, and the next one, after its roll,
+had commits of 290 ms. What rarer rolls gain by themselves was not measured.
 
 ## Replay
 
