@@ -63,6 +63,7 @@ The figures are in [docs/scale.md](../docs/scale.md).
   pace is per joining broker, and nothing limits it for the cluster.
 - When load falls, one compaction of the layout moved 4,700 of 5,700 ranges at once, and delayed some
   records by 4 s.
+- In the power loss at the peak, 0.9 M of 143 M sends failed. Their error codes were not recorded.
 - At the peak there were 51 false recoveries in two minutes.
 - Some keys were still 30 s behind when the rate had fallen to a quarter. The cause is unknown; a
   congestion window at its minimum would explain it.
