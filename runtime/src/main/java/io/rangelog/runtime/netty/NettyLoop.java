@@ -25,7 +25,7 @@ final class NettyLoop implements EventLoop {
   /** Bounds how long tasks that queue further tasks can delay the next I/O pass. */
   private static final long FOLLOW_UP_TASK_BUDGET_NANOS = 200_000;
 
-  private static final long STOP_TIMEOUT_SECONDS = 10;
+  static final long STOP_TIMEOUT_SECONDS = 10;
 
   private final PassExecutor executor;
   private final Consumer<Throwable> fatalErrorHandler;

@@ -10,7 +10,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
@@ -21,6 +24,8 @@ import io.rangelog.runtime.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -47,6 +52,9 @@ final class NettyNetwork implements Network {
   private final @Nullable TlsContext tls;
   private final ClientLimits limits;
   private final ThrottledLog log = new ThrottledLog();
+  private final List<NettyLoop> acceptorLoops = new CopyOnWriteArrayList<>();
+  private final ChannelGroup serverChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
   NettyNetwork(
       Transport transport,
@@ -85,6 +93,7 @@ final class NettyNetwork implements Network {
   public void listen(String address, Function<Hello, Admission> acceptor) {
     InetSocketAddress socketAddress = resolveAddress(HostAndPort.parse(address));
     NettyLoop acceptorLoop = acceptorLoopFactory.get();
+    acceptorLoops.add(acceptorLoop);
     AcceptedChannelHandler.Listener listener =
         new AcceptedChannelHandler.Listener(
             acceptorLoop,
@@ -117,11 +126,22 @@ final class NettyNetwork implements Network {
       throw new UncheckedIOException(
           "cannot listen on " + address + ": " + reason, new IOException(cause));
     }
+    serverChannels.add(binding.channel());
   }
 
   @Override
   public boolean usesTls() {
     return tls != null;
+  }
+
+  /**
+   * Must precede the stop of the serving loops: a stopping loop cannot register an accepted
+   * channel.
+   */
+  void stopListening() {
+    serverChannels.close().awaitUninterruptibly(NettyLoop.STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    acceptorLoops.forEach(NettyLoop::requestStop);
+    acceptorLoops.forEach(NettyLoop::waitUntilStopped);
   }
 
   void stopResolver() {

@@ -107,6 +107,7 @@ public final class NettyRuntime implements AutoCloseable {
       stoppingLoops = List.copyOf(loops);
       loops.clear();
     }
+    network.stopListening();
     stoppingLoops.forEach(NettyLoop::requestStop);
     stoppingLoops.forEach(NettyLoop::waitUntilStopped);
     network.stopResolver();
