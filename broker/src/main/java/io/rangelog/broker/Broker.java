@@ -57,7 +57,9 @@ public final class Broker {
     this.runtime = runtime;
     network = trafficMeter.wrapNetwork(runtime.network());
     this.storage = storage;
-    delivery = new DeliveryService(config.dataPlane(), runtime.deliveryLoops(), storage);
+    delivery =
+        new DeliveryService(
+            config.dataPlane(), runtime.dataLoop(), runtime.deliveryLoops(), storage);
     clusterNode =
         new ClusterNode(
             config.cluster(),

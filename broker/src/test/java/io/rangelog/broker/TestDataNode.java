@@ -63,7 +63,7 @@ final class TestDataNode implements ControlPlane {
             .setIncarnation(++incarnation)
             .build();
     DeliveryService delivery =
-        new DeliveryService(config, List.of(process.createLoop("delivery")), storage);
+        new DeliveryService(config, loop, List.of(process.createLoop("delivery")), storage);
     node =
         new DataNode(new DataContext(config, loop, network, storage, 1, identity, this), delivery);
     node.start();

@@ -6,18 +6,22 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
-  private final Map<Long, StreamView> views = new ConcurrentHashMap<>();
+  // Only the data loop uses this.
+  private final Long2ObjectHashMap<StreamView> views = new Long2ObjectHashMap<>();
   private final List<DeliveryWorker> workers;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
-  public DeliveryService(DataPlaneConfig config, List<EventLoop> loops, Storage storage) {
-    workers = loops.stream().map(loop -> new DeliveryWorker(config, loop, storage, views)).toList();
+  public DeliveryService(
+      DataPlaneConfig config, EventLoop dataLoop, List<EventLoop> loops, Storage storage) {
+    workers =
+        loops.stream()
+            .map(loop -> new DeliveryWorker(config, loop, storage, dataLoop, this::getView))
+            .toList();
   }
 
   /** Any thread may call this. */
@@ -28,14 +32,13 @@ public final class DeliveryService {
   }
 
   public void publishView(long streamId, StreamView view) {
-    Long key = streamId;
-    views.put(key, view);
-    notifyWorkers(key);
+    views.put(streamId, view);
+    notifyWorkers(streamId, view);
   }
 
   public void removeView(long streamId) {
     views.remove(streamId);
-    notifyWorkers(streamId);
+    notifyWorkers(streamId, StreamView.UNKNOWN);
   }
 
   /** Any thread may call this. */
@@ -43,9 +46,13 @@ public final class DeliveryService {
     return workers.stream().mapToLong(DeliveryWorker::getDeliveredBytes).sum();
   }
 
-  private void notifyWorkers(Long streamId) {
+  private StreamView getView(long streamId) {
+    return views.getOrDefault(streamId, StreamView.UNKNOWN);
+  }
+
+  private void notifyWorkers(long streamId, StreamView view) {
     for (DeliveryWorker worker : workers) {
-      worker.onViewChanged(streamId);
+      worker.getViewFeed().onViewChanged(streamId, view);
     }
   }
 }

@@ -5,14 +5,16 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
@@ -30,23 +32,28 @@ final class DeliveryWorker {
 
   private final DataPlaneConfig config;
   private final EventLoop loop;
-  private final Map<Long, StreamView> views;
+  private final ViewFeed viewFeed;
   private final BlockReader blockReader;
   private final Set<ConsumeConnection> connections = new LinkedHashSet<>();
   private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
-  private final Set<Long> subscribedStreamIds = ConcurrentHashMap.newKeySet();
+  private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final LongAdder deliveredBytes = new LongAdder();
   private long flushNumber;
   private int writtenConnectionCount;
   private long writtenBytes;
   private boolean ticking;
+  private boolean applyingUpdates;
 
   DeliveryWorker(
-      DataPlaneConfig config, EventLoop loop, Storage storage, Map<Long, StreamView> views) {
+      DataPlaneConfig config,
+      EventLoop loop,
+      Storage storage,
+      EventLoop dataLoop,
+      LongFunction<StreamView> viewSource) {
     this.config = config;
     this.loop = loop;
-    this.views = views;
+    this.viewFeed = new ViewFeed(dataLoop, viewSource, this::requestFlush);
     this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
   }
 
@@ -65,11 +72,8 @@ final class DeliveryWorker {
         });
   }
 
-  /** Called on the data loop. */
-  void onViewChanged(Long streamId) {
-    if (subscribedStreamIds.contains(streamId)) {
-      requestFlush();
-    }
+  ViewFeed getViewFeed() {
+    return viewFeed;
   }
 
   long getDeliveredBytes() {
@@ -77,10 +81,9 @@ final class DeliveryWorker {
   }
 
   void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
-    subscribedStreamIds.add(streamId);
+
     subscribersByStreamId
-        .computeIfAbsent(
-            streamId, _ -> new StreamSubscribers(streamId, blockReader, this::requestFlush))
+        .computeIfAbsent(streamId, this::createSubscribers)
         .add(new Subscription(consumer, intervals, position));
   }
 
@@ -100,6 +103,20 @@ final class DeliveryWorker {
     return flushNumber;
   }
 
+  private StreamSubscribers createSubscribers(long streamId) {
+    StreamSubscribers subscribers =
+        new StreamSubscribers(streamId, blockReader, this::enqueueStream);
+    viewFeed.addSubscribers(subscribers);
+    return subscribers;
+  }
+
+  private void enqueueStream(StreamSubscribers subscribers) {
+    waitingStreams.add(subscribers);
+    if (!applyingUpdates) {
+      requestFlush();
+    }
+  }
+
   private void requestFlush() {
     if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
       loop.execute(this::flush);
@@ -111,9 +128,13 @@ final class DeliveryWorker {
     flushNumber++;
     writtenConnectionCount = 0;
     writtenBytes = 0;
-    subscribersByStreamId.forEach(
-        (streamId, subscribers) ->
-            subscribers.serve(views.getOrDefault(streamId, StreamView.UNKNOWN)));
+    applyingUpdates = true;
+    viewFeed.applyUpdates();
+    applyingUpdates = false;
+    // A stream that asks again waits for the next flush.
+    for (int count = waitingStreams.size(); count > 0; count--) {
+      waitingStreams.remove().serve();
+    }
     long delayNanos =
         Math.min(
             writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION
@@ -129,7 +150,7 @@ final class DeliveryWorker {
       subscribers.onTick(config.holdTimeoutNanos());
       if (subscribers.isEmpty()) {
         subscribersByStreamId.remove(subscribers.getStreamId());
-        subscribedStreamIds.remove(subscribers.getStreamId());
+        viewFeed.removeSubscribers(subscribers.getStreamId());
       }
     }
     connections.forEach(ConsumeConnection::onTick);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +33,19 @@ final class StreamSubscribers {
 
   private final long streamId;
   private final BlockReader blockReader;
-  private final Runnable flushRequester;
+  private final Consumer<StreamSubscribers> serviceQueue;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<ReadKey, Read> sharedReads = new HashMap<>();
   private StreamView view = StreamView.UNKNOWN;
+  private StreamView latestView = StreamView.UNKNOWN;
   private boolean serviceRequested;
   private boolean mergeRequested;
 
-  StreamSubscribers(long streamId, BlockReader blockReader, Runnable flushRequester) {
+  StreamSubscribers(
+      long streamId, BlockReader blockReader, Consumer<StreamSubscribers> serviceQueue) {
     this.streamId = streamId;
     this.blockReader = blockReader;
-    this.flushRequester = flushRequester;
+    this.serviceQueue = serviceQueue;
   }
 
   long getStreamId() {
@@ -66,15 +69,20 @@ final class StreamSubscribers {
   }
 
   void requestService() {
-    serviceRequested = true;
-    flushRequester.run();
+    if (!serviceRequested) {
+      serviceRequested = true;
+      serviceQueue.accept(this);
+    }
+  }
+
+  /** The view takes effect in the next {@link #serve}. */
+  void setView(StreamView newView) {
+    latestView = newView;
+    requestService();
   }
 
   /** Sends each subscription at most one frame of records. */
-  void serve(StreamView latestView) {
-    if (latestView.equals(view) && !serviceRequested) {
-      return;
-    }
+  void serve() {
     boolean becameComplete = latestView.complete() != view.complete();
     view = latestView;
     serviceRequested = false;
