@@ -1,5 +1,6 @@
 package io.rangelog.storage.stream;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * full, the stream replaces this object with a trimmed copy.
  */
 final class CachedBlocks {
+  // An entry is a last position, an address and a size, so adding one touches one cache line.
+  private static final int ENTRY_LENGTH = 3;
+
   private final long firstPreviousPosition;
-  private final long[] lastPositions;
-  private final long[] addresses;
-  private final int[] sizes;
-  private volatile int count;
+  private final long[] entries;
+  private final AtomicInteger count = new AtomicInteger();
 
   /**
    * The blocks with indexes from {@code start} up to {@code end}, of which there is at least one.
@@ -25,58 +27,54 @@ final class CachedBlocks {
 
   CachedBlocks(long firstPreviousPosition, int capacity) {
     this.firstPreviousPosition = firstPreviousPosition;
-    this.lastPositions = new long[capacity];
-    this.addresses = new long[capacity];
-    this.sizes = new int[capacity];
+    this.entries = new long[capacity * ENTRY_LENGTH];
   }
 
   int getCount() {
-    return count;
+    return count.get();
   }
 
   boolean isFull() {
-    return count == sizes.length;
+    return getCount() * ENTRY_LENGTH == entries.length;
   }
 
   long getPreviousPosition(int index) {
-    return index == 0 ? firstPreviousPosition : lastPositions[index - 1];
+    return index == 0 ? firstPreviousPosition : entries[(index - 1) * ENTRY_LENGTH];
   }
 
   long getAddress(int index) {
-    return addresses[index];
+    return entries[index * ENTRY_LENGTH + 1];
   }
 
   int getSizeBytes(int index) {
-    return sizes[index];
+    return (int) entries[index * ENTRY_LENGTH + 2];
   }
 
   void add(long lastPosition, long address, int sizeBytes) {
-    int index = count;
-    lastPositions[index] = lastPosition;
-    addresses[index] = address;
-    sizes[index] = sizeBytes;
-    count = index + 1;
+    int index = getCount();
+    entries[index * ENTRY_LENGTH] = lastPosition;
+    entries[index * ENTRY_LENGTH + 1] = address;
+    entries[index * ENTRY_LENGTH + 2] = sizeBytes;
+    count.setRelease(index + 1);
   }
 
   /** Returns a copy without the blocks below {@code startAddress}, with free space or none. */
   CachedBlocks trim(long startAddress, boolean reserveSpace) {
-    int start = count;
-    while (start > 0 && addresses[start - 1] >= startAddress) {
+    int start = getCount();
+    while (start > 0 && getAddress(start - 1) >= startAddress) {
       start--;
     }
-    int keptCount = count - start;
+    int keptCount = getCount() - start;
     CachedBlocks copy =
         new CachedBlocks(getPreviousPosition(start), reserveSpace ? keptCount * 2 + 4 : keptCount);
-    System.arraycopy(lastPositions, start, copy.lastPositions, 0, keptCount);
-    System.arraycopy(addresses, start, copy.addresses, 0, keptCount);
-    System.arraycopy(sizes, start, copy.sizes, 0, keptCount);
-    copy.count = keptCount;
+    System.arraycopy(entries, start * ENTRY_LENGTH, copy.entries, 0, keptCount * ENTRY_LENGTH);
+    copy.count.set(keptCount);
     return copy;
   }
 
   /** Selects blocks as {@code Storage.readCached} does, whether or not they are evicted. */
   @Nullable Selection select(long afterPosition, long throughPosition, int maxBytes) {
-    int limit = count;
+    int limit = getCount();
     if (afterPosition < firstPreviousPosition || afterPosition >= getPreviousPosition(limit)) {
       return null;
     }
@@ -84,8 +82,8 @@ final class CachedBlocks {
     int end = start;
     int sizeBytes = 0;
     do {
-      sizeBytes += sizes[end++];
-    } while (end < limit && lastPositions[end - 1] < throughPosition && sizeBytes < maxBytes);
+      sizeBytes += getSizeBytes(end++);
+    } while (end < limit && getPreviousPosition(end) < throughPosition && sizeBytes < maxBytes);
     return new Selection(this, start, end, sizeBytes);
   }
 
@@ -99,7 +97,7 @@ final class CachedBlocks {
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (lastPositions[middle] > afterPosition) {
+      if (getPreviousPosition(middle + 1) > afterPosition) {
         high = middle;
       } else {
         low = middle + 1;

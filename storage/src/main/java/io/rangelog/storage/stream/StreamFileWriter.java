@@ -67,7 +67,8 @@ public final class StreamFileWriter {
     }
   }
 
-  void writeDurableBlocks(StoredStream stream) throws IOException {
+  /** Ranges with {@code minDirectBytes} of whole sectors bypass the page cache. */
+  void writeDurableBlocks(StoredStream stream, int minDirectBytes) throws IOException {
     long durablePosition = stream.durablePosition;
     long syncedPosition = Math.min(stream.syncedPosition, durablePosition);
     while (stream.writtenPosition < durablePosition) {
@@ -79,7 +80,7 @@ public final class StreamFileWriter {
         throw createEvictionError(stream);
       }
       if (!synced) {
-        writeData(stream, selection);
+        writeData(stream, selection, minDirectBytes);
       }
       writeIndex(stream, selection);
       long writtenBytes = stream.writtenBytes + selection.sizeBytes();
@@ -195,11 +196,13 @@ public final class StreamFileWriter {
   }
 
   /** Writes no byte outside the blocks: after a restart, extents may follow them. */
-  private void writeData(StoredStream stream, CachedBlocks.Selection selection) throws IOException {
+  private void writeData(StoredStream stream, CachedBlocks.Selection selection, int minDirectBytes)
+      throws IOException {
     if (!copyBlocks(
         selection,
         stream.writtenBytes,
-        (bufferOffset, start, end) -> writeBuffer(stream, bufferOffset, start, end))) {
+        (bufferOffset, start, end) ->
+            writeBuffer(stream, bufferOffset, start, end, minDirectBytes))) {
       throw createEvictionError(stream);
     }
   }
@@ -208,12 +211,13 @@ public final class StreamFileWriter {
    * Writes the whole sectors of a large range directly. Buffered, they would pile up until the next
    * checkpoint's fsync, whose burst would then delay the log.
    */
-  private void writeBuffer(StoredStream stream, long bufferOffset, int start, int end)
+  private void writeBuffer(
+      StoredStream stream, long bufferOffset, int start, int end, int minDirectBytes)
       throws IOException {
     int alignmentBytes = disk.getAlignmentBytes();
     int alignedStart = Math.ceilDiv(start, alignmentBytes) * alignmentBytes;
     int alignedEnd = end - end % alignmentBytes;
-    if (alignedEnd - alignedStart >= buffer.capacity() / 4) {
+    if (alignedEnd - alignedStart >= Math.max(1, minDirectBytes)) {
       writeRange(stream, Disk.OpenMode.CREATE, bufferOffset, start, alignedStart);
       writeRange(stream, Disk.OpenMode.CREATE_DIRECT, bufferOffset, alignedStart, alignedEnd);
       start = alignedEnd;

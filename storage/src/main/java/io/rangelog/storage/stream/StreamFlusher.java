@@ -12,8 +12,12 @@ import java.util.Set;
 
 /** Decides when durable blocks go to their data files, and deletes those files. Thread-safe. */
 public final class StreamFlusher {
-  /** A flush starts when this fraction of the tail cache is durable and unwritten. */
-  private static final int FLUSH_THRESHOLD_DIVISOR = 8;
+  // A flush starts when between these fractions of the tail cache are durable and unwritten.
+  private static final int MIN_THRESHOLD_DIVISOR = 8;
+  private static final int MAX_THRESHOLD_DIVISOR = 2;
+
+  /** Between them, it waits for this fraction of a write buffer per stream. */
+  private static final int STREAM_THRESHOLD_DIVISOR = 4;
 
   private final StorageConfig config;
   private final Disk disk;
@@ -51,8 +55,12 @@ public final class StreamFlusher {
 
   /** Returns whether enough is unwritten for large writes, and no flush is running. */
   public synchronized boolean isFlushDue() {
-    return runningFlushCount == 0
-        && getUnwrittenBytes() >= config.tailCacheBytes() / FLUSH_THRESHOLD_DIVISOR;
+    long thresholdBytes =
+        Math.clamp(
+            (long) unwrittenStreams.size() * config.writeBufferBytes() / STREAM_THRESHOLD_DIVISOR,
+            config.tailCacheBytes() / MIN_THRESHOLD_DIVISOR,
+            config.tailCacheBytes() / MAX_THRESHOLD_DIVISOR);
+    return runningFlushCount == 0 && getUnwrittenBytes() >= thresholdBytes;
   }
 
   /** Returns whether unwritten blocks fill the tail cache, so that commits must wait. */
@@ -131,6 +139,14 @@ public final class StreamFlusher {
     }
   }
 
+  /**
+   * A direct write waits for the device, so a flush that is falling behind makes only large ones.
+   */
+  private synchronized int getMinDirectBytes() {
+    boolean fallingBehind = getUnwrittenBytes() > config.tailCacheBytes() / 4 * 3;
+    return config.writeBufferBytes() / (fallingBehind ? 4 : 32);
+  }
+
   private long getUnwrittenBytes() {
     return durableAddress - cache.getWrittenAddress();
   }
@@ -141,7 +157,7 @@ public final class StreamFlusher {
 
   private void writeBatch(Batch batch) throws IOException {
     for (StoredStream stream : batch.streams()) {
-      writeDataFile(stream, () -> writer.writeDurableBlocks(stream));
+      writeDataFile(stream, () -> writer.writeDurableBlocks(stream, getMinDirectBytes()));
     }
   }
 

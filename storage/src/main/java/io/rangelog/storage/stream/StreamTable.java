@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamTable {
   private static final int MAX_CACHED_READ_BYTES = 1 << 30;
 
+  // By computeKey of the stream ID.
   private final Map<Long, StoredStream> streams = new ConcurrentHashMap<>();
   private final Set<StoredStream> cachedStreams = new LinkedHashSet<>();
   private final TailCache cache;
@@ -64,7 +65,7 @@ public final class StreamTable {
   }
 
   public @Nullable StoredStream getStream(long streamId) {
-    return streams.get(streamId);
+    return streams.get(computeKey(streamId));
   }
 
   /** Returns all streams in stream ID order. */
@@ -77,12 +78,12 @@ public final class StreamTable {
   /** Adds or replaces a stream whose data file holds the blocks that {@code entry} counts. */
   public StoredStream putStream(CatalogEntry entry) {
     StoredStream stream = new StoredStream(entry);
-    streams.put(entry.getStreamId(), stream);
+    streams.put(computeKey(entry.getStreamId()), stream);
     return stream;
   }
 
   public @Nullable StoredStream removeStream(long streamId) {
-    StoredStream stream = streams.remove(streamId);
+    StoredStream stream = streams.remove(computeKey(streamId));
     cachedStreams.remove(stream);
     return stream;
   }
@@ -128,7 +129,7 @@ public final class StreamTable {
   /** Implements {@code Storage.readCached}. */
   public @Nullable List<Block> readCached(
       long streamId, long afterPosition, long throughPosition, int maxBytes) {
-    StoredStream stream = streams.get(streamId);
+    StoredStream stream = getStream(streamId);
     return stream == null ? null : readCached(stream, afterPosition, throughPosition, maxBytes);
   }
 
@@ -140,7 +141,7 @@ public final class StreamTable {
       int maxBytes,
       EventLoop loop,
       Consumer<List<Block>> callback) {
-    StoredStream stream = streams.get(streamId);
+    StoredStream stream = getStream(streamId);
     if (stream == null || afterPosition >= stream.getLastPosition()) {
       loop.execute(() -> callback.accept(List.of()));
       return;
@@ -193,6 +194,11 @@ public final class StreamTable {
       }
     }
     return result;
+  }
+
+  /** A bijection. IDs of different shards differ only in bits that a hash table's index ignores. */
+  private static long computeKey(long streamId) {
+    return (streamId ^ streamId >>> 40) * 0x9e3779b97f4a7c15L;
   }
 
   private boolean isEvicted(StoredStream stream) {
