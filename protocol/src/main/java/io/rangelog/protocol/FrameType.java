@@ -26,7 +26,9 @@ public enum FrameType {
   STREAM_START(50),
   /** One {@link Block}. */
   STREAM_APPEND(51),
+  /** See {@link StreamPositions}. */
   STREAM_COMMIT(52),
+  /** See {@link StreamPositions}. */
   STREAM_ACKNOWLEDGEMENT(53),
   STREAM_NOTICE(54),
   TRANSFER_REQUEST(60),

@@ -12,7 +12,7 @@ import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.broker.proto.StreamStart;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.proto.Marker;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -89,8 +89,10 @@ final class StepDetector {
         applyToStream(block.getStreamId(), stream -> onBlock(stream, block));
       }
       case STREAM_COMMIT -> {
-        WireReader reader = new WireReader(payload);
-        applyToStream(reader.readLong(), stream -> onCommit(stream, reader.readLong()));
+        StreamPositions commits = new StreamPositions(payload);
+        while (commits.readEntry()) {
+          applyToStream(commits.getStreamId(), stream -> onCommit(stream, commits.getPosition()));
+        }
       }
       case STREAM_NOTICE -> {
         StreamNotice notice = Messages.parse(StreamNotice.parser(), payload);

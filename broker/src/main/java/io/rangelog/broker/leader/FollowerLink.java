@@ -4,18 +4,18 @@ import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.proto.StreamNotice;
-import io.rangelog.broker.replica.StreamPosition;
+import io.rangelog.broker.replica.PositionBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's connection to one follower broker, shared by all their streams. */
@@ -30,8 +30,10 @@ final class FollowerLink implements ConnectionHandler {
 
   private final DataContext context;
   private final BrokerEndpoint endpoint;
-  private final Map<Long, FollowerProgress> progressByStreamId = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<FollowerProgress> progressByStreamId =
+      new Long2ObjectHashMap<>();
   private @Nullable Connection connection;
+  private @Nullable PositionBatch commits;
   private ProducerAdmission admission = ProducerAdmission.ALL;
   private boolean open;
   private long silentNanos;
@@ -61,6 +63,19 @@ final class FollowerLink implements ConnectionHandler {
 
   @Nullable Connection getConnection() {
     return connection;
+  }
+
+  void sendCommit(long streamId, long position) {
+    if (connection != null && commits != null) {
+      commits.addPosition(streamId, position);
+    }
+  }
+
+  void sendNotice(StreamNotice notice) {
+    if (connection != null && commits != null) {
+      commits.flushPositions();
+      connection.send(FrameType.STREAM_NOTICE, notice);
+    }
   }
 
   ProducerAdmission getAdmission() {
@@ -112,7 +127,7 @@ final class FollowerLink implements ConnectionHandler {
   @Override
   public void onOpen() {
     open = true;
-    List.copyOf(progressByStreamId.values()).forEach(FollowerProgress::sendMissingBlocks);
+    listStreams().forEach(FollowerProgress::sendMissingBlocks);
   }
 
   @Override
@@ -120,13 +135,7 @@ final class FollowerLink implements ConnectionHandler {
     silentNanos = 0;
     connectionSilentNanos = 0;
     switch (type) {
-      case STREAM_ACKNOWLEDGEMENT -> {
-        StreamPosition acknowledgement = StreamPosition.decode(payload);
-        FollowerProgress progress = progressByStreamId.get(acknowledgement.streamId());
-        if (progress != null) {
-          progress.onAcknowledgement(acknowledgement);
-        }
-      }
+      case STREAM_ACKNOWLEDGEMENT -> onAcknowledgements(new StreamPositions(payload));
       case STREAM_NOTICE -> {
         StreamNotice notice = Messages.parse(StreamNotice.parser(), payload);
         FollowerProgress progress = progressByStreamId.get(notice.getStreamId());
@@ -144,6 +153,28 @@ final class FollowerLink implements ConnectionHandler {
     connection = null;
   }
 
+  private void onAcknowledgements(StreamPositions acknowledgements) {
+    // The streams of one link may name different disks of the follower.
+    long observedDiskId = 0;
+    while (acknowledgements.readEntry()) {
+      FollowerProgress progress = progressByStreamId.get(acknowledgements.getStreamId());
+      if (progress == null) {
+        continue;
+      }
+      if (progress.getIdentity().getDiskId() != observedDiskId) {
+        observedDiskId = progress.getIdentity().getDiskId();
+        context
+            .controlPlane()
+            .observeSyncCounter(progress.getIdentity(), acknowledgements.getSyncCounter());
+      }
+      progress.onAcknowledgement(acknowledgements.getPosition());
+    }
+  }
+
+  private List<FollowerProgress> listStreams() {
+    return progressByStreamId.keySet().stream().sorted().map(progressByStreamId::get).toList();
+  }
+
   private void connect() {
     open = false;
     connectionSilentNanos = 0;
@@ -155,6 +186,7 @@ final class FollowerLink implements ConnectionHandler {
                 endpoint.getAddress(),
                 context.createHello(ConnectionKind.PEER_REPLICATION),
                 this);
-    List.copyOf(progressByStreamId.values()).forEach(FollowerProgress::onConnected);
+    commits = new PositionBatch(context, connection, FrameType.STREAM_COMMIT);
+    listStreams().forEach(FollowerProgress::onConnected);
   }
 }

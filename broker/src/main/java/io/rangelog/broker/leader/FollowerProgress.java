@@ -5,7 +5,6 @@ import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.StreamNotice;
-import io.rangelog.broker.replica.StreamPosition;
 import io.rangelog.broker.replica.StreamReplica;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
@@ -56,6 +55,10 @@ final class FollowerProgress {
     sendNotice(StreamNotice.newBuilder().setStopped(StreamNotice.Stopped.getDefaultInstance()));
     detached = true;
     link.removeStream(replica.getStreamId());
+  }
+
+  BrokerIdentity getIdentity() {
+    return identity;
   }
 
   int getBrokerId() {
@@ -110,20 +113,14 @@ final class FollowerProgress {
   }
 
   void sendCommit() {
-    Connection connection = link.getConnection();
-    if (connection != null && !detached) {
-      long syncCounter = context.storage().getSyncCounter();
-      connection.send(
-          FrameType.STREAM_COMMIT,
-          new StreamPosition(replica.getStreamId(), replica.getCommittedPosition(), syncCounter)
-              .encode());
+    if (!detached) {
+      link.sendCommit(replica.getStreamId(), replica.getCommittedPosition());
     }
   }
 
   void sendNotice(StreamNotice.Builder notice) {
-    Connection connection = link.getConnection();
-    if (connection != null && !detached) {
-      connection.send(FrameType.STREAM_NOTICE, notice.setStreamId(replica.getStreamId()).build());
+    if (!detached) {
+      link.sendNotice(notice.setStreamId(replica.getStreamId()).build());
     }
   }
 
@@ -147,13 +144,11 @@ final class FollowerProgress {
             this::onRead);
   }
 
-  void onAcknowledgement(StreamPosition acknowledgement) {
-    if (acknowledgement.position() > replica.getLastPosition()) {
-      throw new MalformedDataException(
-          "acknowledged position " + acknowledgement.position() + " was never appended");
+  void onAcknowledgement(long position) {
+    if (position > replica.getLastPosition()) {
+      throw new MalformedDataException("acknowledged position " + position + " was never appended");
     }
-    context.controlPlane().observeSyncCounter(identity, acknowledgement.syncCounter());
-    acknowledgedPosition = Math.max(acknowledgedPosition, acknowledgement.position());
+    acknowledgedPosition = Math.max(acknowledgedPosition, position);
     sentPosition = Math.max(sentPosition, acknowledgedPosition);
     sendMissingBlocks();
     leader.advanceCommit();

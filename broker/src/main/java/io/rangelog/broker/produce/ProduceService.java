@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's produce connections and topic routers, and the memory limit that they share. */
@@ -21,7 +22,8 @@ public final class ProduceService {
 
   private final DataContext context;
   private final LeaderTotals leaderTotals;
-  private final Map<Long, TopicRouter> routersByTopicId = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<TopicRouter> routersByTopicId = new Long2ObjectHashMap<>();
+  private final List<TopicRouter> routers = new ArrayList<>();
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
   private final List<Connection> pausedConnections = new ArrayList<>();
   private long heldBytes;
@@ -33,7 +35,13 @@ public final class ProduceService {
   }
 
   public LeaderListener getLeaderListener(long topicId) {
-    return routersByTopicId.computeIfAbsent(topicId, _ -> new TopicRouter(topicId, this));
+    TopicRouter router = findRouter(topicId);
+    if (router == null) {
+      router = new TopicRouter(topicId, this);
+      routersByTopicId.put(topicId, router);
+      routers.add(router);
+    }
+    return router;
   }
 
   /** Keeps only a client's newest connection, so that its older attempts are never processed. */
@@ -56,8 +64,10 @@ public final class ProduceService {
   public void onTick() {
     allLeadersStalled = leaderTotals.getLeaderCount() > 0 && !hasWorkingLeader();
     tickConnections();
-    routersByTopicId.values().forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
-    routersByTopicId.values().removeIf(TopicRouter::isUnused);
+    routers.forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
+    if (routers.removeIf(TopicRouter::isUnused)) {
+      routersByTopicId.values().removeIf(TopicRouter::isUnused);
+    }
   }
 
   @Nullable TopicRouter findRouter(long topicId) {
@@ -123,7 +133,7 @@ public final class ProduceService {
   }
 
   private boolean hasWorkingLeader() {
-    return routersByTopicId.values().stream().anyMatch(TopicRouter::hasWorkingLeader);
+    return routers.stream().anyMatch(TopicRouter::hasWorkingLeader);
   }
 
   private void resumeConnections() {

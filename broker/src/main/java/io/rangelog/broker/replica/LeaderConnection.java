@@ -8,15 +8,14 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,8 @@ public final class LeaderConnection implements ConnectionHandler {
   private final DataContext context;
   private final BrokerIdentity leader;
   private final Connection connection;
-  private final Map<Long, StreamFollower> followersByStreamId = new LinkedHashMap<>();
+  private final PositionBatch acknowledgements;
+  private final Long2ObjectHashMap<StreamFollower> followersByStreamId = new Long2ObjectHashMap<>();
   private EventLoop.Timer tickTimer;
   private long silentNanos;
   private boolean readPaused;
@@ -41,6 +41,8 @@ public final class LeaderConnection implements ConnectionHandler {
     this.context = store.getContext();
     this.leader = leader;
     this.connection = connection;
+    this.acknowledgements =
+        new PositionBatch(context, connection, FrameType.STREAM_ACKNOWLEDGEMENT);
     this.tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
   }
 
@@ -49,7 +51,7 @@ public final class LeaderConnection implements ConnectionHandler {
     silentNanos = 0;
     switch (type) {
       case STREAM_APPEND -> onAppend(Block.read(new WireReader(payload)));
-      case STREAM_COMMIT -> onCommit(StreamPosition.decode(payload));
+      case STREAM_COMMIT -> onCommits(new StreamPositions(payload));
       case STREAM_START -> onStart(Messages.parse(StreamStart.parser(), payload));
       case STREAM_NOTICE -> onNotice(Messages.parse(StreamNotice.parser(), payload));
       case HEARTBEAT -> {}
@@ -61,8 +63,12 @@ public final class LeaderConnection implements ConnectionHandler {
   public void onClose(Failure failure) {
     closed = true;
     tickTimer.cancel();
-    followersByStreamId.values().removeIf(StreamFollower::isStopped);
-    List.copyOf(followersByStreamId.values()).forEach(StreamFollower::checkLeader);
+    followersByStreamId.keySet().stream()
+        .sorted()
+        .map(followersByStreamId::get)
+        .filter(follower -> !follower.isStopped())
+        .toList()
+        .forEach(StreamFollower::checkLeader);
   }
 
   void close() {
@@ -72,8 +78,13 @@ public final class LeaderConnection implements ConnectionHandler {
     }
   }
 
-  Connection getConnection() {
-    return connection;
+  void sendAcknowledgement(long streamId, long durablePosition) {
+    acknowledgements.addPosition(streamId, durablePosition);
+  }
+
+  void sendNotice(StreamNotice notice) {
+    acknowledgements.flushPositions();
+    connection.send(FrameType.STREAM_NOTICE, notice);
   }
 
   boolean isSilent() {
@@ -82,8 +93,7 @@ public final class LeaderConnection implements ConnectionHandler {
 
   void refuseStream(long streamId) {
     followersByStreamId.remove(streamId);
-    connection.send(
-        FrameType.STREAM_NOTICE,
+    sendNotice(
         StreamNotice.newBuilder()
             .setStreamId(streamId)
             .setRefused(StreamNotice.Refused.getDefaultInstance())
@@ -117,11 +127,13 @@ public final class LeaderConnection implements ConnectionHandler {
     }
   }
 
-  private void onCommit(StreamPosition commit) {
-    context.controlPlane().observeSyncCounter(leader, commit.syncCounter());
-    StreamFollower follower = findFollower(commit.streamId());
-    if (follower != null) {
-      follower.onCommit(commit.position());
+  private void onCommits(StreamPositions commits) {
+    context.controlPlane().observeSyncCounter(leader, commits.getSyncCounter());
+    while (commits.readEntry()) {
+      StreamFollower follower = findFollower(commits.getStreamId());
+      if (follower != null) {
+        follower.onCommit(commits.getPosition());
+      }
     }
   }
 

@@ -47,7 +47,7 @@ public final class ReplicaStore {
   private final Map<Long, Integer> streamCountsByTopicId = new HashMap<>();
   private final Set<StreamReplica> incompleteReplicas = new LinkedHashSet<>();
   private final Queue<StreamReplica> completeReplicas = new ArrayDeque<>();
-  private final Set<StreamReplica> unsyncedReplicas = new LinkedHashSet<>();
+  private final List<StreamReplica> unsyncedReplicas = new ArrayList<>();
   private final CoalescedTask syncTask;
   private @Nullable AccessControl accessControl;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
@@ -213,11 +213,11 @@ public final class ReplicaStore {
     repairBudgetBytes -= sizeBytes;
   }
 
-  void onAppended(StreamReplica replica, int sizeBytes) {
+  void addAppendedBytes(int sizeBytes) {
     appendedBytes += sizeBytes;
-    requestSync(replica);
   }
 
+  /** Calls {@link StreamReplica#prepareSync} once. The replica must not be waiting already. */
   void requestSync(StreamReplica replica) {
     unsyncedReplicas.add(replica);
     syncTask.request();

@@ -1,12 +1,10 @@
 package io.rangelog.broker.replica;
 
-import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.protocol.Block;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,7 +15,7 @@ final class StreamFollower implements ReplicaRole {
 
   private final StreamReplica replica;
   private final ReplicaStore store;
-  private final DataContext context;
+
   private final Set<Long> fetchingOperationIds = new HashSet<>();
   private LeaderConnection connection;
   private long leaderCommittedPosition;
@@ -27,7 +25,7 @@ final class StreamFollower implements ReplicaRole {
   StreamFollower(StreamReplica replica, ReplicaStore store, LeaderConnection connection) {
     this.replica = replica;
     this.store = store;
-    this.context = store.getContext();
+
     this.connection = connection;
   }
 
@@ -99,12 +97,7 @@ final class StreamFollower implements ReplicaRole {
 
   @Override
   public void onDurable(long durablePosition) {
-    long syncCounter = context.storage().getSyncCounter();
-    connection
-        .getConnection()
-        .send(
-            FrameType.STREAM_ACKNOWLEDGEMENT,
-            new StreamPosition(replica.getStreamId(), durablePosition, syncCounter).encode());
+    connection.sendAcknowledgement(replica.getStreamId(), durablePosition);
   }
 
   @Override
@@ -124,8 +117,6 @@ final class StreamFollower implements ReplicaRole {
   }
 
   private void sendNotice(StreamNotice.Builder notice) {
-    connection
-        .getConnection()
-        .send(FrameType.STREAM_NOTICE, notice.setStreamId(replica.getStreamId()).build());
+    connection.sendNotice(notice.setStreamId(replica.getStreamId()).build());
   }
 }

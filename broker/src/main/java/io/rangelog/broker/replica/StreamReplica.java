@@ -49,6 +49,7 @@ public final class StreamReplica {
   private boolean deleted;
   private boolean restarted;
   private boolean everActive;
+  private boolean syncRequested;
 
   private long lastPosition;
   private long lastRecordPosition;
@@ -167,7 +168,8 @@ public final class StreamReplica {
     if (role != null) {
       committed.addUncommitted(block);
     }
-    store.onAppended(this, block.getSizeBytes());
+    store.addAppendedBytes(block.getSizeBytes());
+    requestSync();
   }
 
   /** Applies and publishes the held blocks through a position that the leader has committed. */
@@ -190,7 +192,7 @@ public final class StreamReplica {
     if (role != null) {
       stopRole();
       stateNumber++;
-      store.requestSync(this);
+      requestSync();
       publishView();
     }
   }
@@ -323,6 +325,7 @@ public final class StreamReplica {
 
   /** Returns the action to run when the writes made so far are durable. */
   Runnable prepareSync() {
+    syncRequested = false;
     long position = lastPosition;
     long recordPosition = lastRecordPosition;
     int syncedStateNumber = stateNumber;
@@ -431,6 +434,13 @@ public final class StreamReplica {
     metadata = newMetadata;
     context.storage().putStreamMetadata(streamId, metadata.toByteArray());
     stateNumber++;
-    store.requestSync(this);
+    requestSync();
+  }
+
+  private void requestSync() {
+    if (!syncRequested) {
+      syncRequested = true;
+      store.requestSync(this);
+    }
   }
 }

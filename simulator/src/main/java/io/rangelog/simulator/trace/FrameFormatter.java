@@ -8,7 +8,6 @@ import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.proto.StreamStart;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
-import io.rangelog.broker.replica.StreamPosition;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.SwimMessage;
 import io.rangelog.protocol.Block;
@@ -19,6 +18,7 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
@@ -69,7 +69,7 @@ final class FrameFormatter {
         Block block = Block.wrap(payload, 0);
         yield "stream %d through %d".formatted(block.getStreamId(), block.getLastPosition());
       }
-      case STREAM_COMMIT, STREAM_ACKNOWLEDGEMENT -> StreamPosition.decode(payload).toString();
+      case STREAM_COMMIT, STREAM_ACKNOWLEDGEMENT -> formatPositions(new StreamPositions(payload));
       case STREAM_NOTICE -> parseAndFormat(StreamNotice.parser(), payload);
       case TRANSFER_REQUEST -> parseAndFormat(TransferRequest.parser(), payload);
       case TRANSFER_RESPONSE -> formatTransfer(Messages.parse(TransferResponse.parser(), payload));
@@ -122,5 +122,16 @@ final class FrameFormatter {
 
   private static int parseRecordId(RecordView record) {
     return SentRecord.parseId(record.getArray(), record.getValueOffset(), record.getValueLength());
+  }
+
+  private static String formatPositions(StreamPositions positions) {
+    StringBuilder text = new StringBuilder("syncCounter=").append(positions.getSyncCounter());
+    while (positions.readEntry()) {
+      text.append(" streamId=")
+          .append(positions.getStreamId())
+          .append(" position=")
+          .append(positions.getPosition());
+    }
+    return text.toString();
   }
 }

@@ -6,9 +6,9 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.broker.proto.TransferRequest;
-import io.rangelog.broker.replica.StreamPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
@@ -116,12 +116,18 @@ final class SealSteps implements ClusterListener, FrameObserver {
           Messages.parse(TransferRequest.parser(), frame.payload()).hasFetchBlocks();
       reachStep(fetchesBlocks ? SealStep.BLOCKS_REQUESTED : SealStep.PRODUCER_STATE_REQUESTED);
     } else if (frame.type() == FrameType.STREAM_COMMIT && !uncommittedMarkers.isEmpty()) {
-      StreamPosition commit = StreamPosition.decode(frame.payload());
-      for (UncommittedMarker marker : List.copyOf(uncommittedMarkers)) {
-        if (marker.streamId() == commit.streamId() && marker.position() <= commit.position()) {
-          uncommittedMarkers.remove(marker);
-          reachStep(marker.commitStep());
-        }
+      StreamPositions commits = new StreamPositions(frame.payload());
+      while (commits.readEntry()) {
+        onCommit(commits.getStreamId(), commits.getPosition());
+      }
+    }
+  }
+
+  private void onCommit(long streamId, long position) {
+    for (UncommittedMarker marker : List.copyOf(uncommittedMarkers)) {
+      if (marker.streamId() == streamId && marker.position() <= position) {
+        uncommittedMarkers.remove(marker);
+        reachStep(marker.commitStep());
       }
     }
   }
