@@ -106,3 +106,23 @@ disk now never reports a copy as created by a fence: it has no earlier writes to
 A model review found two more gaps by reading. The 20 s ran from the first majority, so a holder that
 replied after 19 s had one second to be copied; each further reply now restarts the timeout. And one
 delayed message from a broker's previous disk could have ended the wait; the registry must now agree.
+
+## A coordinator on a new process
+
+Each process counted a broker's downtime from its own start, so a coordinator on a broker that had just
+joined began the 20 s again (seed 2149709), and likewise the repair delay.
+
+| Option | Verdict |
+|---|---|
+| Count from the replicas' restart | Unsafe: after a long time without a coordinator, the first two replies would decide at once |
+| Put downtimes in each broker's gossip | After a rack loss among 1,000 brokers, every payload would list 333 of them |
+| Keep the leadership in place during the wait | Does not help when the coordinator fails |
+| A new coordinator asks its shard's voters once | Chosen: four requests, and only if some broker has been unreachable since the process started |
+
+The longest answer alone would let one partitioned voter shorten the wait. The adopted downtime is
+therefore at most the time since any responder last reached the broker. A responder that has never
+reached it gives only a lower bound. The adopted value is used by the coordinator alone; I8 and member
+replacement still count from the process's own start.
+
+Reading this code showed a gap in the other direction. Time in which a coordinator reached a broker only
+through a relay counted as downtime once the relay route ended, which could skip the wait. It no longer does.

@@ -8,7 +8,8 @@ import io.rangelog.protocol.proto.BrokerMode;
  *
  * @param incarnation of the latest known process, or 0 if none is known
  * @param alive whether it is believed to run, with a confirmed disk
- * @param downNanos how long it has not been alive, or 0
+ * @param downNanos how long it has not been alive, or 0; may include what peers observed before
+ *     this process started
  */
 public record BrokerInfo(
     BrokerEndpoint endpoint,

@@ -123,6 +123,10 @@ final class ConfirmedMember implements ControlPlane {
       case GROUP_LEADER -> leaders.offerHint(frame.getGroupLeader());
       case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());
       case REGISTRATION_REFUSAL -> registrar.onRefusal(frame.getRegistrationRefusal());
+      case DOWNTIME_REQUEST ->
+          environment.directory().getDowntimeQuery().onRequest(sender, frame.getDowntimeRequest());
+      case DOWNTIME_RESPONSE ->
+          environment.directory().getDowntimeQuery().onResponse(frame.getDowntimeResponse());
       case SWIM -> {
         if (swim != null) {
           swim.receive(frame.getSwim());

@@ -71,6 +71,10 @@ final class BrokerDirectory {
         // Counting from the start of this term would let coordinator changes postpone repair.
         entry.deadSinceNanos = loop.getMonotonicNanos() - broker.downNanos();
         entry.silent = false;
+      } else if (broker.downNanos() > previous.downNanos()) {
+        // Peers may report a downtime that began before this process started.
+        entry.deadSinceNanos =
+            Math.min(entry.deadSinceNanos, loop.getMonotonicNanos() - broker.downNanos());
       }
       if (identityChanged || previous.alive() != broker.alive()) {
         changed.add(broker);

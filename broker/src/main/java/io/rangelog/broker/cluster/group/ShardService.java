@@ -9,6 +9,7 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -54,6 +55,11 @@ final class ShardService<R> implements GroupService<R> {
 
   @Override
   public Role startLeading(RaftNode<R> node) {
+    environment
+        .directory()
+        .getDowntimeQuery()
+        .queryPeers(
+            node.getStatus().membership().voters().stream().map(MemberId::brokerId).toList());
     TermContext context = new TermContext(node);
     return new CoordinatorRole(context, stateMachine.startCoordinator(context));
   }

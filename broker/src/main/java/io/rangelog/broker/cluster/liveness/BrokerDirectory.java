@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.proto.DowntimeResponse.Downtime;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
@@ -14,6 +15,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +58,22 @@ public final class BrokerDirectory {
     long changedNanos;
     long slowDiskNanos;
 
+    /**
+     * Unlike {@code changedNanos}, it counts relay routes, and may precede this process's start.
+     */
+    long unreachableSinceNanos;
+
+    boolean wasReachable;
+
     Entry(Registration registration, long nowNanos) {
       this.registration = registration;
       this.changedNanos = nowNanos;
+      this.unreachableSinceNanos = nowNanos;
+    }
+
+    void markReachable(long nowNanos) {
+      wasReachable = true;
+      unreachableSinceNanos = nowNanos;
     }
 
     boolean mayHaveSlowDisk() {
@@ -74,6 +89,7 @@ public final class BrokerDirectory {
   private final PeerLinks links;
   private final Runnable onChange;
   private final RelayRoutes relays;
+  private final DowntimeQuery downtimeQuery;
   private final Map<Integer, Entry> entries = new TreeMap<>();
 
   /** Omits brokers that are alive by gossip alone and not slow, so a tick does not visit all. */
@@ -90,6 +106,11 @@ public final class BrokerDirectory {
     this.links = links;
     this.onChange = onChange;
     this.relays = new RelayRoutes(local, this, onChange);
+    this.downtimeQuery = new DowntimeQuery(local, this);
+  }
+
+  public DowntimeQuery getDowntimeQuery() {
+    return downtimeQuery;
   }
 
   /** Returns all registered brokers in ID order. Each reachable one is reported as alive. */
@@ -183,6 +204,7 @@ public final class BrokerDirectory {
               broker.getEndpoint().getBrokerId(), _ -> new Entry(broker, local.getUptimeNanos()));
       if (entry.registration.getDiskId() != broker.getDiskId()) {
         entry.incarnation = 0;
+        entry.markReachable(local.getUptimeNanos());
         entry.changedNanos = local.getUptimeNanos();
       }
       if (!entry.registration.equals(broker)) {
@@ -260,6 +282,31 @@ public final class BrokerDirectory {
     }
   }
 
+  List<Downtime> listDowntimes() {
+    return reviewedEntries.values().stream()
+        .filter(entry -> getReachableIncarnation(entry) == 0)
+        .map(
+            entry ->
+                Downtime.newBuilder()
+                    .setDiskId(entry.registration.getDiskId())
+                    .setDurationNanos(local.getUptimeNanos() - entry.unreachableSinceNanos)
+                    .setLowerBound(!entry.wasReachable)
+                    .build())
+        .toList();
+  }
+
+  /** Adopts longer downtimes, by disk ID, for the brokers that this process has never reached. */
+  void extendDowntimes(LongUnaryOperator downtimeNanosByDiskId) {
+    for (Entry entry : reviewedEntries.values()) {
+      if (!entry.wasReachable) {
+        long downtimeNanos = downtimeNanosByDiskId.applyAsLong(entry.registration.getDiskId());
+        entry.unreachableSinceNanos =
+            Math.min(entry.unreachableSinceNanos, local.getUptimeNanos() - downtimeNanos);
+      }
+    }
+    onChange.run();
+  }
+
   /** Gossip suspects a broker that has really failed, so such a failure causes no probes. */
   private void reviewRelayRoutes() {
     relays.expireRoutes(REVIEW_INTERVAL_NANOS + local.getTimeouts().peerTimeoutNanos());
@@ -292,7 +339,7 @@ public final class BrokerDirectory {
         entry.registration.getDiskId(),
         reachable ? incarnation : entry.incarnation,
         reachable,
-        reachable ? 0 : getDowntimeNanos(entry.registration.getEndpoint().getBrokerId()),
+        reachable ? 0 : local.getUptimeNanos() - entry.unreachableSinceNanos,
         entry.load,
         entry.registration.getMode());
   }
@@ -338,6 +385,9 @@ public final class BrokerDirectory {
     Presence presence = entry.direct != null ? entry.direct : entry.gossiped;
     long incarnation = presence.getServingIncarnation(entry.registration.getDiskId());
     boolean alive = incarnation != 0 && !links.isDown(getAddress(entry));
+    if (alive || getReachableIncarnation(entry) != 0) {
+      entry.markReachable(local.getUptimeNanos());
+    }
     if (alive != entry.alive || (alive && incarnation != entry.incarnation)) {
       if (entry.alive && !alive) {
         LOG.info(
