@@ -149,7 +149,11 @@ final class CommandSender {
         OpenStream source =
             Objects.requireNonNull(
                 metadata.findOpenStream(pending.getPrepare().getSourceStreamId()));
-        operation.getPrepareBuilder().addAllSources(brokers.getEndpoints(source.getBrokerIds()));
+        operation
+            .getPrepareBuilder()
+            .addAllSources(brokers.getEndpoints(source.getBrokerIds()))
+            .setStartPosition(
+                source.getLatestOwnershipStart(HashInterval.fromProto(pending.getInterval())));
       }
       case OPEN -> {
         List<Integer> fallbackIds = new ArrayList<>(stream.getBrokerIds());

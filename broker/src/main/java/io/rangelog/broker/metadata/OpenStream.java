@@ -102,6 +102,14 @@ public final class OpenStream {
     return ownershipStarts.getEntries();
   }
 
+  /** Returns the position after which this stream has owned all of {@code interval}. */
+  public long getLatestOwnershipStart(HashInterval interval) {
+    return ownershipStarts.getEntries(interval).stream()
+        .mapToLong(IntervalMap.Entry::value)
+        .max()
+        .orElseThrow();
+  }
+
   public List<HashInterval> getOwnedIntervals() {
     return ownershipStarts.findIntervals(start -> true).getIntervals();
   }
