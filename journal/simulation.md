@@ -174,10 +174,16 @@ stopped for the fixes. Five seeds failed, all by a delay.
 | 1084086 | The same wait, for a broker that had returned twice with a new disk, each time between two resends of the fence | A replaced disk is not awaited |
 | 1031479, 1061863 | A lost Delete is repeated when the broker reports that copy. It reported 128 closed copies per 10 s, and held over a thousand. | 512 per 10 s. A week of data at the peak then takes about two minutes, and 1 to 2 kB/s. |
 
-The next campaign, from seed 2,000,001, had two failures in 204,000 finished seeds. Both are open, so
-they are not among the regression seeds yet.
+The next campaign, from seed 2,000,001, had two failures in 204,000 finished seeds.
 
-| Seed | Finding | Candidate fix |
-|---|---|---|
-| 2149709 | A coordinator counts a broker's downtime from its own start, and the wait from its own first majority. A broker that had just joined took over the shard, so keys waited 29 s in all. | Carry the downtime in gossip, or keep a shard's leadership in place during such a wait. Counting from the replicas' own restart would be wrong: after a long time without a coordinator, the first two replies would decide at once. |
-| 2179536 | A handoff's target had been wiped 0.4 s earlier. Its Open copied the whole table at 35 bytes per round trip. Why no Prepare had made that copy first was not traced. | Do not end the source's interval before the target's present disk has prepared |
+**2149709.** A coordinator counted a broker's downtime from its own start. A broker that had just joined
+took over the shard during the wait for a third replica, so keys waited 29 s in all. The options are in
+[seal-protocol](seal-protocol.md#a-coordinator-on-a-new-process).
+
+**2179536.** A handoff's target had been wiped 0.4 s earlier, and its Open copied the whole table at 35
+bytes per round trip. The first guess, that the old disk had prepared and the new one had not, was wrong:
+the plan was made after the wipe. A recovery had already listed the new disk as a follower of the source,
+and a Prepare completed at once on any replica of the source, although this one was still copying the
+table. A Prepare could also complete by copying from such a replica. It now carries the position at which the
+source began to own the interval, and needs coverage through it. Coverage above that position would be a
+stronger test, but it is recorded only once per tick, so a healthy replica would have copied a table that it has.
