@@ -122,7 +122,8 @@ Two findings in the logs, neither of which affected a client:
 
 - 173 starts logged 23 warnings with a stack trace, `RejectedExecutionException: IoEventLoop is shutting
   down`, from the warm-up's acceptor thread.
-- Each broker that resumed from a 20 s pause reported its disk as hung, and as recovered 2 s later.
+- Each broker that resumed from a 20 s pause reported its disk as hung, and as recovered 2 s later. The age of
+  the write in flight included the pause. The hung-disk timeout now counts only ticks that the broker ran.
 
 Not repeated: power loss with `O_DIRECT` and with write-through (both last at `46f6a4f`, with no violation),
 and the client cut from a whole rack (0.94 s at `5d713be`).

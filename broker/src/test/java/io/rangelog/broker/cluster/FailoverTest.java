@@ -76,6 +76,22 @@ class FailoverTest {
   }
 
   @Test
+  void writeThatSpansProcessPauseDoesNotCountAsHungDisk() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker paused = cluster.findCoordinator(0);
+    paused.disk.setHung(true);
+    cluster.runFor(1_500);
+    paused.process.pause();
+    cluster.runFor(20_000);
+    paused.process.resume();
+    cluster.runFor(200);
+    assertThat(paused.node.getMemberStatus().serving()).isTrue();
+
+    cluster.runFor(2_000);
+    assertThat(paused.node.getMemberStatus().serving()).isFalse();
+  }
+
+  @Test
   void linksAreRedialledAfterLongPartition() {
     TestCluster cluster = TestCluster.startFounders(3);
     cluster.isolate(cluster.getBroker(0));

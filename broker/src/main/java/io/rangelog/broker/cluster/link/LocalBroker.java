@@ -20,6 +20,11 @@ public final class LocalBroker {
   private long stateVersion;
   private long uptimeNanos;
 
+  /**
+   * The storage's write delay, which grows by at most one tick per tick, so pauses do not count.
+   */
+  private long observedWriteDelayNanos;
+
   public LocalBroker(
       ClusterConfig config, EventLoop loop, Storage storage, PeerTrafficMeter trafficMeter) {
     this.config = config;
@@ -88,7 +93,7 @@ public final class LocalBroker {
   }
 
   public boolean isDiskHung() {
-    return storage.getWriteDelayNanos() >= getTimeouts().diskTimeoutNanos();
+    return observedWriteDelayNanos >= getTimeouts().diskTimeoutNanos();
   }
 
   /**
@@ -106,6 +111,8 @@ public final class LocalBroker {
 
   public void advanceUptime() {
     uptimeNanos += TICK_NANOS;
+    observedWriteDelayNanos =
+        Math.min(observedWriteDelayNanos + TICK_NANOS, storage.getWriteDelayNanos());
   }
 
   public void setDiskId(long diskId) {
