@@ -58,9 +58,11 @@ commit before security in plaintext: 124, 131 and 125 broker CPU seconds with a 
 133, 127 and 122 s and 27, 15 and 13 ms after it. The plaintext path is therefore not measurably slower.
 The virtual CPUs waited 138, 28 and 97 s for the host in the three pairs of plaintext and TLS runs.
 
-Two TLS runs exited with one violation each, at the shortened drain timeout of 6 s. Its kind was not
-printed; `NOT_DRAINED` fits. A local TLS run with 200 services fell 62 s behind, drained within the default timeout, and
-had no violation.
+Two TLS runs exited with one violation each, at the shortened drain timeout of 6 s, and its kind was not recorded. The
+same command on a busy machine (load average 38) reproduced it: `FAILED: 1 violations {NOT_DRAINED=1}`, with workers 28 s
+behind and still catching up. With a drain timeout of 170 s, the next run drained in 55 s, and checked 813,295,200
+deliveries (600 x 1,355,492 records) with no violation. The summary had always named the kinds; a test now checks that.
+A local TLS run with 200 services fell 62 s behind, drained within the default timeout, and had no violation.
 
 In that local run, `SslHandler.wrap` took 685 of the delivery threads' 3,602 profile samples, about as many as the socket
 writes. Two thirds of it was inside BoringSSL, and 259 samples were AES-GCM itself. Tuning Netty's side

@@ -1,5 +1,6 @@
 package io.rangelog.bench.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.bench.check.Violations.Kind;
@@ -7,6 +8,7 @@ import io.rangelog.bench.driver.BrokerControl;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.run.FakeDriver.Fault;
 import io.rangelog.bench.scenario.Scenario;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -126,8 +128,11 @@ class ScenarioRunTest {
   })
   void failsRunThatCannotDrain(Fault fault, Kind expected) throws Exception {
     Report report = runScenario(fault, "100ms", "500ms", TWO_SERVICES, QUORUM_LOSS);
+    ByteArrayOutputStream summary = new ByteArrayOutputStream();
+    new ProgressPrinter(new PrintStream(summary, true, UTF_8)).printSummary(report);
 
     assertThat(report.verification().violationCounts()).containsKey(expected);
+    assertThat(summary.toString(UTF_8)).containsPattern("FAILED: .*" + expected + "=\\d+");
   }
 
   @ParameterizedTest
