@@ -35,6 +35,18 @@ final class Coverage {
     }
   }
 
+  /** Forgets all but the highest span of each part of {@code interval}. */
+  void retainLastSpans(HashInterval interval) {
+    for (IntervalMap.Entry<SpanSet> entry : positions.getEntries(interval)) {
+      SpanSet spans = entry.value();
+      if (spans.getSpanCount() > 1) {
+        SpanSet lastSpan = new SpanSet(spans);
+        lastSpan.removeSpansBelow(spans.getFirst(spans.getSpanCount() - 1));
+        positions.put(entry.interval(), lastSpan);
+      }
+    }
+  }
+
   /** Returns the highest position p for which (afterPosition, p] is covered in all of interval. */
   long getCoveredThrough(HashInterval interval, long afterPosition) {
     long throughPosition = Long.MAX_VALUE;

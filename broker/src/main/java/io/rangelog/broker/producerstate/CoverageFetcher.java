@@ -3,31 +3,43 @@ package io.rangelog.broker.producerstate;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.Operation;
-import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Obtains the durable producer state that a Prepare or Open of one topic needs. All requests share
- * one incremental pull per source, so a thousand handoffs between two brokers copy a table once.
+ * the incremental scans of a source, so a thousand handoffs between two brokers copy a table once.
+ *
+ * <p>A Prepare scans all rows and catches up. Its Open, for which the keys wait, then scans only
+ * the rows that the source's own blocks have touched since.
  */
 public final class CoverageFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(CoverageFetcher.class);
   private static final long MIN_RETRY_DELAY_NANOS = 25_000_000;
   private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
   private static final long COPY_NANOS_PER_PRODUCER = 1_000;
-  private static final long PAGE_TIMEOUT_NANOS = 200_000_000;
+
+  /** Lets a Prepare finish even if the source's rows change faster than they are copied. */
+  private static final int MAX_CATCH_UP_SCAN_COUNT = 3;
+
+  /** An older copy is not from the Open's own Prepare, and probably lacks the interval. */
+  private static final long MAX_COPY_AGE_NANOS = 15_000_000_000L;
 
   private final DataContext context;
   private final TransferClient transferClient;
@@ -102,7 +114,8 @@ public final class CoverageFetcher {
     private final BooleanSupplier isNeeded;
     private final Runnable onDurable;
     private final List<Source> sources = new ArrayList<>();
-    private final long initialCopyCount;
+    private @Nullable RemoteScanner awaitedScanner;
+    private boolean copied;
     private boolean isLocalSource;
     private int attemptCount;
     private boolean finished;
@@ -126,7 +139,10 @@ public final class CoverageFetcher {
           sources.add(sourcesByAddress.computeIfAbsent(endpoint.getAddress(), Source::new));
         }
       }
-      initialCopyCount = countCopies();
+      if (operation.hasOpen()) {
+        // The Prepare may have fallen back to another source than the first.
+        sources.sort(Comparator.comparing(source -> !source.hasRecentCopy()));
+      }
     }
 
     boolean isSatisfied() {
@@ -134,19 +150,25 @@ public final class CoverageFetcher {
         HashInterval interval = HashInterval.fromProto(operation.getInterval());
         return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition();
       }
-      return isLocalSource
-          || sources.isEmpty()
-          || (countCopies() > initialCopyCount && budget.canAcceptHandoff());
+      return isLocalSource || sources.isEmpty() || (copied && budget.canAcceptHandoff());
     }
 
     void pullFromNextSource() {
-      if (!sources.isEmpty()) {
-        sources.get(attemptCount++ % sources.size()).pull();
+      if (sources.isEmpty()) {
+        return;
+      }
+      Source source = sources.get(attemptCount++ % sources.size());
+      if (!operation.hasOpen()) {
+        scanAllRows(source, pageCount -> catchUp(source, pageCount, MAX_CATCH_UP_SCAN_COUNT));
+      } else if (source.hasRecentCopy()) {
+        scanBlockRows(source, _ -> scanAllRowsForOpen(source));
+      } else {
+        scanAllRowsForOpen(source);
       }
     }
 
     void scheduleRetry(long delayNanos) {
-      long partialPageCount = countPartialPages();
+      long pageCount = countPages();
       context
           .loop()
           .schedule(
@@ -158,56 +180,85 @@ public final class CoverageFetcher {
                   return;
                 }
                 // A long copy that is making progress is not started again from another source.
-                if (countPartialPages() == partialPageCount && !isPageExpected()) {
+                // Under load a page may take longer than a retry, and each source costs a copy.
+                if (awaitedScanner == null
+                    || (countPages() == pageCount && !awaitedScanner.isPageExpected())) {
                   pullFromNextSource();
                 }
                 scheduleRetry(Math.min(delayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS));
               });
     }
 
-    /**
-     * Under load a page may take longer than a retry, and each further source costs a full copy.
-     */
-    private boolean isPageExpected() {
-      long nowNanos = context.loop().getMonotonicNanos();
-      return sources.stream()
-          .anyMatch(
-              source -> source.pulling && nowNanos - source.pullStartNanos < PAGE_TIMEOUT_NANOS);
-    }
-
-    private long countCopies() {
-      return sources.stream().mapToLong(source -> source.copyCount).sum();
-    }
-
-    private long countPartialPages() {
-      return sources.stream().mapToLong(source -> source.partialPageCount).sum();
-    }
-  }
-
-  /** How much of one broker's table has been imported. */
-  private final class Source {
-    private final String address;
-    private final PageCursor cursor = new PageCursor(0, 0);
-    private long partialPageCount;
-    private long copyCount;
-    private long pullStartNanos;
-    private boolean refusalLogged;
-    private boolean pulling;
-    // The scan in progress may predate what the latest request needs.
-    private boolean pullAgain;
-
-    Source(String address) {
-      this.address = address;
-    }
-
-    void pull() {
-      pullAgain = pulling;
-      if (!pulling) {
-        requestPage();
+    /** Scans until what changed during the previous scan fits in one page. */
+    private void catchUp(Source source, int previousPageCount, int remainingScanCount) {
+      if (previousPageCount > 1 && remainingScanCount > 0) {
+        scanBlockRows(source, pageCount -> catchUp(source, pageCount, remainingScanCount - 1));
+      } else {
+        copied = true;
+        checkTask.request();
       }
     }
 
-    private void requestPage() {
+    private void scanAllRowsForOpen(Source source) {
+      // The scan that this joins may have started before the end marker.
+      scanAllRows(source, _ -> scanBlockRows(source, _ -> {}));
+    }
+
+    private void scanAllRows(Source source, IntConsumer nextStep) {
+      source.fullScanner.joinScan(
+          awaitScan(source.fullScanner, nextStep).andThen(_ -> source.onCopied()));
+    }
+
+    private void scanBlockRows(Source source, IntConsumer nextStep) {
+      source.blockScanner.startScan(awaitScan(source.blockScanner, nextStep));
+    }
+
+    /** Returns a scan's callback, which runs {@code nextStep} if coverage is still missing. */
+    private IntConsumer awaitScan(RemoteScanner scanner, IntConsumer nextStep) {
+      awaitedScanner = scanner;
+      return pageCount -> {
+        awaitedScanner = null;
+        if (!finished && !isSatisfied()) {
+          nextStep.accept(pageCount);
+        }
+      };
+    }
+
+    private long countPages() {
+      return sources.stream()
+          .mapToLong(
+              source ->
+                  source.fullScanner.getTotalPageCount() + source.blockScanner.getTotalPageCount())
+          .sum();
+    }
+  }
+
+  /**
+   * Another broker's table. Its two scans are independent, so an Open never waits for a Prepare.
+   */
+  private final class Source {
+    private final String address;
+    private final RemoteScanner fullScanner;
+    private final RemoteScanner blockScanner;
+    private @Nullable Long copyNanos;
+    private boolean refusalLogged;
+
+    Source(String address) {
+      this.address = address;
+      this.fullScanner = new RemoteScanner(context.loop(), this::requestPage, writer, null);
+      this.blockScanner = new RemoteScanner(context.loop(), this::requestPage, writer, fullScanner);
+    }
+
+    void onCopied() {
+      copyNanos = context.loop().getMonotonicNanos();
+    }
+
+    boolean hasRecentCopy() {
+      return copyNanos != null
+          && context.loop().getMonotonicNanos() - copyNanos < MAX_COPY_AGE_NANOS;
+    }
+
+    private void requestPage(FetchProducerState scan, Consumer<TransferResponse> callback) {
       if (!budget.canImportProducers()) {
         // The interval stays closed here, which is safer than exhausting the heap.
         if (!refusalLogged) {
@@ -217,32 +268,12 @@ public final class CoverageFetcher {
               topicId,
               address);
         }
+        context.loop().execute(() -> callback.accept(TransferResponse.getDefaultInstance()));
         return;
       }
-      pulling = true;
-      pullStartNanos = context.loop().getMonotonicNanos();
       TransferRequest.Builder request = TransferRequest.newBuilder();
-      request.setFetchProducerState(cursor.createRequest().toBuilder().setTopicId(topicId));
-      transferClient.send(address, request, this::onResponse);
-    }
-
-    private void onResponse(TransferResponse response) {
-      pulling = false;
-      if (!response.hasPage()) {
-        return;
-      }
-      ProducerStatePage page = cursor.advance(response.getPage());
-      state.importPage(page);
-      if (page.getIsLast()) {
-        copyCount++;
-      } else {
-        partialPageCount++;
-      }
-      if (!page.getIsLast()) {
-        requestPage();
-      } else if (pullAgain) {
-        pull();
-      }
+      request.setFetchProducerState(scan.toBuilder().setTopicId(topicId));
+      transferClient.send(address, request, callback);
     }
   }
 }

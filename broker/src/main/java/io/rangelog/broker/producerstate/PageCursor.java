@@ -12,9 +12,28 @@ final class PageCursor {
   private final FetchProducerState.Builder request = FetchProducerState.newBuilder();
   private ProducerStatePage.ScanStart scanStart = ProducerStatePage.ScanStart.getDefaultInstance();
 
-  /** Starts after {@code afterVersion} of the table {@code tableId}, or at any other's start. */
-  PageCursor(long tableId, long afterVersion) {
-    request.setSupportsScans(true).setTableId(tableId).setAfterVersion(afterVersion);
+  /**
+   * Starts after {@code afterVersion} of the table {@code tableId}, or at any other's start.
+   *
+   * @param blocksOnly whether to skip the rows that only imports have changed
+   */
+  PageCursor(long tableId, long afterVersion, boolean blocksOnly) {
+    request.setTableId(tableId).setAfterVersion(afterVersion).setBlocksOnly(blocksOnly);
+  }
+
+  boolean isScanInProgress() {
+    return request.getNextRow() != 0;
+  }
+
+  /** Makes the next scan skip what the finished scans of {@code other} have read. */
+  void skipScannedVersions(PageCursor other) {
+    if (request.getTableId() != other.request.getTableId()
+        || request.getAfterVersion() < other.request.getAfterVersion()) {
+      request
+          .setTableId(other.request.getTableId())
+          .setAfterVersion(other.request.getAfterVersion())
+          .setNextRow(0);
+    }
   }
 
   FetchProducerState createRequest() {
@@ -25,11 +44,6 @@ final class PageCursor {
   ProducerStatePage advance(ProducerStatePage page) {
     if (page.getTableId() != request.getTableId()) {
       request.setTableId(page.getTableId()).setAfterVersion(0).setNextRow(0);
-    }
-    // A page that neither starts nor continues a scan is from a broker that predates scans.
-    if (!page.hasScanStart() && request.getNextRow() == 0) {
-      request.setAfterVersion(page.getThroughVersion());
-      return page;
     }
     if (page.hasScanStart()) {
       scanStart = page.getScanStart();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * each new row adds one bucket and splits one, so no insertion rehashes the table.
  */
 final class ProducerRows {
-  /** Row 0 holds no producer. It ends hash chains, and is the sentinel of the change list. */
+  /** Row 0 holds no producer. It ends hash chains. */
   static final int NO_ROW = 0;
 
   enum LongColumn {
@@ -25,12 +25,10 @@ final class ProducerRows {
     LAST_ACTIVE_NANOS
   }
 
-  enum LinkColumn {
+  private enum LinkColumn {
     /** The first row of the bucket with this row's index. It is unrelated to the row's producer. */
     BUCKET_HEAD,
-    NEXT_IN_BUCKET,
-    PREVIOUS_CHANGED,
-    NEXT_CHANGED
+    NEXT_IN_BUCKET
   }
 
   private static final int CHUNK_ROW_COUNT = 256;
@@ -39,6 +37,8 @@ final class ProducerRows {
 
   private static final class Chunk {
     final long[] longs = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+    // A separate array, because a scan that a seal waits for reads this value of every row.
+    final long[] blockVersions = new long[CHUNK_ROW_COUNT];
     final int[] links = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
     final @Nullable SparseSequences[] sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
   }
@@ -60,11 +60,6 @@ final class ProducerRows {
     return producerCount;
   }
 
-  /** Returns one more than the highest row. A producer keeps its row until it is removed. */
-  int getRowLimit() {
-    return bucketCount;
-  }
-
   /** Returns the producer's row, or {@link #NO_ROW}. */
   int findRow(ProducerId id) {
     int row = getLink(computeBucket(id.high(), id.low()), LinkColumn.BUCKET_HEAD);
@@ -76,7 +71,7 @@ final class ProducerRows {
     return row;
   }
 
-  /** Adds a row for an absent producer. The caller initializes all but the ID and bucket links. */
+  /** Adds a row, which the producer keeps until it is removed. The caller sets all but its ID. */
   int addRow(ProducerId id) {
     int row = firstFreeRow;
     if (row == NO_ROW) {
@@ -91,6 +86,7 @@ final class ProducerRows {
     return row;
   }
 
+  /** Frees a row. A free row has both versions 0. */
   void removeRow(int row) {
     int previousRow = computeBucket(row);
     LinkColumn column = LinkColumn.BUCKET_HEAD;
@@ -100,6 +96,8 @@ final class ProducerRows {
     }
     setLink(previousRow, column, getLink(row, LinkColumn.NEXT_IN_BUCKET));
     setLink(row, LinkColumn.NEXT_IN_BUCKET, firstFreeRow);
+    setLong(row, LongColumn.VERSION, 0);
+    setBlockVersion(row, 0);
     firstFreeRow = row;
     producerCount--;
   }
@@ -112,11 +110,36 @@ final class ProducerRows {
     getChunk(row).longs[computeIndex(row, LONG_COLUMN_COUNT, column)] = value;
   }
 
-  int getLink(int row, LinkColumn column) {
+  void setBlockVersion(int row, long version) {
+    getChunk(row).blockVersions[row % CHUNK_ROW_COUNT] = version;
+  }
+
+  /**
+   * Returns the first row from {@code firstRow} on whose version, or with {@code blocksOnly} whose
+   * block version, exceeds {@code afterVersion}; or {@link #NO_ROW}.
+   */
+  int findChangedRow(int firstRow, long afterVersion, boolean blocksOnly) {
+    int row = firstRow;
+    while (row < bucketCount) {
+      Chunk chunk = getChunk(row);
+      for (int index = row % CHUNK_ROW_COUNT; index < CHUNK_ROW_COUNT; index++, row++) {
+        long version =
+            blocksOnly
+                ? chunk.blockVersions[index]
+                : chunk.longs[computeIndex(index, LONG_COLUMN_COUNT, LongColumn.VERSION)];
+        if (version > afterVersion) {
+          return row;
+        }
+      }
+    }
+    return NO_ROW;
+  }
+
+  private int getLink(int row, LinkColumn column) {
     return getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)];
   }
 
-  void setLink(int row, LinkColumn column, int linkedRow) {
+  private void setLink(int row, LinkColumn column, int linkedRow) {
     getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)] = linkedRow;
   }
 

@@ -12,17 +12,25 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One topic's producer table with its coverage, and their exchange as pages. */
 public final class ProducerState {
   private static final int FORMAT_VERSION = 1;
   private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
 
+  /**
+   * A page that a seal waits for is this many times larger, to save round trips and loop passes.
+   */
+  private static final int SEAL_PAGE_SIZE_FACTOR = 8;
+
   private final EventLoop loop;
   private final int pageBytes;
   private final long tableId;
   private final ProducerTable table;
   private final Coverage coverage = new Coverage();
+  // The part of the coverage that the rows with a block version stand for, without any import.
+  private final Coverage blockCoverage = new Coverage();
   private final Runnable onCoverageAdded;
   private long retentionMillis;
 
@@ -51,9 +59,12 @@ public final class ProducerState {
     }
   }
 
-  /** Declares that all blocks with records of the interval in these positions were added. */
+  /** Declares that all blocks with records of the interval in these positions were added here. */
   public void addCoverage(HashInterval interval, long afterPosition, long throughPosition) {
     coverage.add(interval, afterPosition, throughPosition);
+    blockCoverage.add(interval, afterPosition, throughPosition);
+    // It has a gap for each time that the interval was elsewhere, so it would grow without bound.
+    blockCoverage.retainLastSpans(interval);
     onCoverageAdded.run();
   }
 
@@ -67,48 +78,60 @@ public final class ProducerState {
     retentionMillis = Math.max(retentionMillis, topicRetentionMillis);
   }
 
-  /** Returns the page that a {@link PageCursor} asks for. */
+  /** Returns the page that a peer's {@link PageCursor} asks for. */
   public ProducerStatePage exportPage(FetchProducerState request) {
-    FetchProducerState position =
-        request.getTableId() == tableId ? request : FetchProducerState.getDefaultInstance();
-    WireWriter entries = new WireWriter();
-    long afterVersion = position.getAfterVersion();
-    long nowNanos = loop.getMonotonicNanos();
-    ProducerStatePage.Builder page =
-        ProducerStatePage.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setTableId(tableId)
-            .setRetentionMillis(retentionMillis);
-    if (request.getSupportsScans()) {
-      int nextRow =
-          table.writeEntries(afterVersion, position.getNextRow(), entries, pageBytes, nowNanos);
-      page.setNextRow(nextRow).setIsLast(nextRow == 0);
-      if (position.getNextRow() == 0) {
-        page.getScanStartBuilder()
-            .setVersion(table.getVersion())
-            .addAllCoverage(coverage.toProto());
-      }
-    } else {
-      // A broker that predates scans asks during a rolling upgrade.
-      page.setThroughVersion(
-          table.writeEntriesInChangeOrder(afterVersion, entries, pageBytes, nowNanos));
-      if (page.getThroughVersion() == table.getVersion()) {
-        page.setIsLast(true).addAllCoverage(coverage.toProto());
-      }
-    }
-    return page.setEntries(
-            UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()))
-        .build();
+    boolean blocksOnly = request.getBlocksOnly();
+    return exportPage(request, blocksOnly ? blockCoverage : coverage, blocksOnly);
   }
 
-  /** Forms the union with a page. All earlier pages of its table must have been imported. */
-  void importPage(ProducerStatePage page) {
+  /**
+   * Returns a page for the state log. It claims the whole coverage even in a scan of block rows, so
+   * the log must already hold every imported change.
+   */
+  ProducerStatePage exportLogPage(FetchProducerState request, boolean sealWaiting) {
+    return exportPage(request, coverage, sealWaiting);
+  }
+
+  /** Returns a page without coverage. */
+  ProducerStatePage.Builder createPage(WireWriter entries) {
+    return ProducerStatePage.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setTableId(tableId)
+        .setRetentionMillis(retentionMillis)
+        .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
+  }
+
+  private ProducerStatePage exportPage(
+      FetchProducerState request, Coverage claimedCoverage, boolean sealWaiting) {
+    FetchProducerState scan =
+        request.getTableId() == tableId
+            ? request
+            : request.toBuilder().clearAfterVersion().clearNextRow().build();
+    WireWriter entries = new WireWriter();
+    int maxBytes = sealWaiting ? SEAL_PAGE_SIZE_FACTOR * pageBytes : pageBytes;
+    int nextRow = table.writeEntries(scan, entries, maxBytes, loop.getMonotonicNanos());
+    ProducerStatePage.Builder page =
+        createPage(entries).setNextRow(nextRow).setIsLast(nextRow == 0);
+    if (scan.getNextRow() == 0) {
+      page.getScanStartBuilder()
+          .setVersion(table.getVersion())
+          .addAllCoverage(claimedCoverage.toProto());
+    }
+    return page.build();
+  }
+
+  /**
+   * Forms the union with a page, and writes the rows that this changes to {@code changedEntries}.
+   * All earlier pages of its table must have been imported.
+   */
+  void importPage(ProducerStatePage page, @Nullable WireWriter changedEntries) {
     if (page.getFormatVersion() != FORMAT_VERSION) {
       throw new MalformedDataException(
           "unsupported producer state version " + page.getFormatVersion());
     }
     extendRetention(page.getRetentionMillis());
-    table.readEntries(new WireReader(page.getEntries().toByteArray()), loop.getMonotonicNanos());
+    table.readEntries(
+        new WireReader(page.getEntries().toByteArray()), changedEntries, loop.getMonotonicNanos());
     coverage.addAll(page.getCoverageList());
     onCoverageAdded.run();
   }

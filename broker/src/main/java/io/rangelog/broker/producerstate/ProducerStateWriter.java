@@ -2,6 +2,7 @@ package io.rangelog.broker.producerstate;
 
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a topic's producer state in a state log, as the same pages that peers receive. It encodes
  * one page per loop pass, so a large table never stalls the data loop.
+ *
+ * <p>Imported changes are appended at once, and a checkpoint appends the rows that blocks touched.
+ * A seal therefore waits for a bounded number of rows, however much was imported before it.
  */
 final class ProducerStateWriter {
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
@@ -49,12 +53,28 @@ final class ProducerStateWriter {
     this.log = log;
     this.loop = loop;
     for (byte[] entry : log.takeRecoveredEntries()) {
-      state.importPage(Messages.parse(ProducerStatePage.parser(), entry));
+      state.importPage(Messages.parse(ProducerStatePage.parser(), entry), null);
     }
     appendedVersion = state.getTable().getVersion();
-    appendCursor = new PageCursor(state.getTableId(), appendedVersion);
+    appendCursor = new PageCursor(state.getTableId(), appendedVersion, /* blocksOnly= */ true);
     appendedChangeCount = state.getChangeCount();
     durableChangeCount = appendedChangeCount;
+  }
+
+  /** Imports a peer's page. Its coverage is stored by the next checkpoint. */
+  void importPage(ProducerStatePage page) {
+    if (deleted) {
+      return;
+    }
+    WireWriter changedEntries = new WireWriter();
+    try {
+      state.importPage(page, changedEntries);
+    } finally {
+      // A malformed page may be half imported, and no checkpoint would append those rows.
+      if (changedEntries.getSize() > 0) {
+        appendToLog(state.createPage(changedEntries).build(), () -> {});
+      }
+    }
   }
 
   /** Runs {@code onDurable}, never inline, once the state as of this call is durable. */
@@ -112,13 +132,9 @@ final class ProducerStateWriter {
     if (deleted) {
       return;
     }
-    ProducerStatePage page = readPage(appendCursor);
-    byte[] entry = page.toByteArray();
-    if (compactionPages != null) {
-      compactionPages.add(entry);
-    }
+    ProducerStatePage page = readPage(appendCursor, sealWaiting);
     if (!page.getIsLast()) {
-      log.append(entry, () -> {});
+      appendToLog(page, () -> {});
       loop.schedule(
           sealWaiting ? PAGE_DELAY_NANOS : BACKGROUND_PAGE_DELAY_NANOS,
           () -> appendPage(onScanDurable));
@@ -129,7 +145,15 @@ final class ProducerStateWriter {
     if (appending) {
       loop.execute(this::startAppend);
     }
-    log.append(entry, onScanDurable);
+    appendToLog(page, onScanDurable);
+  }
+
+  private void appendToLog(ProducerStatePage page, Runnable onDurable) {
+    byte[] entry = page.toByteArray();
+    if (compactionPages != null) {
+      compactionPages.add(entry);
+    }
+    log.append(entry, onDurable);
   }
 
   private void compactIfLarge() {
@@ -137,7 +161,7 @@ final class ProducerStateWriter {
     if (!compacting && !deleted && log.getSizeBytes() > limitBytes) {
       compacting = true;
       compactionPages = new ArrayList<>();
-      collectPage(compactionPages, new PageCursor(state.getTableId(), 0));
+      collectPage(compactionPages, new PageCursor(state.getTableId(), 0, /* blocksOnly= */ false));
     }
   }
 
@@ -145,7 +169,7 @@ final class ProducerStateWriter {
     if (deleted) {
       return;
     }
-    ProducerStatePage page = readPage(cursor);
+    ProducerStatePage page = readPage(cursor, /* isSealWaiting= */ false);
     pages.add(page.toByteArray());
     if (page.getIsLast()) {
       compactionPages = null;
@@ -156,7 +180,7 @@ final class ProducerStateWriter {
     }
   }
 
-  private ProducerStatePage readPage(PageCursor cursor) {
-    return cursor.advance(state.exportPage(cursor.createRequest()));
+  private ProducerStatePage readPage(PageCursor cursor, boolean isSealWaiting) {
+    return cursor.advance(state.exportLogPage(cursor.createRequest(), isSealWaiting));
   }
 }

@@ -1,7 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import static io.rangelog.broker.producerstate.ProducerRows.LinkColumn.NEXT_CHANGED;
-import static io.rangelog.broker.producerstate.ProducerRows.LinkColumn.PREVIOUS_CHANGED;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.FIRST_SEQUENCE;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
@@ -12,21 +10,25 @@ import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The exact set of stored sequences of each producer of one topic. Each change takes the next
- * version, so a reader can skip the rows that it has. Rows are linked in version order, the idle
- * ones first. A set of one span is held in its row, any other in a {@link SparseSequences}.
+ * The exact set of stored sequences of each producer of one topic. A set of one span is held in its
+ * row, any other in a {@link SparseSequences}.
+ *
+ * <p>A row has the version of its last change, and the block version of the last block summary that
+ * named its producer. A reader uses either to skip the rows that it has.
  */
 public final class ProducerTable {
   /** Bounds the duration of one call of {@link #removeIdleProducers}. */
-  private static final int MAX_REMOVAL_COUNT = 4096;
+  private static final int MAX_SWEPT_ROW_COUNT = 4096;
 
   /** What the table knows about one sequence of one producer. */
   public enum SequenceStatus {
@@ -39,13 +41,16 @@ public final class ProducerTable {
 
   private final ProducerBudget budget;
   private final Hasher64 idHasher;
-  // The change list is circular: the row after NO_ROW is the one that changed longest ago.
   private final ProducerRows rows;
   // Holds the span of a row during one operation. Its floor is always 0.
   private SparseSequences scratchSequences = new SparseSequences();
   private long sparseProducerCount;
   private long sparseSpanCount;
   private long version;
+  // Where the sweep for idle producers continues, or NO_ROW between sweeps.
+  private int sweepRow = NO_ROW;
+  // Between sweeps, no producer was last active before this time.
+  private long oldestActiveNanos;
 
   ProducerTable(ProducerBudget budget, long topicId, long hashSeed) {
     this.idHasher = Hashing.komihash5_0(topicId);
@@ -80,46 +85,25 @@ public final class ProducerTable {
 
   /** Adds a summary from a committed or sealed block. */
   void addSummary(ProducerSummary summary, long nowNanos) {
-    mergeSequences(
-        summary.producerId(), summary.sequences(), 0, summary.lowestUnresolvedSequence(), nowNanos);
+    int row = findOrAddRow(summary.producerId(), nowNanos);
+    mergeSequences(row, summary.sequences(), 0, summary.lowestUnresolvedSequence(), nowNanos);
+    // Also if the set is unchanged: an import may have supplied the block's sequences earlier.
+    rows.setBlockVersion(row, ++version);
   }
 
   /**
-   * Writes the rows from {@code firstRow} on that changed after {@code afterVersion}, until {@code
-   * writer} has {@code maxBytes}. Returns the row at which to continue, or 0 if none is left.
+   * Writes the rows that {@code scan} selects, until {@code writer} has {@code maxBytes}. Returns
+   * the row at which to continue, or 0 if none is left.
    */
-  int writeEntries(
-      long afterVersion, int firstRow, WireWriter writer, int maxBytes, long nowNanos) {
-    for (int row = Math.max(1, firstRow); row < rows.getRowLimit(); row++) {
-      // A removed row has version 0.
-      if (rows.getLong(row, VERSION) <= Math.max(0, afterVersion)) {
-        continue;
-      }
-      if (writer.getSize() >= maxBytes) {
-        return row;
-      }
+  int writeEntries(FetchProducerState scan, WireWriter writer, int maxBytes, long nowNanos) {
+    long afterVersion = Math.max(0, scan.getAfterVersion());
+    int row =
+        rows.findChangedRow(Math.max(1, scan.getNextRow()), afterVersion, scan.getBlocksOnly());
+    while (row != NO_ROW && writer.getSize() < maxBytes) {
       writeEntry(row, writer, nowNanos);
+      row = rows.findChangedRow(row + 1, afterVersion, scan.getBlocksOnly());
     }
-    return 0;
-  }
-
-  /**
-   * Writes the rows that changed after {@code afterVersion} in version order, until {@code writer}
-   * has {@code maxBytes}. Returns the version through which all changes were written.
-   */
-  long writeEntriesInChangeOrder(
-      long afterVersion, WireWriter writer, int maxBytes, long nowNanos) {
-    int row = rows.getLink(NO_ROW, PREVIOUS_CHANGED);
-    while (row != NO_ROW && rows.getLong(row, VERSION) > afterVersion) {
-      row = rows.getLink(row, PREVIOUS_CHANGED);
-    }
-    while ((row = rows.getLink(row, NEXT_CHANGED)) != NO_ROW) {
-      writeEntry(row, writer, nowNanos);
-      if (writer.getSize() >= maxBytes) {
-        return rows.getLong(row, VERSION);
-      }
-    }
-    return version;
+    return row;
   }
 
   private void writeEntry(int row, WireWriter writer, long nowNanos) {
@@ -131,71 +115,94 @@ public final class ProducerTable {
     sequences.spans.write(writer);
   }
 
-  /** Forms the union with entries that {@link #writeEntries} wrote. */
-  void readEntries(WireReader reader, long nowNanos) {
+  /**
+   * Forms the union with entries that {@link #writeEntries} wrote, and writes the rows that this
+   * changes to {@code changedEntries}.
+   */
+  void readEntries(WireReader reader, @Nullable WireWriter changedEntries, long nowNanos) {
     while (reader.hasRemaining()) {
       ProducerId producerId = ProducerId.read(reader);
       long staleFloor = reader.readVarint();
       long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(reader.readVarint());
-      mergeSequences(producerId, SpanSet.read(reader), staleFloor, 0, lastActiveNanos);
+      SpanSet spans = SpanSet.read(reader);
+      int row = findOrAddRow(producerId, lastActiveNanos);
+      if (mergeSequences(row, spans, staleFloor, 0, lastActiveNanos) && changedEntries != null) {
+        writeEntry(row, changedEntries, nowNanos);
+      }
     }
   }
 
-  /** Removes a bounded number of the producers idle for longer than {@code idleTimeoutNanos}. */
+  /** Removes the producers idle for longer than {@code idleTimeoutNanos} from the next rows. */
   void removeIdleProducers(long idleTimeoutNanos, long nowNanos) {
-    for (int count = 0; count < MAX_REMOVAL_COUNT; count++) {
-      int row = rows.getLink(NO_ROW, NEXT_CHANGED);
-      if (row == NO_ROW || nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS) <= idleTimeoutNanos) {
+    if (sweepRow == NO_ROW) {
+      if (nowNanos - oldestActiveNanos <= idleTimeoutNanos) {
         return;
       }
-      detachSparseSequences(row);
-      unlinkRow(row);
-      rows.setLong(row, VERSION, 0);
-      countProducer(row, -1);
-      rows.removeRow(row);
+      oldestActiveNanos = nowNanos;
+      sweepRow = findNextRow(NO_ROW);
+    }
+    for (int count = 0; count < MAX_SWEPT_ROW_COUNT && sweepRow != NO_ROW; count++) {
+      long activeNanos = rows.getLong(sweepRow, LAST_ACTIVE_NANOS);
+      if (nowNanos - activeNanos > idleTimeoutNanos) {
+        detachSparseSequences(sweepRow);
+        countProducer(sweepRow, -1);
+        rows.removeRow(sweepRow);
+      } else {
+        lowerOldestActiveTime(activeNanos);
+      }
+      sweepRow = findNextRow(sweepRow);
     }
   }
 
   /** Returns the table's memory to the budget. The table must not be used afterwards. */
   void releaseBudget() {
-    for (int row = rows.getLink(NO_ROW, NEXT_CHANGED);
-        row != NO_ROW;
-        row = rows.getLink(row, NEXT_CHANGED)) {
+    for (int row = findNextRow(NO_ROW); row != NO_ROW; row = findNextRow(row)) {
       countProducer(row, -1);
     }
     countSparseProducers(-sparseProducerCount, -sparseSpanCount);
   }
 
-  private void mergeSequences(
-      ProducerId producerId,
-      SpanSet spans,
-      long staleFloor,
-      long lowestUnresolvedSequence,
-      long activeNanos) {
-    int row = rows.findRow(producerId);
-    boolean isNewProducer = row == NO_ROW;
-    if (isNewProducer) {
-      row = addEmptyRow(producerId, activeNanos);
-    }
+  private int findNextRow(int afterRow) {
+    return rows.findChangedRow(afterRow + 1, 0, /* blocksOnly= */ false);
+  }
+
+  /** Returns whether the row changed. */
+  private boolean mergeSequences(
+      int row, SpanSet spans, long staleFloor, long lowestUnresolvedSequence, long activeNanos) {
     SparseSequences sequences = loadSequences(row);
     int maxResolvedSpanCount = budget.getMaxResolvedSpanCount();
     detachSparseSequences(row);
-    if (sequences.merge(spans, staleFloor) || isNewProducer) {
+    boolean changed = sequences.merge(spans, staleFloor) || rows.getLong(row, VERSION) == 0;
+    if (changed) {
       // The floor stays at or below the lowest unresolved sequence, which may still be retried.
       sequences.dropOldestSpans(lowestUnresolvedSequence, maxResolvedSpanCount);
       markChanged(row, activeNanos);
     }
     storeSequences(row, sequences);
+    return changed;
   }
 
-  private int addEmptyRow(ProducerId producerId, long activeNanos) {
-    int row = rows.addRow(producerId);
+  private int findOrAddRow(ProducerId producerId, long activeNanos) {
+    int row = rows.findRow(producerId);
+    if (row != NO_ROW) {
+      return row;
+    }
+    if (rows.getProducerCount() == 0) {
+      oldestActiveNanos = activeNanos;
+    }
+    lowerOldestActiveTime(activeNanos);
+    row = rows.addRow(producerId);
     rows.setLong(row, FIRST_SEQUENCE, 0);
     rows.setLong(row, LAST_SEQUENCE, -1);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
-    linkRows(row, row);
     countProducer(row, 1);
     return row;
+  }
+
+  private void lowerOldestActiveTime(long activeNanos) {
+    if (activeNanos - oldestActiveNanos < 0) {
+      oldestActiveNanos = activeNanos;
+    }
   }
 
   /** The result is valid until the next call. */
@@ -252,17 +259,5 @@ public final class ProducerTable {
       rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     }
     rows.setLong(row, VERSION, ++version);
-    unlinkRow(row);
-    linkRows(rows.getLink(NO_ROW, PREVIOUS_CHANGED), row);
-    linkRows(row, NO_ROW);
-  }
-
-  private void unlinkRow(int row) {
-    linkRows(rows.getLink(row, PREVIOUS_CHANGED), rows.getLink(row, NEXT_CHANGED));
-  }
-
-  private void linkRows(int previousRow, int nextRow) {
-    rows.setLink(previousRow, NEXT_CHANGED, nextRow);
-    rows.setLink(nextRow, PREVIOUS_CHANGED, previousRow);
   }
 }

@@ -18,6 +18,7 @@ final class ClosedStreamReplay {
   private final StreamClosure closure;
   private final DataContext context;
   private final ProducerState producerState;
+  private long startPosition = Long.MAX_VALUE;
 
   ClosedStreamReplay(StreamReplica replica, StreamClosure closure, DataContext context) {
     this.replica = replica;
@@ -28,26 +29,26 @@ final class ClosedStreamReplay {
 
   /** The replica must hold all blocks through the closed end. */
   void start() {
-    long afterPosition = Long.MAX_VALUE;
     for (SealedRun run : closure.getRunsList()) {
       long coveredPosition =
           producerState.getCoveredThrough(
               HashInterval.fromProto(run.getInterval()), run.getStartPosition());
       if (coveredPosition < run.getEndPosition()) {
-        afterPosition = Math.min(afterPosition, coveredPosition);
+        startPosition = Math.min(startPosition, coveredPosition);
       }
     }
-    if (afterPosition != Long.MAX_VALUE) {
-      replayAfter(afterPosition);
+    if (startPosition != Long.MAX_VALUE) {
+      replayAfter(startPosition);
     }
   }
 
   private void replayAfter(long position) {
     if (position >= closure.getEndPosition()) {
       for (SealedRun run : closure.getRunsList()) {
+        // Earlier positions are covered too, but perhaps by an import.
         producerState.addCoverage(
             HashInterval.fromProto(run.getInterval()),
-            run.getStartPosition(),
+            Math.max(run.getStartPosition(), startPosition),
             run.getEndPosition());
       }
       return;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerStatePage;
-import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -28,7 +27,7 @@ class ProducerStateTest {
   private final EventLoop loop = scheduler.createProcess("broker").createLoop("data");
   private final ProducerState source = createState();
   private final ProducerState target = createState();
-  private final PageCursor cursor = new PageCursor(0, 0);
+  private final PageCursor cursor = new PageCursor(0, 0, /* blocksOnly= */ false);
 
   @Test
   void coverageNeverTravelsAheadOfItsEntries() {
@@ -43,14 +42,14 @@ class ProducerStateTest {
     while (!page.getIsLast()) {
       assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
       page = readPage();
-      target.importPage(page);
+      target.importPage(page, null);
       addSequence(source, pageCount++, 2);
     }
 
     assertThat(pageCount).isGreaterThan(2);
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isEqualTo(100);
     assertThat(target.getTable().getProducerCount()).isEqualTo(PRODUCER_COUNT);
-    target.importPage(readPage());
+    target.importPage(readPage(), null);
     assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
         .isEqualTo(ProducerTable.SequenceStatus.STORED);
   }
@@ -65,7 +64,7 @@ class ProducerStateTest {
       }
       source.addCoverage(HashInterval.ALL, pageCount, pageCount + 1);
       page = readPage();
-      target.importPage(page);
+      target.importPage(page, null);
     } while (++pageCount < 100 && !page.getIsLast());
 
     assertThat(pageCount).isBetween(2, 99);
@@ -74,51 +73,66 @@ class ProducerStateTest {
   }
 
   @Test
-  void readerThatPredatesScansReceivesAllEntriesAndTheCoverage() {
+  void blockScanOmitsImportedRowsAndTheirCoverage() {
     addToAllProducers(PRODUCER_COUNT, 1);
+    copyRows(source, target, cursor);
+    addSequence(target, 0, 2);
+    target.addCoverage(HashInterval.ALL, 1, 2);
+    ProducerState reader = createState();
 
-    ProducerStatePage page = ProducerStatePage.getDefaultInstance();
-    for (int pageCount = 0; pageCount < 100 && !page.getIsLast(); pageCount++) {
-      assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
-      page =
-          source.exportPage(
-              FetchProducerState.newBuilder()
-                  .setTableId(page.getTableId())
-                  .setAfterVersion(page.getThroughVersion())
-                  .build());
-      target.importPage(page);
-    }
+    copyRows(target, reader, new PageCursor(0, 0, /* blocksOnly= */ true));
 
-    assertCovers(target, PRODUCER_COUNT, 1);
+    assertThat(reader.getTable().getProducerCount()).isEqualTo(1);
+    assertThat(reader.getCoveredThrough(HashInterval.ALL, 0)).isZero();
+    assertThat(reader.getCoveredThrough(HashInterval.ALL, 1)).isEqualTo(2);
   }
 
   @Test
-  void cursorFollowsASourceThatPredatesScans() {
-    for (int sequence = 1; sequence <= 2; sequence++) {
-      addToAllProducers(PRODUCER_COUNT, sequence);
+  void blockScanIncludesARowThatAnImportChangedBeforeItsBlock() {
+    addToAllProducers(1, 1);
+    copyRows(source, target, cursor);
+    addSequence(target, 0, 1);
+    target.addCoverage(HashInterval.ALL, 0, 1);
+    ProducerState reader = createState();
 
-      ProducerStatePage page = ProducerStatePage.getDefaultInstance();
-      for (int pageCount = 0; pageCount < 100 && !page.getIsLast(); pageCount++) {
-        FetchProducerState.Builder request = cursor.createRequest().toBuilder();
-        page = cursor.advance(source.exportPage(request.clearSupportsScans().build()));
-        target.importPage(page);
-      }
+    copyRows(target, reader, new PageCursor(0, 0, /* blocksOnly= */ true));
 
-      assertCovers(target, PRODUCER_COUNT, sequence);
-    }
+    assertCovers(reader, 1, 1);
+  }
+
+  @Test
+  void importsAreStoredBeforeASealAsksForThem() {
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(target, log, loop);
+    addToAllProducers(PRODUCER_COUNT, 1);
+    ProducerStatePage page;
+    do {
+      page = readPage();
+      writer.importPage(page);
+    } while (!page.getIsLast());
+    long importedBytes = log.getSizeBytes();
+
+    writer.persist(() -> {});
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(log.getSizeBytes() - importedBytes).isBetween(1L, 100L);
+    ProducerState restarted = createState();
+    var _ = new ProducerStateWriter(restarted, log, loop);
+    assertCovers(restarted, PRODUCER_COUNT, 1);
   }
 
   @Test
   void cursorStartsOverWhenItsSourceRestartsDuringAScan() {
     addToAllProducers(PRODUCER_COUNT, 1);
-    target.importPage(readPage());
+    target.importPage(readPage(), null);
     ProducerState restarted = createState();
     addSequence(restarted, 0, 1);
 
-    target.importPage(cursor.advance(restarted.exportPage(cursor.createRequest())));
+    target.importPage(cursor.advance(restarted.exportPage(cursor.createRequest())), null);
 
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
-    assertThat(cursor.createRequest().getAfterVersion()).isEqualTo(1);
+    assertThat(cursor.createRequest().getAfterVersion())
+        .isEqualTo(restarted.getTable().getVersion());
   }
 
   /** The offset selects the page of the compaction at which the appends start. */
@@ -158,7 +172,7 @@ class ProducerStateTest {
     readPage();
     addSequence(source, 0, 2);
 
-    target.importPage(readPage());
+    target.importPage(readPage(), null);
 
     assertThat(target.getTable().getStatus(new ProducerId(0, 0), 2))
         .isEqualTo(ProducerTable.SequenceStatus.STORED);
@@ -182,7 +196,7 @@ class ProducerStateTest {
     addSequence(source, 0, 1);
     target.extendRetention(TimeUnit.DAYS.toMillis(10));
     scheduler.runFor(TimeUnit.DAYS.toNanos(7));
-    target.importPage(readPage());
+    target.importPage(readPage(), null);
 
     assertProducerCounts(1, 1);
     scheduler.runFor(TimeUnit.DAYS.toNanos(3));
@@ -261,6 +275,12 @@ class ProducerStateTest {
                 .mapToObj(index -> state.getTable().getStatus(new ProducerId(0, index), sequence))
                 .distinct())
         .containsExactly(ProducerTable.SequenceStatus.STORED);
+  }
+
+  private static void copyRows(ProducerState from, ProducerState to, PageCursor scanCursor) {
+    do {
+      to.importPage(scanCursor.advance(from.exportPage(scanCursor.createRequest())), null);
+    } while (scanCursor.isScanInProgress());
   }
 
   private ProducerStatePage readPage() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
@@ -39,9 +40,9 @@ class ProducerTableTest {
       }
     }
     WireWriter entries = new WireWriter();
-    table.writeEntries(0, 0, entries, Integer.MAX_VALUE, 50_000);
+    table.writeEntries(FetchProducerState.getDefaultInstance(), entries, Integer.MAX_VALUE, 50_000);
     ProducerTable copy = new ProducerTable(budget, 1, 2);
-    copy.readEntries(new WireReader(entries.toByteArray()), 0);
+    copy.readEntries(new WireReader(entries.toByteArray()), null, 0);
 
     assertThat(table.getProducerCount()).isEqualTo(model.size());
     for (int index = 0; index < 3000; index++) {

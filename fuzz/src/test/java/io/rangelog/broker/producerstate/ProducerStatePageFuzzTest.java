@@ -12,6 +12,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ class ProducerStatePageFuzzTest {
           ProducerStatePage page = Messages.parse(ProducerStatePage.parser(), input);
           ProducerState state = createState();
           try {
-            state.importPage(page);
+            state.importPage(page, new WireWriter());
           } finally {
             // A rejected page may be half imported, and the state is still stored and sent.
             ParserCheck.checkAccepted(() -> checkExport(state, page));
@@ -44,13 +45,13 @@ class ProducerStatePageFuzzTest {
   private static void checkExport(ProducerState state, ProducerStatePage page) {
     state.exportPage(
         FetchProducerState.newBuilder()
-            .setSupportsScans(!page.getIsLast())
+            .setBlocksOnly(!page.getIsLast())
             .setTableId(state.getTableId())
             .setAfterVersion(page.getScanStart().getVersion())
             .setNextRow(page.getNextRow())
             .build());
     ProducerState copy = createState();
-    copy.importPage(readFirstPage(state));
+    copy.importPage(readFirstPage(state), null);
     assertThat(copy.getTable().getProducerCount()).isEqualTo(state.getTable().getProducerCount());
     assertThat(copy.getCoveredThrough(HashInterval.ALL, 0))
         .isEqualTo(state.getCoveredThrough(HashInterval.ALL, 0));
@@ -58,7 +59,7 @@ class ProducerStatePageFuzzTest {
   }
 
   private static ProducerStatePage readFirstPage(ProducerState state) {
-    PageCursor cursor = new PageCursor(0, 0);
+    PageCursor cursor = new PageCursor(0, 0, /* blocksOnly= */ false);
     return cursor.advance(state.exportPage(cursor.createRequest()));
   }
 
