@@ -77,7 +77,7 @@ public final class CoverageFetcher {
 
   /**
    * Runs {@code onDurable}, never inline, once this broker durably covers an Open's interval
-   * through its start position, or has copied one source's table for a Prepare. Tries for as long
+   * through its start position, or has the source stream's table for a Prepare. Tries for as long
    * as {@code isNeeded} holds.
    */
   public void fetchCoverage(Operation operation, BooleanSupplier isNeeded, Runnable onDurable) {
@@ -150,7 +150,18 @@ public final class CoverageFetcher {
         HashInterval interval = HashInterval.fromProto(operation.getInterval());
         return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition();
       }
-      return isLocalSource || sources.isEmpty() || (copied && budget.canAcceptHandoff());
+      return sources.isEmpty()
+          || (isSourceStartCovered() && (isLocalSource || (copied && budget.canAcceptHandoff())));
+    }
+
+    /**
+     * A listed replica of the source, local or remote, may not have the table yet. Without this
+     * check the Open would copy all of it while the interval's records wait.
+     */
+    private boolean isSourceStartCovered() {
+      // An empty table covers position 0, at which a topic's first segments start.
+      return state.getCoveredThrough(HashInterval.fromProto(operation.getInterval()), 0)
+          >= Math.max(1, operation.getPrepare().getStartPosition());
     }
 
     void pullFromNextSource() {
