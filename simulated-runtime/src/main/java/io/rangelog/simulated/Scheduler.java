@@ -15,7 +15,11 @@ public final class Scheduler {
   /** More events than this at one instant mean that some task requeues itself forever. */
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  /** Most events have a shorter delay. Their queue stays small without the pending timeouts. */
+  private static final long MAX_SHORT_DELAY_NANOS = 2_000_000;
+
+  private final PriorityQueue<Event> shortDelayEvents = new PriorityQueue<>();
+  private final PriorityQueue<Event> longDelayEvents = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos;
   private long nextSequence;
@@ -59,7 +63,7 @@ public final class Scheduler {
   public EventLoop.Timer schedule(long delayNanos, Runnable task) {
     long boundedDelayNanos = Math.min(Math.max(0, delayNanos), Long.MAX_VALUE - nowNanos);
     Event event = new Event(nowNanos + boundedDelayNanos, nextSequence++, task);
-    events.add(event);
+    (delayNanos <= MAX_SHORT_DELAY_NANOS ? shortDelayEvents : longDelayEvents).add(event);
     return event;
   }
 
@@ -77,6 +81,7 @@ public final class Scheduler {
     long deadlineNanos = nowNanos + Math.min(timeoutNanos, Long.MAX_VALUE - nowNanos);
     currentLoop = null;
     while (!condition.getAsBoolean()) {
+      PriorityQueue<Event> events = selectEarliestQueue();
       Event event = events.peek();
       if (event == null || event.timeNanos > deadlineNanos) {
         nowNanos = deadlineNanos;
@@ -86,6 +91,15 @@ public final class Scheduler {
       runEvent(event);
     }
     return true;
+  }
+
+  private PriorityQueue<Event> selectEarliestQueue() {
+    Event shortDelayEvent = shortDelayEvents.peek();
+    Event longDelayEvent = longDelayEvents.peek();
+    return shortDelayEvent == null
+            || (longDelayEvent != null && longDelayEvent.compareTo(shortDelayEvent) < 0)
+        ? longDelayEvents
+        : shortDelayEvents;
   }
 
   private void runEvent(Event event) {

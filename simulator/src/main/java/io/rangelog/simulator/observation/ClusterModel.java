@@ -13,6 +13,7 @@ import io.rangelog.simulator.history.Violation;
 import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ public final class ClusterModel {
   private final List<ClusterListener> listeners = new ArrayList<>();
   private final Map<Long, TopicView> topics = new LinkedHashMap<>();
   private final Map<Long, StreamModel> streams = new LinkedHashMap<>();
+  private final Map<Long, List<StreamModel>> streamsByTopicId = new HashMap<>();
   private final Map<SentRecord, List<Occurrence>> occurrences = new HashMap<>();
 
   private final Map<Long, TopicView> deletedTopics = new HashMap<>();
@@ -77,7 +79,7 @@ public final class ClusterModel {
   }
 
   public List<StreamModel> findStreams(long topicId) {
-    return streams.values().stream().filter(stream -> stream.getTopicId() == topicId).toList();
+    return Collections.unmodifiableList(streamsByTopicId.getOrDefault(topicId, List.of()));
   }
 
   public StreamModel getStream(long streamId) {
@@ -111,7 +113,7 @@ public final class ClusterModel {
     for (TopicView.Stream metadata : topic.streams()) {
       StreamModel stream =
           streams.computeIfAbsent(
-              metadata.streamId(), _ -> new StreamModel(topic.topicId(), metadata));
+              metadata.streamId(), _ -> createStream(topic.topicId(), metadata));
       TopicView.Stream previousMetadata = stream.getMetadata();
       if (!metadata.equals(previousMetadata)) {
         stream.setMetadata(metadata);
@@ -240,6 +242,12 @@ public final class ClusterModel {
     }
   }
 
+  private StreamModel createStream(long topicId, TopicView.Stream metadata) {
+    StreamModel stream = new StreamModel(topicId, metadata);
+    streamsByTopicId.computeIfAbsent(topicId, _ -> new ArrayList<>()).add(stream);
+    return stream;
+  }
+
   private BlockModel addBlock(StreamModel stream, Block encoded, long contentHash) {
     List<Occurrence> blockOccurrences = new ArrayList<>();
     RecordView view = new RecordView();
@@ -260,7 +268,7 @@ public final class ClusterModel {
             contentHash,
             blockOccurrences,
             encoded.readMarkers());
-    stream.getBlocksByLastPosition().put(block.lastPosition(), block);
+    stream.addBlock(block);
     return block;
   }
 

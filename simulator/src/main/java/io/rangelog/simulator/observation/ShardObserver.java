@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  */
 public final class ShardObserver {
   private final ClusterModel model;
+  private final TopicViews views = new TopicViews();
   private final Map<Integer, List<byte[]>> commandsByShard = new HashMap<>();
 
   public ShardObserver(ClusterModel model) {
@@ -28,8 +29,7 @@ public final class ShardObserver {
   }
 
   public ShardStateMachine<?> observeShard(int brokerId, int shard, TopicShard topicShard) {
-    return new ObservedShard<>(
-        brokerId, shard, topicShard, () -> TopicViews.copyTopics(topicShard));
+    return new ObservedShard<>(brokerId, shard, topicShard, () -> views.copyTopics(topicShard));
   }
 
   /** Forwards to one member's state machine. Its snapshots carry the count of applied commands. */

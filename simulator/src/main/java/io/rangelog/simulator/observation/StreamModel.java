@@ -39,6 +39,8 @@ public final class StreamModel {
   private final Set<Integer> unlistedBrokerIds = new HashSet<>();
   private TopicView.Stream metadata;
   private long firstFenceNanos = History.NEVER;
+  private long minRecordPosition = Long.MAX_VALUE;
+  private long maxRecordPosition = Long.MIN_VALUE;
   private boolean removed;
 
   StreamModel(long topicId, TopicView.Stream metadata) {
@@ -116,6 +118,14 @@ public final class StreamModel {
     return blocksByLastPosition;
   }
 
+  void addBlock(BlockModel block) {
+    blocksByLastPosition.put(block.lastPosition(), block);
+    for (Occurrence occurrence : block.occurrences()) {
+      minRecordPosition = Math.min(minRecordPosition, occurrence.position());
+      maxRecordPosition = Math.max(maxRecordPosition, occurrence.position());
+    }
+  }
+
   Copy getCopy(int brokerId) {
     return copies.computeIfAbsent(brokerId, _ -> new Copy());
   }
@@ -182,6 +192,10 @@ public final class StreamModel {
   /** Returns the occurrences in {@code interval} and (afterPosition, throughPosition], in order. */
   public List<Occurrence> findOccurrences(
       HashInterval interval, long afterPosition, long throughPosition) {
+    if (afterPosition >= Math.min(throughPosition, maxRecordPosition)
+        || throughPosition < minRecordPosition) {
+      return List.of();
+    }
     List<Occurrence> result = new ArrayList<>();
     for (BlockModel block : getBlocksAfter(afterPosition)) {
       if (block.previousPosition() >= throughPosition) {

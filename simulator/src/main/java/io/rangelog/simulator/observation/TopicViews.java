@@ -9,26 +9,23 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.IntervalMap;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** Copies a shard's mutable metadata into {@link TopicView}s. */
 final class TopicViews {
-  private TopicViews() {}
+  /** A closed stream is immutable. Reusing its view also makes the comparison of views cheap. */
+  private final IdentityHashMap<ClosedStream, TopicView.Stream> closedStreamViews =
+      new IdentityHashMap<>();
 
-  static List<TopicView> copyTopics(TopicShard shard) {
-    return shard.getMetadata().getTopics().stream().map(TopicViews::copyTopic).toList();
+  List<TopicView> copyTopics(TopicShard shard) {
+    return shard.getMetadata().getTopics().stream().map(this::copyTopic).toList();
   }
 
-  private static TopicView copyTopic(Topic topic) {
+  private TopicView copyTopic(Topic topic) {
     List<TopicView.Stream> streams = new ArrayList<>();
     for (ClosedStream stream : topic.getClosedStreams()) {
-      streams.add(
-          new TopicView.Stream(
-              stream.streamId(),
-              stream.replicas(),
-              ReplicaId.getBrokerIds(stream.completeReplicas()),
-              stream.endPosition(),
-              copyRuns(stream.runs())));
+      streams.add(closedStreamViews.computeIfAbsent(stream, TopicViews::copyClosedStream));
     }
     for (OpenStream stream : topic.getOpenStreams()) {
       List<Tile> tiles = copyRuns(stream.getSealedRuns());
@@ -46,6 +43,15 @@ final class TopicViews {
         topic.getRanges().stream().map(Range::interval).toList(),
         streams,
         topic.getPendingOperations().size());
+  }
+
+  private static TopicView.Stream copyClosedStream(ClosedStream stream) {
+    return new TopicView.Stream(
+        stream.streamId(),
+        stream.replicas(),
+        ReplicaId.getBrokerIds(stream.completeReplicas()),
+        stream.endPosition(),
+        copyRuns(stream.runs()));
   }
 
   private static List<Tile> copyRuns(List<Run> runs) {
