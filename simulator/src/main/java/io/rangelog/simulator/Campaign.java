@@ -1,15 +1,19 @@
 package io.rangelog.simulator;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.rangelog.simulator.scenario.Scenario;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -28,6 +32,9 @@ import picocli.CommandLine.Spec;
 public final class Campaign implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
 
+  /** A seed that never ends would otherwise look like a slow machine. */
+  private static final long SLOW_SEED_SECONDS = 60;
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -43,6 +50,12 @@ public final class Campaign implements Callable<Integer> {
 
   @Option(names = "--max-failures", description = "Stop after this many (default: 20).")
   private int maxFailureCount = 20;
+
+  @Option(
+      names = "--time-limit",
+      paramLabel = "SECONDS",
+      description = "Start no seed after this time, and report those that ran.")
+  private long timeLimitSeconds = Long.MAX_VALUE;
 
   @Option(names = "--trace", description = "Print frames and logs; implies one thread.")
   private boolean trace;
@@ -64,10 +77,17 @@ public final class Campaign implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--threads must be positive, but is " + threadCount);
     }
+    if (timeLimitSeconds < 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--time-limit must not be negative, but is " + timeLimitSeconds);
+    }
+    long startNanos = System.nanoTime();
     Iterator<Long> seeds =
         seedRanges.stream()
             .map(this::parseRange)
             .reduce(LongStream.empty(), LongStream::concat)
+            .takeWhile(
+                _ -> NANOSECONDS.toSeconds(System.nanoTime() - startNanos) < timeLimitSeconds)
             .iterator();
     PrintWriter output = spec.commandLine().getOut();
     CampaignReport report = new CampaignReport();
@@ -105,7 +125,12 @@ public final class Campaign implements Callable<Integer> {
         }
         seed = seeds.next();
       }
+      CompletableFuture<Void> slowSeedWarning =
+          CompletableFuture.runAsync(
+              () -> output.printf("seed %d has been running for %d s%n", seed, SLOW_SEED_SECONDS),
+              CompletableFuture.delayedExecutor(SLOW_SEED_SECONDS, TimeUnit.SECONDS));
       RunResult result = new Simulation(Scenario.draw(seed), trace ? output : null).run();
+      slowSeedWarning.cancel(false);
       report.addResult(result);
       printResult(result, output);
     }
