@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * constant time, so batches can offer a cursor after every record without computing any.
  */
 final class CursorHistory {
-  private static final int MAX_CHAIN_LENGTH = 256;
+  /**
+   * Between these bounds, the chain is as long as the base has steps, which amortizes copying the
+   * base. A longer chain costs each commit a cache miss per advance (journal/consumer-groups.md).
+   */
+  private static final int MIN_CHAIN_LIMIT = 8;
+
+  private static final int MAX_CHAIN_LIMIT = 256;
 
   private final TopicCursor base;
   private final @Nullable IntervalMap<Long> endLine;
@@ -53,8 +59,10 @@ final class CursorHistory {
   }
 
   CursorHistory advanceIntervals(IntervalSet advancedIntervals, long newPosition) {
+    int chainLimit =
+        Math.max(MIN_CHAIN_LIMIT, Math.min(MAX_CHAIN_LIMIT, base.positions().getStepCount()));
     CursorHistory start =
-        chainLength < MAX_CHAIN_LENGTH ? this : new CursorHistory(computeTopicCursor(), endLine);
+        chainLength < chainLimit ? this : new CursorHistory(computeTopicCursor(), endLine);
     return new CursorHistory(start, advancedIntervals, newPosition);
   }
 
