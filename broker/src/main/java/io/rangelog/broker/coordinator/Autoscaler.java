@@ -129,11 +129,10 @@ final class Autoscaler {
         return;
       }
       state.layoutNanos = services.getElapsedNanos();
-      state.slowStart =
-          new SlowStart(plan.moves(), ranges, placement, services.brokers().getView());
+      state.slowStart = new SlowStart(plan, ranges, placement, services.brokers().getView());
     }
     state.balanceNanos = services.getElapsedNanos();
-    planner.submitPlan(topic, state.slowStart.takeStep(ranges), 0);
+    planner.submitPlan(topic, state.slowStart.takeStep(ranges, planner.getFreeHandoffCount()), 0);
   }
 
   private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {

@@ -22,12 +22,29 @@ import java.util.Map;
 final class Planner {
   private final Services services;
   private final AssignmentDriver assignments;
+  private final HandoffWindow window;
   private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
   private final Map<Long, Integer> proposalCountsByTopicId = new HashMap<>();
 
   Planner(Services services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
+    this.window = new HandoffWindow(services);
+  }
+
+  void onInterval() {
+    window.onInterval();
+  }
+
+  void onTopicChanged(Topic topic) {
+    if (!hasUnappliedPlan(topic)) {
+      window.onTopicChanged(topic);
+    }
+  }
+
+  /** Returns how many targets a deferrable plan may have now. Moves to any others are dropped. */
+  int getFreeHandoffCount() {
+    return window.getFreeCount();
   }
 
   void onLoad(Topic topic, LeaderStatus.Load load) {
@@ -92,7 +109,7 @@ final class Planner {
   /** {@code forcedKey} is the idempotency key of the forced request that it serves, or 0. */
   void submitPlan(Topic topic, Plan plan, long forcedKey) {
     if (!plan.moves().isEmpty()) {
-      submitMoves(topic, plan.moves(), forcedKey);
+      submitMoves(topic, plan, forcedKey);
     }
     for (Repartition repartition : plan.repartitions()) {
       propose(
@@ -107,16 +124,18 @@ final class Planner {
     }
   }
 
-  private void submitMoves(Topic topic, List<Move> moves, long forcedKey) {
-    Map<Move.Target, List<Interval>> intervalsByTarget = new LinkedHashMap<>();
-    for (Move move : moves) {
-      intervalsByTarget
-          .computeIfAbsent(move.target(), target -> new ArrayList<>())
-          .add(move.interval().toProto());
+  private void submitMoves(Topic topic, Plan plan, long forcedKey) {
+    Map<Move.Target, List<Move>> movesByTarget = new LinkedHashMap<>();
+    for (Move move : plan.moves()) {
+      movesByTarget.computeIfAbsent(move.target(), target -> new ArrayList<>()).add(move);
     }
     ReplicaSelector selector = services.brokers().createSelector(topic);
-    intervalsByTarget.forEach(
-        (target, intervals) -> {
+    movesByTarget.forEach(
+        (target, moves) -> {
+          if (plan.deferrable() && !window.tryAddHandoff(topic, moves)) {
+            return;
+          }
+          List<Interval> intervals = moves.stream().map(move -> move.interval().toProto()).toList();
           Change.StartHandoff.Builder handoff =
               Change.StartHandoff.newBuilder()
                   .setTopicId(topic.getTopicId())

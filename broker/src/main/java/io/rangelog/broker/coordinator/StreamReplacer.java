@@ -100,7 +100,7 @@ final class StreamReplacer {
         recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
       } else if (isReplaceable(stream)) {
         findBetterReplicas(stream, services.brokers().createSelector(topic))
-            .ifPresent(brokerIds -> replaceStream(stream, brokerIds));
+            .ifPresent(brokerIds -> replaceStream(stream, brokerIds, /* deferrable= */ false));
       }
     }
   }
@@ -114,7 +114,7 @@ final class StreamReplacer {
           planHealing(stream, selector)
               .or(() -> planRelief(stream, selector))
               .or(() -> planRoll(stream, selector));
-      brokerIds.ifPresent(ids -> replaceStream(stream, ids));
+      brokerIds.ifPresent(ids -> replaceStream(stream, ids, /* deferrable= */ true));
       selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
     }
   }
@@ -124,7 +124,8 @@ final class StreamReplacer {
     deferredTopicIds.clear();
     for (long topicId : topicIds) {
       Topic topic = services.metadata().findTopic(topicId);
-      if (topic != null && planner.hasUnappliedPlan(topic)) {
+      if (topic != null
+          && (planner.hasUnappliedPlan(topic) || planner.getFreeHandoffCount() == 0)) {
         deferredTopicIds.add(topicId);
       } else if (topic != null) {
         replaceStreams(topic);
@@ -184,8 +185,9 @@ final class StreamReplacer {
         brokerIds.stream().filter(id -> !stream.getBrokerIds().contains(id)).toList();
     List<Integer> pacedIds = joiningIds.isEmpty() ? brokerIds.subList(0, 1) : joiningIds;
     long nowNanos = services.getElapsedNanos();
-    if (pacedIds.stream()
-        .anyMatch(id -> nextReplacementNanosByBrokerId.getOrDefault(id, nowNanos) > nowNanos)) {
+    if (planner.getFreeHandoffCount() == 0
+        || pacedIds.stream()
+            .anyMatch(id -> nextReplacementNanosByBrokerId.getOrDefault(id, nowNanos) > nowNanos)) {
       return false;
     }
     pacedIds.forEach(
@@ -225,7 +227,7 @@ final class StreamReplacer {
       assignments.refreshStatus(stream, maxAgeNanos);
       return Optional.empty();
     }
-    if (remainingRollCount == 0 || !isReplaceable(stream)) {
+    if (remainingRollCount == 0 || planner.getFreeHandoffCount() == 0 || !isReplaceable(stream)) {
       return Optional.empty();
     }
     remainingRollCount--;
@@ -279,12 +281,12 @@ final class StreamReplacer {
     return services.getElapsedNanos() - stream.getOpenElapsedNanos();
   }
 
-  private void replaceStream(OpenStream stream, List<Integer> brokerIds) {
+  private void replaceStream(OpenStream stream, List<Integer> brokerIds, boolean deferrable) {
     balance.addReplicas(stream.getBrokerIds(), -1);
     balance.addReplicas(brokerIds, 1);
     Move.Target target = new Move.ToBrokers(brokerIds);
     List<Move> moves =
         stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();
-    planner.submitPlan(stream.getTopic(), Plan.ofMoves(moves), 0);
+    planner.submitPlan(stream.getTopic(), new Plan(moves, List.of(), deferrable), 0);
   }
 }

@@ -174,6 +174,7 @@ final class TopicCoordinator implements ShardCoordinator {
     for (long topicId : effects.changedTopicIds()) {
       Topic topic = metadata.findTopic(topicId);
       if (topic != null) {
+        planner.onTopicChanged(topic);
         startUrgentPlans(topic);
       } else {
         planner.onTopicDeleted(topicId);
@@ -201,6 +202,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onInterval() {
     // Loads change without a notification.
     onBrokersChanged();
+    planner.onInterval();
     replacer.resetBudgets();
     for (Topic topic : metadata.getTopics()) {
       detector.refreshFaults(topic);

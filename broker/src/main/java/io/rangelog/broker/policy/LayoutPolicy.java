@@ -100,7 +100,9 @@ public final class LayoutPolicy {
       }
       rangeIndex += slotSizes[slot];
     }
-    return Plan.ofMoves(moves);
+    return addedIds.isEmpty() && leaderIds.size() > MAX_COMPACT_LEADER_COUNT
+        ? Plan.ofDeferrableMoves(moves)
+        : Plan.ofMoves(moves);
   }
 
   /**

@@ -101,7 +101,8 @@ public final class ScalingPolicy {
         groups.stream()
             .filter(group -> group.rangeCount > 1)
             .map(group -> Repartition.createMerge(group.interval))
-            .toList());
+            .toList(),
+        /* deferrable= */ true);
   }
 
   /** No split divides the load of one key, so it does not count. */

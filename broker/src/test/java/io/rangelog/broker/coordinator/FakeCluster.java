@@ -55,6 +55,7 @@ final class FakeCluster {
 
   BiPredicate<Integer, StreamCommand> dropsCommand = (brokerId, command) -> false;
   double lossProbability;
+  long commandDelayNanos;
 
   /** The coordinator runs on, but can neither commit nor confirm its leadership. */
   boolean deposed;
@@ -242,7 +243,8 @@ final class FakeCluster {
         sentCommands.add(new SentCommand(brokerId, command));
         if (!dropsCommand.test(brokerId, command) && random.nextDouble() >= lossProbability) {
           scheduler.schedule(
-              getMessageDelayNanos(), () -> brokers.get(brokerId).onCommand(command));
+              commandDelayNanos + getMessageDelayNanos(),
+              () -> brokers.get(brokerId).onCommand(command));
         }
       }
     }

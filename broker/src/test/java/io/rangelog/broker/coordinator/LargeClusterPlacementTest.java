@@ -23,6 +23,8 @@ class LargeClusterPlacementTest {
   private static final int RANGE_COUNT = BROKER_COUNT * RANGES_PER_BROKER;
   private static final double PEAK_RECORDS_PER_SECOND = BROKER_COUNT * 10_000;
 
+  private static final long SLOW_COMMAND_NANOS = 150_000_000;
+
   private final FakeCluster cluster = new FakeCluster(BROKER_COUNT);
 
   @Test
@@ -131,6 +133,55 @@ class LargeClusterPlacementTest {
     cluster.runForSeconds(60);
 
     assertThat(topic.getActiveRuns()).hasSizeLessThanOrEqualTo(BROKER_COUNT * 5 / 4);
+  }
+
+  @Test
+  void slowHandoffsRestoreRackSpreadAFewStreamsAtATime() {
+    createBusyTopic();
+    List<FakeBroker> rack = getFirstRack();
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(15);
+
+    cluster.commandDelayNanos = SLOW_COMMAND_NANOS;
+    rack.forEach(FakeBroker::restart);
+
+    assertThat(measureMaxHandoffCount(1.5)).isBetween(1L, 12L);
+    assertThat(measureMaxHandoffCount(0.5)).isBetween(1L, 6L);
+    cluster.runForSeconds(4);
+    assertAllStreamsSpanThreeRacks();
+  }
+
+  @Test
+  void compactionMovesAFewRunsAtATimeAndKeepsEveryLeader() {
+    Topic topic = createBusyTopic();
+    for (FakeBroker broker : cluster.brokers.subList(0, 12)) {
+      broker.setAlive(false);
+      cluster.runForSeconds(5);
+      broker.restart();
+      cluster.runForSeconds(10);
+    }
+    assertThat(topic.getActiveRuns()).hasSizeGreaterThan(BROKER_COUNT * 5 / 4);
+
+    cluster.commandDelayNanos = SLOW_COMMAND_NANOS;
+    cluster.setUniformTraffic(PEAK_RECORDS_PER_SECOND / 10);
+
+    assertThat(measureMaxHandoffCount(60)).isBetween(1L, 12L);
+    assertThat(topic.getActiveRuns()).hasSize(BROKER_COUNT);
+    assertBalanced(BROKER_COUNT);
+  }
+
+  /** Runs for {@code seconds}, and returns the most streams that were handoff targets at once. */
+  private long measureMaxHandoffCount(double seconds) {
+    long maxCount = 0;
+    for (int step = 0; step < seconds * 20; step++) {
+      cluster.runForSeconds(0.05);
+      long count =
+          cluster.getTopic().getOpenStreams().stream()
+              .filter(stream -> stream.getOperations().stream().anyMatch(each -> each.hasPrepare()))
+              .count();
+      maxCount = Math.max(maxCount, count);
+    }
+    return maxCount;
   }
 
   private Topic createBusyTopic() {
