@@ -20,6 +20,12 @@ final class AssignmentDriver {
   private static final long NO_VERSION = -1;
   private static final int POLLS_PER_RESEND = 4;
 
+  /** A leader that its followers monitor may be silent for this many response timeouts. */
+  static final int MONITORED_TIMEOUT_FACTOR = 3;
+
+  /** Spans a busy leader's report interval, and the longest silence after it. */
+  private static final long MONITORED_NANOS = 3_000_000_000L;
+
   /** Assumed until the leader's first status. */
   private static final LeaderStatus INITIAL_STATUS =
       LeaderStatus.newBuilder().setHasQuorum(true).build();
@@ -29,6 +35,7 @@ final class AssignmentDriver {
     LeaderStatus status = INITIAL_STATUS;
     long statusNanos;
     long sentNanos;
+    long monitoredUntilNanos = Long.MIN_VALUE;
     long sentVersion = NO_VERSION;
 
     /** The version of the oldest unanswered Assign. */
@@ -74,6 +81,25 @@ final class AssignmentDriver {
     }
   }
 
+  /** Probes a leader that a follower suspects, with the shortest timeout. */
+  void probeSuspectedLeader(OpenStream stream) {
+    getState(stream).monitoredUntilNanos = Long.MIN_VALUE;
+    probeLeader(stream);
+  }
+
+  /**
+   * Returns whether a live follower would report the leader's failure, and none has. Silence toward
+   * the coordinator alone then more likely means overload, which a recovery would add to.
+   */
+  boolean isLeaderMonitored(OpenStream stream) {
+    LeaderState state = getState(stream);
+    return services.getElapsedNanos() < state.monitoredUntilNanos
+        && stream.getBrokerIds().stream()
+            .skip(1)
+            .filter(id -> !state.status.getFailedFollowerBrokerIdsList().contains(id))
+            .anyMatch(services.brokers().getView()::isAlive);
+  }
+
   /** Probes the leader if its latest status is older than {@code maxAgeNanos}. */
   void refreshStatus(OpenStream stream, long maxAgeNanos) {
     if (services.getElapsedNanos() - getState(stream).statusNanos > maxAgeNanos) {
@@ -100,6 +126,13 @@ final class AssignmentDriver {
     if (version >= state.status.getAssignmentVersion()) {
       state.status = status.toBuilder().clearCompletions().clearLoad().build();
       state.statusNanos = services.getElapsedNanos();
+      // A new leader reports a quorum before any follower knows the stream.
+      boolean hasFollowers =
+          status.getHasQuorum()
+              && state.statusNanos - stream.getOpenElapsedNanos()
+                  >= 2 * config.quorumTimeoutNanos();
+      state.monitoredUntilNanos =
+          hasFollowers ? state.statusNanos + MONITORED_NANOS : Long.MIN_VALUE;
     }
     if (state.awaitedVersion != NO_VERSION && version >= state.awaitedVersion) {
       state.awaitedVersion = version < state.sentVersion ? state.sentVersion : NO_VERSION;
@@ -173,7 +206,7 @@ final class AssignmentDriver {
               && stream.getOperations().stream().noneMatch(AssignmentDriver::isIncomplete))) {
         activeStates.remove(state);
       } else if (isAwaitingStatus
-          && state.unansweredPollCount++ * pollIntervalNanos >= config.responseTimeoutNanos()) {
+          && state.unansweredPollCount++ * pollIntervalNanos >= getResponseTimeoutNanos(stream)) {
         recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_SILENT);
       } else if (services.getElapsedNanos() - state.sentNanos >= config.resendIntervalNanos()) {
         dropStalledHandoffs(stream);
@@ -181,6 +214,11 @@ final class AssignmentDriver {
       }
     }
     return !activeStates.isEmpty();
+  }
+
+  private long getResponseTimeoutNanos(OpenStream stream) {
+    return config.responseTimeoutNanos()
+        * (isLeaderMonitored(stream) ? MONITORED_TIMEOUT_FACTOR : 1);
   }
 
   private void dropStalledHandoffs(OpenStream stream) {

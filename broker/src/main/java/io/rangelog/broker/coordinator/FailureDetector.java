@@ -50,7 +50,7 @@ final class FailureDetector {
       for (OpenStream stream : topic.getOpenStreams()) {
         BrokerInfo leader = changedById.get(stream.getLeaderId());
         if (leader != null && !leader.alive()) {
-          recoveries.startRecovery(stream, Cause.LEADER_DEAD);
+          onLeaderDown(stream);
         } else if (leader != null) {
           // The gossip's incarnation may be older than the stream's, so the broker itself is asked.
           assignments.probeLeader(stream);
@@ -142,8 +142,28 @@ final class FailureDetector {
     } else if (2 * suspectingCount > stream.getReplicas().size() - 1) {
       recoveries.startRecovery(stream, Cause.LEADER_ISOLATED);
     } else {
-      assignments.probeLeader(stream);
+      assignments.probeSuspectedLeader(stream);
     }
+  }
+
+  /** The followers of a monitored leader confirm a real failure as fast as the gossip finds it. */
+  private void onLeaderDown(OpenStream stream) {
+    if (!assignments.isLeaderMonitored(stream)) {
+      recoveries.startRecovery(stream, Cause.LEADER_DEAD);
+      return;
+    }
+    long delayNanos =
+        (AssignmentDriver.MONITORED_TIMEOUT_FACTOR - 1) * config.responseTimeoutNanos();
+    services
+        .loop()
+        .schedule(
+            delayNanos,
+            () -> {
+              if (services.metadata().findOpenStream(stream.getStreamId()) != null
+                  && services.brokers().isDownFor(stream.getLeaderId(), delayNanos)) {
+                recoveries.startRecovery(stream, Cause.LEADER_DEAD);
+              }
+            });
   }
 
   private boolean isSuspectingLeader(OpenStream stream, int followerId) {

@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The timeouts of the seal protocol. Only the last one bears on safety, after disk damage.
  *
  * @param resendIntervalNanos between repetitions of an unanswered stream command
- * @param responseTimeoutNanos after which an unanswered Assign starts a recovery
+ * @param responseTimeoutNanos after which an unanswered Assign starts a recovery; three times as
+ *     long while the followers hear the leader
  * @param quorumTimeoutNanos how long a leader may lack a quorum while its followers are alive
  * @param prepareTimeoutNanos after which a handoff whose Prepare is incomplete is dropped
  * @param suspicionPenaltyNanos how long a suspected broker receives no new leaderships

@@ -3,7 +3,8 @@ package io.rangelog.broker.data;
 /**
  * Limits and timeouts of the data plane.
  *
- * @param leaderTimeoutNanos silence after which a follower suspects its leader
+ * @param leaderTimeoutNanos silence after which a follower suspects its leader; up to 1.8 times as
+ *     long while the leader is irregular
  * @param stallTimeoutNanos time without a commit after which a leader rejects records
  * @param followerLagTimeoutNanos lag after which a leader asks for a follower's replacement
  * @param holdTimeoutNanos how long records and subscriptions wait for an interval to open

@@ -16,6 +16,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import org.agrona.collections.Long2ObjectHashMap;
+import io.rangelog.runtime.SilenceDetector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,17 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderConnection implements ConnectionHandler {
   private static final long ABANDON_TIMEOUT_NANOS = 30_000_000_000L;
 
+  /** With the default timeout, the failover from an overloaded leader stays below 1.5 s. */
+  private static final double MAX_TIMEOUT_FACTOR = 1.8;
+
   private final ReplicaStore store;
   private final DataContext context;
   private final BrokerIdentity leader;
   private final Connection connection;
   private final PositionBatch acknowledgements;
   private final Long2ObjectHashMap<StreamFollower> followersByStreamId = new Long2ObjectHashMap<>();
+  private final SilenceDetector silence;
   private EventLoop.Timer tickTimer;
-  private long silentNanos;
   private boolean readPaused;
   private boolean closed;
 
@@ -43,12 +47,14 @@ public final class LeaderConnection implements ConnectionHandler {
     this.connection = connection;
     this.acknowledgements =
         new PositionBatch(context, connection, FrameType.STREAM_ACKNOWLEDGEMENT);
+    long timeoutNanos = context.config().leaderTimeoutNanos();
+    this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_TIMEOUT_FACTOR));
     this.tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
   }
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    silentNanos = 0;
+    silence.onFrame();
     switch (type) {
       case STREAM_APPEND -> onAppend(Block.read(new WireReader(payload)));
       case STREAM_COMMIT -> onCommits(new StreamPositions(payload));
@@ -88,7 +94,7 @@ public final class LeaderConnection implements ConnectionHandler {
   }
 
   boolean isSilent() {
-    return closed || silentNanos >= context.config().leaderTimeoutNanos();
+    return closed || silence.getSilentNanos() >= silence.getTimeoutNanos();
   }
 
   void refuseStream(long streamId) {
@@ -164,8 +170,8 @@ public final class LeaderConnection implements ConnectionHandler {
   private void onTick() {
     tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
     // A follower whose own disk keeps it from reading is cut off from commits just the same.
-    silentNanos += DataPlaneConfig.TICK_NANOS;
-    if (silentNanos > ABANDON_TIMEOUT_NANOS) {
+    silence.onTick(DataPlaneConfig.TICK_NANOS);
+    if (silence.getSilentNanos() > ABANDON_TIMEOUT_NANOS) {
       close();
     } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
       // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.

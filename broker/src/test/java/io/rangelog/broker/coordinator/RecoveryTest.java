@@ -237,6 +237,41 @@ class RecoveryTest {
   }
 
   @Test
+  void busyLeaderThatItsFollowersHearSurvivesASecondOfSilence() {
+    startTraffic();
+
+    cluster.commandDelayNanos = 1_000_000_000;
+    cluster.executeRequest(cluster.createForceRequest(ForceOperations.Kind.SPLIT, 4));
+    leader.aliveInGossip = false;
+    cluster.publishGossip();
+    cluster.runForSeconds(0.9);
+    leader.setAlive(true);
+    cluster.commandDelayNanos = 0;
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.sentCommands).noneMatch(sent -> sent.command().hasFence());
+  }
+
+  @Test
+  void busyLeaderThatIsDownIsReplacedAtTheFirstSuspicion() {
+    startTraffic();
+
+    leader.setAlive(false);
+
+    cluster.waitUntilReplaced(stream, 0.2 + EVENT_DRIVEN_SECONDS);
+  }
+
+  @Test
+  void busyLeaderThatStaysDownIsReplacedWithoutASuspicion() {
+    startTraffic();
+
+    leader.aliveInGossip = false;
+    cluster.publishGossip();
+
+    cluster.waitUntilReplaced(stream, 1 + EVENT_DRIVEN_SECONDS);
+  }
+
+  @Test
   void pauseOfCoordinatorIsNotTimeout() {
     cluster.dropsCommand = (brokerId, command) -> true;
     cluster.executeRequest(cluster.createForceRequest(ForceOperations.Kind.SPLIT, 1));
@@ -303,6 +338,11 @@ class RecoveryTest {
     secondFollower.running = false;
 
     cluster.waitUntil(() -> leader.getCopy(stream).fenced, 3);
+  }
+
+  private void startTraffic() {
+    cluster.setUniformTraffic(100);
+    cluster.runForSeconds(2);
   }
 
   private long getClosedEnd() {
