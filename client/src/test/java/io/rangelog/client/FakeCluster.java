@@ -41,6 +41,10 @@ final class FakeCluster {
   final Set<Integer> fencedBrokerIndexes = new HashSet<>();
   boolean metadataAvailable = true;
   boolean sendsHints = true;
+  long commitDelayNanos = 2_000_000;
+
+  /** The time for which each produce request occupies its connection. */
+  long requestCostNanos;
 
   /** If not null, the answer for every record, none of which is then stored. */
   ProduceOutcome forcedOutcome;

@@ -30,7 +30,6 @@ import java.util.Map;
 
 /** Commits each request after a delay, and rejects the records that it does not lead by then. */
 final class FakeProduceConnection implements ConnectionHandler {
-  private static final long COMMIT_DELAY_NANOS = 2_000_000;
 
   final int brokerIndex;
   final Hello hello;
@@ -49,6 +48,7 @@ final class FakeProduceConnection implements ConnectionHandler {
   private final Map<Long, IntervalMap<Long>> minAttempts = new HashMap<>();
   private long rejectionCount;
   private long nextSerial;
+  private long busyUntilNanos;
 
   FakeProduceConnection(
       FakeCluster cluster, int brokerIndex, EventLoop loop, Connection connection, Hello hello) {
@@ -70,7 +70,13 @@ final class FakeProduceConnection implements ConnectionHandler {
     } else {
       requestCount++;
       receivedBytes += payload.length;
-      loop.schedule(COMMIT_DELAY_NANOS, () -> commitRequest(new ProduceRequest(payload)));
+      long nowNanos = loop.getMonotonicNanos();
+      busyUntilNanos =
+          (requestCount == 1 ? nowNanos : Math.max(busyUntilNanos, nowNanos))
+              + cluster.requestCostNanos;
+      loop.schedule(
+          busyUntilNanos - nowNanos + cluster.commitDelayNanos,
+          () -> commitRequest(new ProduceRequest(payload)));
     }
   }
 

@@ -3,11 +3,13 @@ package io.rangelog.client.produce;
 /**
  * Limits the unacknowledged bytes of one connection by the delay of its acknowledgements. The
  * backlog of an overload then stays in the clients. In a broker's queues it would trip the failure
- * detectors, and each recovery would make every client send it again (journal/overload.md).
+ * detectors, and each recovery would make every client send it again (journal/overload.md). The
+ * same delay spaces out small requests, since an overloaded broker pays mostly per packet.
  */
 final class CongestionWindow {
-  private static final long MIN_SIZE_BYTES = 4 << 10;
-  private static final long RESTART_SIZE_BYTES = 16 << 10;
+  /** At the longest delay limit, this still carries 100 records of 220 bytes per second. */
+  private static final long MIN_SIZE_BYTES = 16 << 10;
+
   private static final long QUEUEING_LIMIT_NANOS = 200_000_000;
 
   /** Below the time after which a leader counts as stalled. */
@@ -16,8 +18,22 @@ final class CongestionWindow {
   /** The base delay is the lowest of the last one to two periods, so it follows a slower disk. */
   private static final long BASE_PERIOD_NANOS = 5_000_000_000L;
 
+  // The pacing interval is a fraction of the delay above the unpaced one, up to a maximum.
+  private static final long UNPACED_DELAY_NANOS = 20_000_000;
+  private static final int PACING_DIVISOR = 3;
+  private static final long MAX_PACING_INTERVAL_NANOS = 150_000_000;
+
+  /** A request of this size is worth a packet of its own. */
+  private static final long UNPACED_BYTES = MIN_SIZE_BYTES / 2;
+
+  private static final int DELAY_SMOOTHING_DIVISOR = 4;
+
   private final long maxSizeBytes;
   private long sizeBytes;
+
+  /** Rises gradually and falls at once, so that one held interval does not pace the others. */
+  private long smoothedDelayNanos;
+
   private long lastDecreaseNanos;
   private long periodStartNanos;
   private long periodMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
@@ -34,6 +50,15 @@ final class CongestionWindow {
     return sizeBytes;
   }
 
+  /** Returns the least time since the last request at which {@code queuedBytes} may be sent. */
+  long getPacingIntervalNanos(long queuedBytes, long inFlightBytes) {
+    if (inFlightBytes == 0 || Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {
+      return 0;
+    }
+    long excessNanos = Math.max(0, smoothedDelayNanos - UNPACED_DELAY_NANOS);
+    return Math.min(MAX_PACING_INTERVAL_NANOS, excessNanos / PACING_DIVISOR);
+  }
+
   /**
    * Doubles the window per round trip while acknowledgements are timely, and otherwise halves it.
    *
@@ -42,6 +67,8 @@ final class CongestionWindow {
    */
   void onAcknowledged(long acknowledgedBytes, long inFlightBytes, long sendNanos, long nowNanos) {
     long delayNanos = nowNanos - sendNanos;
+    smoothedDelayNanos += (delayNanos - smoothedDelayNanos) / DELAY_SMOOTHING_DIVISOR;
+    smoothedDelayNanos = Math.min(smoothedDelayNanos, delayNanos);
     if (delayNanos <= updateDelayLimitNanos(delayNanos, nowNanos)) {
       sizeBytes = Math.min(maxSizeBytes, sizeBytes + acknowledgedBytes);
     } else if (sendNanos - lastDecreaseNanos >= 0) {
@@ -52,13 +79,13 @@ final class CongestionWindow {
 
   /** Starts small again if a broker has dropped more than a small window's worth of records. */
   void onDropped(long droppedBytes) {
-    if (droppedBytes > RESTART_SIZE_BYTES) {
+    if (droppedBytes > MIN_SIZE_BYTES) {
       restart();
     }
   }
 
   void restart() {
-    sizeBytes = Math.min(sizeBytes, RESTART_SIZE_BYTES);
+    sizeBytes = Math.min(sizeBytes, MIN_SIZE_BYTES);
   }
 
   private long updateDelayLimitNanos(long delayNanos, long nowNanos) {

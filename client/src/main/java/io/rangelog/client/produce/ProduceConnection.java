@@ -1,6 +1,7 @@
 package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -19,6 +20,7 @@ import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.SilenceDetector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +38,9 @@ final class ProduceConnection implements ConnectionHandler {
   private static final int TARGET_REQUEST_BYTES = 256 << 10;
 
   private static final int MAX_SEQUENCE_BYTES = 9;
+
+  /** With the default timeout, the failover from an overloaded broker stays below 1.5 s. */
+  private static final double MAX_SILENCE_FACTOR = 1.5;
 
   /** Receives the events that affect routes or records. */
   interface Listener {
@@ -60,8 +65,12 @@ final class ProduceConnection implements ConnectionHandler {
   private final InFlightWindow window = new InFlightWindow();
   private final CongestionWindow congestionWindow;
   private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
+  private final SilenceDetector silence;
+  private long unsentBytes;
+  private long lastRequestNanos;
+  private boolean pacingTimerScheduled;
   private long attempt;
-  private int silentTickCount;
+  private int handshakeTickCount;
   private boolean open;
   private boolean pathSuspected;
 
@@ -85,6 +94,8 @@ final class ProduceConnection implements ConnectionHandler {
     this.congestionWindow =
         new CongestionWindow(
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
+    long timeoutNanos = context.config().silenceTimeout().toNanos();
+    this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
     this.connection =
         firstHopAddress.equals(address)
@@ -111,6 +122,7 @@ final class ProduceConnection implements ConnectionHandler {
 
   void enqueueRecord(PendingRecord record) {
     unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
+    unsentBytes += record.encodedLength;
     flushTask.request();
   }
 
@@ -141,7 +153,12 @@ final class ProduceConnection implements ConnectionHandler {
   }
 
   void checkSilence() {
-    if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
+    if (open) {
+      silence.onTick(Ticker.INTERVAL_NANOS);
+    }
+    if (open
+        ? silence.getSilentNanos() > silence.getTimeoutNanos()
+        : context.exceedsSilenceTimeout(++handshakeTickCount, open)) {
       pathSuspected = true;
       close();
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
@@ -156,13 +173,12 @@ final class ProduceConnection implements ConnectionHandler {
   @Override
   public void onOpen() {
     open = true;
-    silentTickCount = 0;
     listener.onOpen(this);
   }
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    silentTickCount = 0;
+    silence.onFrame();
     switch (type) {
       case HEARTBEAT -> {}
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
@@ -212,6 +228,7 @@ final class ProduceConnection implements ConnectionHandler {
       for (int remaining = queue.size(); remaining > 0; remaining--) {
         PendingRecord record = queue.removeFirst();
         if (filter.test(record)) {
+          unsentBytes -= record.encodedLength;
           action.accept(record);
         } else {
           queue.add(record);
@@ -224,7 +241,11 @@ final class ProduceConnection implements ConnectionHandler {
   /** Topics take turns, so that a busy one cannot keep the window to itself. */
   private void sendRequests() {
     long nowNanos = context.loop().getMonotonicNanos();
-    while (open && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0) {
+    if (!canSendRequest() || deferRequests(nowNanos)) {
+      return;
+    }
+    lastRequestNanos = nowNanos;
+    while (canSendRequest()) {
       Map.Entry<TopicSender, ArrayDeque<PendingRecord>> next =
           unsentRecords.entrySet().iterator().next();
       TopicSender topic = next.getKey();
@@ -235,6 +256,32 @@ final class ProduceConnection implements ConnectionHandler {
         unsentRecords.put(topic, queue);
       }
     }
+  }
+
+  private boolean canSendRequest() {
+    return open && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0;
+  }
+
+  /** Returns whether the queued records must wait for the pacing timer. */
+  private boolean deferRequests(long nowNanos) {
+    long intervalNanos =
+        congestionWindow.getPacingIntervalNanos(unsentBytes, window.getSizeBytes());
+    long remainingNanos = intervalNanos - (nowNanos - lastRequestNanos);
+    if (intervalNanos == 0 || remainingNanos <= 0) {
+      return false;
+    }
+    if (!pacingTimerScheduled) {
+      pacingTimerScheduled = true;
+      context
+          .loop()
+          .schedule(
+              remainingNanos,
+              () -> {
+                pacingTimerScheduled = false;
+                flushTask.request();
+              });
+    }
+    return true;
   }
 
   private void sendRequest(long topicId, ArrayDeque<PendingRecord> queue, long nowNanos) {
@@ -251,6 +298,7 @@ final class ProduceConnection implements ConnectionHandler {
           && requestBytes < limitBytes) {
         PendingRecord record = queue.removeFirst();
         records.add(record);
+        unsentBytes -= record.encodedLength;
         requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
       }
       int recordCount = records.size() - sectionStart;
