@@ -83,6 +83,15 @@ final class SendBuffer {
     }
   }
 
+  long getFreeBytes() {
+    lock.lock();
+    try {
+      return capacityBytes - usedBytes;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void releaseBytes(long sizeBytes) {
     lock.lock();
     try {

@@ -42,10 +42,8 @@ public final class Sender implements Ticker.Listener {
   private final ConnectionPool connections;
   private final TopicRegistry topics;
   private final BarrierRequester barriers;
+  private final RecordShedder shedder;
   private List<PendingRecord> spareRecordList = new ArrayList<>();
-
-  /** The topics that had unavailable keys at the last tick, if any other keys were available. */
-  private List<TopicSender> sheddableTopics = List.of();
 
   private long producerCount;
   private long lastDispatchNanos;
@@ -69,6 +67,7 @@ public final class Sender implements Ticker.Listener {
             loop,
             control,
             (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
+    this.shedder = new RecordShedder(buffer, context.config().sendBufferBytes());
     this.barriers = new BarrierRequester(context, control, pool);
   }
 
@@ -133,8 +132,7 @@ public final class Sender implements Ticker.Listener {
     failExpiredRecords(nowNanos);
     topics.removeTerminatedTopics();
     topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
-    sheddableTopics = findSheddableTopics(nowNanos);
-    shedUnavailableRecords(nowNanos);
+    shedder.onTick(topics.getTopics(), nowNanos);
   }
 
   @Nullable SendException submitRecord(PendingRecord record, boolean mayBlock) {
@@ -189,7 +187,7 @@ public final class Sender implements Ticker.Listener {
     }
     records.clear();
     spareRecordList = records;
-    shedUnavailableRecords(nowNanos);
+    shedder.shedRecords(nowNanos);
   }
 
   private void failExpiredRecords(long nowNanos) {
@@ -206,33 +204,6 @@ public final class Sender implements Ticker.Listener {
         SendFailure.create(ErrorCode.TIMEOUT, detail));
     topics.getTopics().forEach(TopicSender::removeFailedRecords);
     connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
-  }
-
-  /** When every key is unavailable, failing sends would help no other key, so they block. */
-  private List<TopicSender> findSheddableTopics(long nowNanos) {
-    List<TopicSender> unavailableTopics = new ArrayList<>();
-    boolean hasAvailableKeys = false;
-    for (TopicSender topic : topics.getTopics()) {
-      IntervalSet unavailable =
-          topic.getWaitingBytes() == 0
-              ? IntervalSet.EMPTY
-              : topic.findUnavailableIntervals(nowNanos);
-      hasAvailableKeys |= !unavailable.equals(IntervalSet.ALL);
-      if (!unavailable.isEmpty()) {
-        unavailableTopics.add(topic);
-      }
-    }
-    return hasAvailableKeys ? unavailableTopics : List.of();
-  }
-
-  private void shedUnavailableRecords(long nowNanos) {
-    long excessBytes = -context.config().sendBufferBytes() / 2;
-    for (TopicSender topic : sheddableTopics) {
-      excessBytes += topic.getWaitingBytes();
-    }
-    for (TopicSender topic : sheddableTopics) {
-      excessBytes -= topic.shedUnavailableRecords(excessBytes, nowNanos);
-    }
   }
 
   private void checkDrained() {

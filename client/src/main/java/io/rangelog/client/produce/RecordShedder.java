@@ -1,0 +1,70 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.common.Ticker;
+import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fails the newest records of unavailable keys, so that they cannot exhaust the send buffer. It
+ * starts when the buffer is nearly full, and then limits waiting records to half of it.
+ */
+final class RecordShedder {
+  private static final int MIN_FREE_DIVISOR = 8;
+
+  /** After an outage of all keys, they return one stream at a time within about this long. */
+  private static final long OUTAGE_GRACE_NANOS = 10_000_000_000L;
+
+  private final SendBuffer buffer;
+  private final long capacityBytes;
+
+  /** The topics that had unavailable keys at the last tick, if shedding would help other keys. */
+  private List<TopicSender> sheddableTopics = List.of();
+
+  private long remainingGraceNanos;
+  private boolean shedding;
+
+  RecordShedder(SendBuffer buffer, long capacityBytes) {
+    this.buffer = buffer;
+    this.capacityBytes = capacityBytes;
+  }
+
+  void onTick(Iterable<TopicSender> topics, long nowNanos) {
+    List<TopicSender> unavailableTopics = new ArrayList<>();
+    boolean hasAvailableKeys = false;
+    for (TopicSender topic : topics) {
+      IntervalSet unavailable =
+          topic.getWaitingBytes() == 0
+              ? IntervalSet.EMPTY
+              : topic.findUnavailableIntervals(nowNanos);
+      hasAvailableKeys |= !unavailable.equals(IntervalSet.ALL);
+      if (!unavailable.isEmpty()) {
+        unavailableTopics.add(topic);
+      }
+    }
+    // When every key is unavailable, failing sends would help no other key, so they block.
+    boolean isTotalOutage = !hasAvailableKeys && !unavailableTopics.isEmpty();
+    remainingGraceNanos =
+        isTotalOutage
+            ? OUTAGE_GRACE_NANOS
+            : Math.max(0, remainingGraceNanos - Ticker.INTERVAL_NANOS);
+    sheddableTopics = remainingGraceNanos == 0 ? unavailableTopics : List.of();
+    shedRecords(nowNanos);
+  }
+
+  void shedRecords(long nowNanos) {
+    shedding =
+        !sheddableTopics.isEmpty()
+            && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR);
+    if (!shedding) {
+      return;
+    }
+    long excessBytes = -capacityBytes / 2;
+    for (TopicSender topic : sheddableTopics) {
+      excessBytes += topic.getWaitingBytes();
+    }
+    for (TopicSender topic : sheddableTopics) {
+      excessBytes -= topic.shedUnavailableRecords(excessBytes, nowNanos);
+    }
+  }
+}
