@@ -27,6 +27,7 @@ public final class LoadGenerator {
   private final Scenario scenario;
   private final GeneratorShare share;
   private final RunClock clock;
+  private final FailedSendCounter failedSends = new FailedSendCounter();
   private final WeightedChoice topicChoice;
   private final Map<KeySpec.Zipf, WeightedChoice> zipfDistributions = new HashMap<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -54,7 +55,8 @@ public final class LoadGenerator {
             .limit(share.divideCount(scenario.load().clientCount()))
             .map(
                 recorder ->
-                    new SendTracker(clock, recorder, violations, scenario.allowsFailedSends()))
+                    new SendTracker(
+                        clock, recorder, violations, failedSends, scenario.allowsFailedSends()))
             .toList();
     SplittableRandom seeds = new SplittableRandom(scenario.seed() + ((long) share.index() << 32));
     for (int threadIndex = 0; threadIndex < scenario.load().threadCount(); threadIndex++) {
@@ -102,6 +104,10 @@ public final class LoadGenerator {
   }
 
   /** Returns the key and value bytes that the finished threads sent. */
+  public Map<String, Long> getFailedSendCounts() {
+    return failedSends.getCounts();
+  }
+
   public long getSentBytes() {
     return sentBytes.sum();
   }

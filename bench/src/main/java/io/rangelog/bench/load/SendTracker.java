@@ -14,14 +14,18 @@ record SendTracker(
     RunClock clock,
     LatencySeries.Recorder acknowledgements,
     Violations violations,
+    FailedSendCounter failedSends,
     boolean allowsFailedSends) {
 
   DriverProducer.Callback trackSend(Lane lane, long sequence, long scheduledNanos) {
     return (outcome, failure) -> {
       if (outcome == SendOutcome.ACKNOWLEDGED) {
         acknowledgements.recordLatency(clock.getNanos(), scheduledNanos);
-      } else if (!allowsFailedSends) {
-        reportFailure(lane, sequence, scheduledNanos, failure);
+      } else {
+        failedSends.addFailure(failure);
+        if (!allowsFailedSends) {
+          reportFailure(lane, sequence, scheduledNanos, failure);
+        }
       }
       // Last, because the run may end as soon as the ledger has every outcome.
       lane.recordOutcome(sequence, outcome);

@@ -49,6 +49,7 @@ public record Report(
   public record Verification(
       long sentCount,
       long failedSendCount,
+      Map<String, Long> failedSendCountsByCode,
       long deliveryCount,
       long skippedCheckCount,
       Map<Violations.Kind, Long> violationCounts,

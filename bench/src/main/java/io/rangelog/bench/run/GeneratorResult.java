@@ -5,6 +5,7 @@ import io.rangelog.bench.consume.ConsumerPool;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.StallMeter;
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record GeneratorResult(
     Report.Generator summary,
     long sentBytes,
+    Map<String, Long> failedSendCounts,
     long loadEndNanos,
     int cursorMaxBytes,
     long skippedCheckCount,

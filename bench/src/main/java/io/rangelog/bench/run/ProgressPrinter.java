@@ -50,6 +50,9 @@ public final class ProgressPrinter {
             report.finalRangeCount(),
             formatLatency(report.latency().deliver()),
             formatLatency(report.latency().boundary())));
+    if (!verification.failedSendCountsByCode().isEmpty()) {
+      stream.println("Errors:   " + verification.failedSendCountsByCode());
+    }
     printEventLatencies(report);
     printStalls(report);
     if (report.generators().size() > 1) {

@@ -19,7 +19,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,11 @@ record ReportBuilder(
         new Report.Verification(
             verifier.getSentCount(),
             verifier.getFailedSendCount(),
+            results.stream()
+                .flatMap(result -> result.failedSendCounts().entrySet().stream())
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new)),
             timeline.getDeliveryCount(),
             results.stream().mapToLong(GeneratorResult::skippedCheckCount).sum(),
             violations.getCounts(),

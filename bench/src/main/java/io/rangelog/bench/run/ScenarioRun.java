@@ -388,6 +388,7 @@ public final class ScenarioRun {
             ResourceUsage.roundToHundredths(group.getClockErrorNanos() / 1e6),
             LatencySummary.summarizeHistogram(ownSchedulingDelay)),
         generator.getSentBytes(),
+        generator.getFailedSendCounts(),
         generator.getEndNanos(),
         consumers.getCursorMaxBytes(),
         verifier.getSkippedCheckCount(),

@@ -88,6 +88,7 @@ class ScenarioRunTest {
 
     assertThat(report.verification().violations()).isEmpty();
     assertThat(report.verification().failedSendCount()).isEqualTo(2000);
+    assertThat(report.verification().failedSendCountsByCode().values()).containsExactly(2000L);
     assertThat(brokers.calls)
         .hasSize(5)
         .containsSubsequence("kill 0", "pause 1", "restart 0", "add 2")
