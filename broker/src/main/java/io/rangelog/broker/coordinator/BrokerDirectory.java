@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.NewStream;
@@ -12,6 +13,7 @@ import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * order, so a broker's identity is the one from whichever source changed last.
  */
 final class BrokerDirectory {
+  /** A topic with this many streams per broker uses the whole cluster through its leaders. */
+  private static final double SPREAD_FRACTION = 0.75;
+
   private static final class Entry {
     BrokerInfo gossip;
     long diskId;
@@ -180,6 +185,16 @@ final class BrokerDirectory {
         .filter(Objects::nonNull)
         .map(entry -> entry.gossip.endpoint())
         .toList();
+  }
+
+  StreamRoute createRoute(OpenStream stream) {
+    int streamCount = stream.getTopic().getOpenStreams().size();
+    boolean isSpread = streamCount >= SPREAD_FRACTION * getView().getLeaderCandidateIds().size();
+    return StreamRoute.newBuilder()
+        .setStreamId(stream.getStreamId())
+        .addAllReplicas(getEndpoints(stream.getBrokerIds()))
+        .setSpreadStreamCount(isSpread ? streamCount : 0)
+        .build();
   }
 
   long getEndpointChangeCount() {

@@ -16,7 +16,6 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
-import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -174,12 +173,7 @@ final class CommandSender {
         OpenStream target =
             Objects.requireNonNullElse(
                 metadata.findOpenStream(pending.getEnd().getTargetStreamId()), stream);
-        operation
-            .getEndBuilder()
-            .setSuccessor(
-                StreamRoute.newBuilder()
-                    .setStreamId(target.getStreamId())
-                    .addAllReplicas(brokers.getEndpoints(target.getBrokerIds())));
+        operation.getEndBuilder().setSuccessor(brokers.createRoute(target));
       }
       case REPARTITION ->
           operation

@@ -134,10 +134,11 @@ final class RouteRequests {
 
   private StreamRoute createRoute(long streamId) {
     OpenStream openStream = services.metadata().findOpenStream(streamId);
+    if (openStream != null) {
+      return services.brokers().createRoute(openStream);
+    }
     List<Integer> brokerIds =
-        openStream != null
-            ? openStream.getBrokerIds()
-            : rankReplicas(requireNonNull(services.metadata().findClosedStream(streamId)));
+        rankReplicas(requireNonNull(services.metadata().findClosedStream(streamId)));
     return StreamRoute.newBuilder()
         .setStreamId(streamId)
         .addAllReplicas(services.brokers().getEndpoints(brokerIds))

@@ -67,7 +67,8 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     this.totalCreditBytes = totalCreditBytes;
     this.compression = compression;
     this.progress = new FetchProgress(start, queue);
-    this.selector = new ReplicaSelector(context, connections::containsKey);
+    this.selector =
+        new ReplicaSelector(context, progress.getUnfinishedIntervals(), connections::containsKey);
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 

@@ -2,12 +2,15 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ProtocolStep;
@@ -24,6 +27,37 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The failure cases that concern cursors and delivery. */
 @Execution(ExecutionMode.CONCURRENT)
 class ConsumerFailureTest {
+  @SeededTest
+  void pauseOfAFollowerDoesNotDelayANarrowSliceOfASpreadTopic(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    String topicName = run.getTopic().name();
+    run.await(run.getAdmin().forceOperationsAsync(topicName, ForceOperations.Kind.SPLIT, 3));
+    for (int offset = 0; offset < 3; offset++) {
+      run.handOff(Keys.ALL.get(offset), run.selectReplicas(offset));
+    }
+    RangelogClient client = run.createClient(config -> config).getSession().client();
+    Cursor slice =
+        run.await(client.resolveCursorAsync(topicName, StartPosition.earliest())).split(4).get(0);
+    List<Consumer> consumers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      consumers.add(
+          run.await(
+              client.createConsumerAsync(
+                  topicName, StartPosition.after(slice), ConsumerOptions.createDefault())));
+    }
+    TestProducer producer = run.startProducer("producer");
+    run.runFor(Duration.ofSeconds(1));
+
+    SimulatedProcess follower = run.getProcess(run.getReplicaIds(Keys.LOWER).getLast());
+    follower.pause();
+    producer.sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofMillis(20));
+
+    assertThat(consumers).allSatisfy(consumer -> assertThat(consumer.pollNow()).hasSize(1));
+    follower.resume();
+    run.finish();
+  }
+
   @SeededTest
   void readFromEarliestIncludesTheBacklogOfSealedParents(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
