@@ -15,8 +15,8 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
-import org.agrona.collections.Long2ObjectHashMap;
 import io.rangelog.runtime.SilenceDetector;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
