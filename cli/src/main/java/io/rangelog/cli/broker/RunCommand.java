@@ -66,6 +66,7 @@ final class RunCommand implements Callable<Integer> {
                   runtime.getNetwork(),
                   disk),
               tokens);
+      ThreadPriorities.startUpdating();
       security.startWatchingTokens(broker);
       LoggerFactory.getLogger(RunCommand.class)
           .info(
