@@ -3,6 +3,7 @@ package io.rangelog.protocol;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.proto.Markers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -61,6 +62,11 @@ public final class Block {
     CRC32C checksum = new CRC32C();
     checksum.update(array, offset + CONTENT_OFFSET, size - CONTENT_OFFSET);
     return (int) checksum.getValue();
+  }
+
+  /** Returns the same block in an array of its own. */
+  public Block createCopy() {
+    return new Block(Arrays.copyOfRange(array, offset, offset + getSizeBytes()), 0);
   }
 
   public byte[] getArray() {

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Storage} over a {@link Disk}. Stopping it needs no call: every stop is a crash. */
@@ -175,14 +176,16 @@ public final class LogStorage implements Storage {
   }
 
   @Override
-  public void read(
+  public <T> void readConverted(
       long streamId,
       long afterPosition,
       long throughPosition,
       int maxBytes,
+      Function<List<Block>, T> converter,
       EventLoop loop,
-      Consumer<List<Block>> callback) {
-    streams.read(streamId, Math.max(0, afterPosition), throughPosition, maxBytes, loop, callback);
+      Consumer<T> callback) {
+    streams.readConverted(
+        streamId, Math.max(0, afterPosition), throughPosition, maxBytes, converter, loop, callback);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,13 +76,35 @@ public interface Storage {
    * callback} on {@code loop}. It may stop early. The list is empty if the first block does not
    * exist, was deleted or fails its checksum.
    */
-  void read(
+  default void read(
       long streamId,
       long afterPosition,
       long throughPosition,
       int maxBytes,
       EventLoop loop,
-      Consumer<List<Block>> callback);
+      Consumer<List<Block>> callback) {
+    readConverted(
+        streamId,
+        afterPosition,
+        throughPosition,
+        maxBytes,
+        blocks -> blocks.stream().map(Block::createCopy).toList(),
+        loop,
+        callback);
+  }
+
+  /**
+   * Reads like {@link #read}, and passes the result of {@code converter} to {@code callback}. The
+   * converter may run on a disk thread, whose next read overwrites the blocks' bytes.
+   */
+  <T> void readConverted(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      Function<List<Block>, T> converter,
+      EventLoop loop,
+      Consumer<T> callback);
 
   /** Sets the one listener for damaged data files. Called on the data loop. */
   void setDamageListener(DamageListener listener);

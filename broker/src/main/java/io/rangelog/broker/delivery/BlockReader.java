@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One delivery loop's access to blocks. Disk reads take turns, which bounds their memory. */
@@ -33,26 +34,28 @@ final class BlockReader {
   }
 
   /** Reads more than {@code maxReadBytes} only within the credit, and if no read has to wait. */
-  void readFromDisk(
+  <T> void readFromDisk(
       long streamId,
       long afterPosition,
       long throughPosition,
       long creditBytes,
-      Consumer<List<Block>> callback) {
+      Function<List<Block>, T> converter,
+      Consumer<T> callback) {
     int factor = activeReadCount < MAX_ACTIVE_READ_COUNT ? MAX_READ_SIZE_FACTOR : 1;
     int maxBytes = Math.clamp(creditBytes, maxReadBytes, factor * maxReadBytes);
     waitingReads.add(
         () ->
-            storage.read(
+            storage.readConverted(
                 streamId,
                 afterPosition,
                 throughPosition,
                 maxBytes,
+                converter,
                 loop,
-                blocks -> {
+                result -> {
                   activeReadCount--;
                   startReads();
-                  callback.accept(blocks);
+                  callback.accept(result);
                 }));
     startReads();
   }

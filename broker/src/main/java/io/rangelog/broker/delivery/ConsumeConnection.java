@@ -88,6 +88,10 @@ final class ConsumeConnection implements ConnectionHandler {
     return hasWindow() && creditBytes > sizeBytes;
   }
 
+  boolean acceptsCompression() {
+    return acceptsCompression;
+  }
+
   long getCreditBytes() {
     return creditBytes;
   }

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class StreamSubscribers {
   /** Consecutive blocks that advance a subscriber through a position, and their frames. */
   private record Read(
       List<Block> blocks, long throughPosition, Map<IntervalSet, DeliveryFrame> frames) {}
+
+  private record DiskRead(DeliveryFrame frame, long throughPosition) {}
 
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
@@ -150,26 +154,44 @@ final class StreamSubscribers {
         afterPosition,
         readablePosition,
         subscription.consumer.getCreditBytes(),
-        blocks -> {
+        createEncoder(subscription, afterPosition, readablePosition, maxPosition),
+        result -> {
           subscription.reading = false;
           if (subscription.removed) {
             return;
           }
-          if (blocks.isEmpty()) {
+          if (result.isEmpty()) {
             redirectUnavailable(subscription);
             return;
           }
-          Read read = createRead(blocks, readablePosition, maxPosition);
-          // The next read overlaps the encoding and the socket write of this one. It keeps the
-          // bounds that were checked for the first.
+          DiskRead read = result.get();
+          // The next read overlaps the socket write of this one. It keeps the bounds that were
+          // checked for the first.
           if (read.throughPosition() < readablePosition
-              && subscription.consumer.hasWindowAfter(
-                  blocks.stream().mapToLong(Block::getSizeBytes).sum())) {
+              && subscription.consumer.hasWindowAfter(read.frame().getPayload().getSize())) {
             readFromDisk(subscription, read.throughPosition(), readablePosition, maxPosition);
           }
-          advance(subscription, read);
+          sendFrame(subscription, read.frame(), read.throughPosition());
           requestService();
         });
+  }
+
+  /** The encoder runs on a disk thread, so that a replay delays no live subscriber of this loop. */
+  private static Function<List<Block>, Optional<DiskRead>> createEncoder(
+      Subscription subscription, long afterPosition, long readablePosition, long maxPosition) {
+    IntervalSet intervals = subscription.intervals;
+    boolean compresses = subscription.consumer.acceptsCompression();
+    return blocks -> {
+      if (blocks.isEmpty()) {
+        return Optional.empty();
+      }
+      long throughPosition = findThroughPosition(blocks, readablePosition, maxPosition);
+      DeliveryFrame frame = encodeFrame(intervals, afterPosition, throughPosition, blocks);
+      if (compresses) {
+        var _ = frame.getCompressedPayload();
+      }
+      return Optional.of(new DiskRead(frame, throughPosition));
+    };
   }
 
   private long getMaxPosition(Subscription subscription) {
@@ -190,7 +212,9 @@ final class StreamSubscribers {
       if (blocks == null) {
         return null;
       }
-      read = createRead(blocks, readablePosition, maxPosition);
+      read =
+          new Read(
+              blocks, findThroughPosition(blocks, readablePosition, maxPosition), new HashMap<>());
       if (sharedReads.size() == MAX_SHARED_READ_COUNT) {
         sharedReads.clear();
       }
@@ -199,20 +223,26 @@ final class StreamSubscribers {
     return read;
   }
 
-  private static Read createRead(List<Block> blocks, long readablePosition, long maxPosition) {
+  private static long findThroughPosition(
+      List<Block> blocks, long readablePosition, long maxPosition) {
     boolean stoppedEarly =
         !blocks.isEmpty() && blocks.getLast().getLastPosition() < readablePosition;
-    return new Read(
-        blocks, stoppedEarly ? blocks.getLast().getLastPosition() : maxPosition, new HashMap<>());
+    return stoppedEarly ? blocks.getLast().getLastPosition() : maxPosition;
   }
 
   private void advance(Subscription subscription, Read read) {
     DeliveryFrame frame = read.frames().get(subscription.intervals);
     if (frame == null) {
-      frame = encodeFrame(subscription, read.throughPosition(), read.blocks());
+      frame =
+          encodeFrame(
+              subscription.intervals, subscription.position, read.throughPosition(), read.blocks());
       read.frames().put(subscription.intervals, frame);
     }
-    subscription.position = read.throughPosition();
+    sendFrame(subscription, frame, read.throughPosition());
+  }
+
+  private void sendFrame(Subscription subscription, DeliveryFrame frame, long throughPosition) {
+    subscription.position = throughPosition;
     subscription.hasUnsentAdvance = frame.getRecordCount() == 0;
     if (frame.getRecordCount() > 0) {
       subscription.consumer.sendDelivery(frame);
@@ -226,11 +256,9 @@ final class StreamSubscribers {
   }
 
   private static DeliveryFrame encodeFrame(
-      Subscription subscription, long throughPosition, List<Block> blocks) {
+      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
     WireWriter payload = new WireWriter();
-    int recordCount =
-        Delivery.write(
-            payload, subscription.intervals, subscription.position, throughPosition, blocks);
+    int recordCount = Delivery.write(payload, intervals, afterPosition, throughPosition, blocks);
     return new DeliveryFrame(payload, recordCount);
   }
 
@@ -262,7 +290,9 @@ final class StreamSubscribers {
 
   private static void sendAdvance(Subscription subscription) {
     subscription.hasUnsentAdvance = false;
-    subscription.consumer.sendDelivery(encodeFrame(subscription, subscription.position, List.of()));
+    subscription.consumer.sendDelivery(
+        encodeFrame(
+            subscription.intervals, subscription.position, subscription.position, List.of()));
   }
 
   private void redirectUnavailable(Subscription subscription) {

@@ -8,19 +8,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} over a file channel. */
 final class ChannelFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
   private final IntConsumer beforeWrite;
+  private final @Nullable ReadLimiter readLimiter;
   private final Consumer<ChannelFile> onClose;
 
   ChannelFile(
-      Path path, FileChannel channel, IntConsumer beforeWrite, Consumer<ChannelFile> onClose) {
+      Path path,
+      FileChannel channel,
+      IntConsumer beforeWrite,
+      @Nullable ReadLimiter readLimiter,
+      Consumer<ChannelFile> onClose) {
     this.path = path;
     this.channel = channel;
     this.beforeWrite = beforeWrite;
+    this.readLimiter = readLimiter;
     this.onClose = onClose;
   }
 
@@ -37,7 +44,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public void read(ByteBuffer target, long offset) throws IOException {
     while (target.hasRemaining()) {
-      int count = channel.read(target, offset);
+      int count = readOnce(target, offset);
       offset += count;
       // Direct I/O refuses a further read at the unaligned end of a file.
       if (count < 0 || (target.hasRemaining() && offset >= channel.size())) {
@@ -61,6 +68,12 @@ final class ChannelFile implements DiskFile {
   @Override
   public long getSizeBytes() throws IOException {
     return channel.size();
+  }
+
+  private int readOnce(ByteBuffer target, long offset) throws IOException {
+    return readLimiter == null
+        ? channel.read(target, offset)
+        : readLimiter.runRead(target.remaining(), () -> channel.read(target, offset));
   }
 
   void truncate(long sizeBytes) throws IOException {

@@ -74,6 +74,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final HugePageAllocator hugePages = new HugePageAllocator();
+  private final ReadLimiter readLimiter = new ReadLimiter();
   private final DiskQueue reclaimQueue = createQueue("reclaim");
   private final Semaphore reclaimPermits = new Semaphore(MAX_RECLAIMED_FILE_COUNT);
   private volatile long fsyncDelayNanos;
@@ -128,7 +129,11 @@ public final class FileDisk implements Disk, Closeable {
     try {
       ChannelFile file =
           new ChannelFile(
-              path, FileChannel.open(path, options), this::delayWrite, openFiles::remove);
+              path,
+              FileChannel.open(path, options),
+              this::delayWrite,
+              mode == OpenMode.EXISTING_DIRECT ? readLimiter : null,
+              openFiles::remove);
       openFiles.add(file);
       return file;
     } catch (NoSuchFileException e) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards to a broker's storage, and reports appends, syncs and deletions to the model. */
@@ -106,14 +107,15 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
-  public void read(
+  public <T> void readConverted(
       long streamId,
       long afterPosition,
       long throughPosition,
       int maxBytes,
+      Function<List<Block>, T> converter,
       EventLoop loop,
-      Consumer<List<Block>> callback) {
-    delegate.read(streamId, afterPosition, throughPosition, maxBytes, loop, callback);
+      Consumer<T> callback) {
+    delegate.readConverted(streamId, afterPosition, throughPosition, maxBytes, converter, loop, callback);
   }
 
   @Override

@@ -6,7 +6,10 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.DiskFile;
 import java.io.IOException;
 
-/** Reads the consecutive blocks of a data file through a window on the heap. */
+/**
+ * Reads the consecutive blocks of a data file through its reader's window. A block is valid until
+ * the reader's next I/O.
+ */
 final class BlockScanner {
   private final DirectReader reader;
   private final DiskFile file;
@@ -15,6 +18,7 @@ final class BlockScanner {
   private final int windowBytes;
   private byte[] window = new byte[0];
   private long windowOffset;
+  private int loadedBytes;
   private long offset;
 
   BlockScanner(
@@ -83,7 +87,7 @@ final class BlockScanner {
   }
 
   private boolean isLoaded(int length) {
-    return offset + length <= windowOffset + window.length;
+    return offset + length <= windowOffset + loadedBytes;
   }
 
   private void load(int length) throws IOException {
@@ -97,9 +101,8 @@ final class BlockScanner {
               + endOffset);
     }
     if (!isLoaded(length)) {
-      window =
-          reader.readBytes(
-              file, offset, (int) Math.min(Math.max(length, windowBytes), endOffset - offset));
+      loadedBytes = (int) Math.min(Math.max(length, windowBytes), endOffset - offset);
+      window = reader.readWindow(file, offset, loadedBytes);
       windowOffset = offset;
     }
   }

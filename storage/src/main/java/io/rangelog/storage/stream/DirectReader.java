@@ -5,14 +5,19 @@ import io.rangelog.runtime.DiskFile;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads unaligned ranges of files that are open for direct I/O. One thread uses it at a time. */
 final class DirectReader {
   /** A commit waits for the device's queued reads, so each of them is short. */
   private static final int MAX_REQUEST_BYTES = 256 << 10;
 
+  /** Four requests at any offset. */
+  static final int MAX_WINDOW_BYTES = 4 * MAX_REQUEST_BYTES - (4 << 10);
+
   private final int alignmentBytes;
   private final ByteBuffer buffer;
+  private byte[] window = new byte[0];
 
   DirectReader(StorageConfig config, Disk disk) {
     this.alignmentBytes = disk.getAlignmentBytes();
@@ -23,13 +28,29 @@ final class DirectReader {
 
   /** Returns {@code length} bytes from {@code offset}. Those beyond the file's end are zero. */
   byte[] readBytes(DiskFile file, long offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
+    return readInto(new byte[length], file, offset, length);
+  }
+
+  /** Like {@link #readBytes}, but the array may be longer, and the next call may overwrite it. */
+  byte[] readWindow(DiskFile file, long offset, int length) throws IOException {
+    if (length > MAX_WINDOW_BYTES) {
+      return readBytes(file, offset, length);
+    }
+    if (window.length < length) {
+      window = new byte[Math.clamp(2L * window.length, length, MAX_WINDOW_BYTES)];
+    }
+    return readInto(window, file, offset, length);
+  }
+
+  private byte[] readInto(byte[] bytes, DiskFile file, long offset, int length) throws IOException {
     for (int index = 0; index < length; ) {
       int start = (int) ((offset + index) % alignmentBytes);
       int count = Math.min(length - index, buffer.capacity() - start);
       buffer.clear().limit(Math.ceilDiv(start + count, alignmentBytes) * alignmentBytes);
       file.read(buffer, offset + index - start);
-      buffer.get(start, bytes, index, Math.clamp(buffer.position() - start, 0, count));
+      int readCount = Math.clamp(buffer.position() - start, 0, count);
+      buffer.get(start, bytes, index, readCount);
+      Arrays.fill(bytes, index + readCount, index + count, (byte) 0);
       index += count;
     }
     return bytes;

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamFileReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFileReader.class);
-  private static final int MAX_READ_BYTES = 4 << 20;
 
   private final StorageConfig config;
   private final Disk disk;
@@ -34,7 +33,10 @@ final class StreamFileReader {
     this.directReader = new DirectReader(config, disk);
   }
 
-  /** Reads as {@code Storage.read} does, and stops at the first damaged block. */
+  /**
+   * Reads as {@code Storage.read} does, and stops at the first damaged block. The blocks are valid
+   * until the next call of any method.
+   */
   List<Block> read(
       StoredStream stream,
       long afterPosition,
@@ -47,7 +49,8 @@ final class StreamFileReader {
     BlockBoundary start =
         StreamIndex.findScanStart(disk, stream, afterPosition, endOffset, intervalBytes);
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
-      int windowBytes = Math.min(maxBytes, MAX_READ_BYTES) + intervalBytes;
+      int windowBytes =
+          (int) Math.min((long) maxBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
       BlockScanner scanner =
           new BlockScanner(
               directReader,

@@ -2,7 +2,6 @@ package io.rangelog.storage.stream;
 
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
-import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The streams as appended, durable or not. The data loop changes them; any thread reads them. */
@@ -32,22 +31,16 @@ public final class StreamTable {
   private final StreamFlusher flusher;
   private final StreamFileWriter commitWriter;
   private final StreamFileReader recoveryReader;
-  private final List<ReadThread> readThreads = new ArrayList<>();
-  private final AtomicInteger diskReadCount = new AtomicInteger();
+  private final ReadThreads readThreads;
   private long sweptAddress;
   private volatile DamageListener damageListener = (streamId, boundary) -> {};
-
-  private record ReadThread(DiskQueue queue, StreamFileReader reader) {}
 
   public StreamTable(StorageConfig config, Disk disk) {
     this.cache = new TailCache(config, disk);
     this.flusher = new StreamFlusher(config, disk, cache);
     this.commitWriter = new StreamFileWriter(config, disk, cache);
     this.recoveryReader = new StreamFileReader(config, disk);
-    for (int i = 0; i < config.readThreadCount(); i++) {
-      readThreads.add(
-          new ReadThread(disk.createQueue("read-" + i), new StreamFileReader(config, disk)));
-    }
+    this.readThreads = new ReadThreads(config, disk);
   }
 
   public StreamFlusher getFlusher() {
@@ -133,43 +126,37 @@ public final class StreamTable {
     return stream == null ? null : readCached(stream, afterPosition, throughPosition, maxBytes);
   }
 
-  /** Implements {@code Storage.read}. */
-  public void read(
+  /** Implements {@code Storage.readConverted}. */
+  public <T> void readConverted(
       long streamId,
       long afterPosition,
       long throughPosition,
       int maxBytes,
+      Function<List<Block>, T> converter,
       EventLoop loop,
-      Consumer<List<Block>> callback) {
+      Consumer<T> callback) {
     StoredStream stream = getStream(streamId);
     if (stream == null || afterPosition >= stream.getLastPosition()) {
-      loop.execute(() -> callback.accept(List.of()));
+      loop.execute(() -> callback.accept(converter.apply(List.of())));
       return;
     }
     List<Block> cached = readCached(stream, afterPosition, throughPosition, maxBytes);
     if (cached != null) {
-      loop.execute(() -> callback.accept(cached));
+      loop.execute(() -> callback.accept(converter.apply(cached)));
       return;
     }
-    List<Block> blocks = new ArrayList<>();
     // Blocks that are appended while the read is queued are not part of its result.
     long lastPosition = Math.min(throughPosition, stream.getLastPosition());
-    ReadThread thread =
-        readThreads.get(Math.floorMod(diskReadCount.getAndIncrement(), readThreads.size()));
-    thread
-        .queue()
-        .submit(
-            () ->
-                blocks.addAll(
-                    thread
-                        .reader()
-                        .read(
-                            stream,
-                            afterPosition,
-                            lastPosition,
-                            maxBytes,
-                            boundary -> reportDamage(stream, boundary))),
-            () -> loop.execute(() -> callback.accept(blocks)));
+    readThreads.submitRead(
+        reader ->
+            converter.apply(
+                reader.read(
+                    stream,
+                    afterPosition,
+                    lastPosition,
+                    maxBytes,
+                    boundary -> reportDamage(stream, boundary))),
+        result -> loop.execute(() -> callback.accept(result)));
   }
 
   void reportDamage(StoredStream stream, BlockBoundary boundary) {

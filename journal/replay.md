@@ -1,0 +1,53 @@
+# Replay from disk beside live traffic
+
+## Problem
+
+`replay.json` read 42 to 45% of the disk's rate, and raised the live p99 1.6 to 1.9 times.
+[throughput.md](throughput.md#replay) has the earlier steps, and guessed that a subscription needs several
+reads in flight.
+
+All figures here come from a **busy** 32-core virtual machine (load average 45 to 100, on other cores but
+the same disk), with 3 brokers of 4 pinned cores, 50,000 live records/s and `--time-scale 0.4`. A replay is
+three consumers that read a third each of about 1.7 GB. Repeats differ by up to a factor of 2.
+
+## The device is the limit
+
+The read threads spent 87% of their working time in `pread`, by a wall-clock profile. The live **p50** rose
+from 2.7 to 4.8 ms, so every commit was waiting, not a few. A C program with three committers of 12 KiB shows
+why. Each cell is 0.5 s: MB/s read, then the commit p50 / p99 in ms. Without readers, that was 0.3 / 0.9.
+
+| Request | 1 reader | 2 readers | 4 readers | 6 readers |
+|---|---|---|---|---|
+| 128 KiB | 822; 0.4 / 1.1 | 1,331; 0.5 / 1.1 | 1,641; 0.8 / 1.7 | 1,981; 0.9 / 2.1 |
+| 256 KiB | 1,320; 0.5 / 1.9 | 1,808; 0.6 / 1.6 | 2,191; 1.1 / 2.4 | 2,562; 1.5 / 3.5 |
+| 512 KiB | 2,064; 0.6 / 1.2 | 2,183; 1.1 / 2.4 | 2,390; 2.2 / 4.8 | 2,195; 3.6 / 7.4 |
+| 1 MiB | 2,200; 1.0 / 3.2 | 2,409; 2.0 / 4.6 | 2,461; 4.1 / 8.3 | 2,232; 7.4 / 12.9 |
+
+A commit's latency follows the **bytes in flight**, and above 512 KiB they add little throughput. The
+scenario's five subscriptions already exceed that, so reading further ahead was a wrong guess, and was not
+built.
+
+## A limit on the bytes in flight
+
+One run changed the setting before each of ten replays, two per row unless stated:
+
+| Request; limit per broker | Delivered MB/s | Live p50, ms | Live p99, ms |
+|---|---|---|---|
+| 256 KiB; none (before; one replay) | 554 | 7.1 | 17.4 |
+| 512 KiB; none | 656, 687 | 7.3, 7.5 | 17.7, 21.0 |
+| 512 KiB; 1 MiB (one replay) | 638 | 8.6 | 19.7 |
+| 512 KiB; 512 KiB | 367, 339 | 5.2, 6.4 | 117, 16.5 |
+| 256 KiB; 256 KiB | 238, 585 | 4.6, 4.3 | 11.8, 9.8 |
+| **256 KiB; 512 KiB** | 563, 570 | 4.8, 5.2 | 11.1, 34.0 |
+
+The slowest replays overlapped the next one, and the first was the JVM's first. With one request in flight, the
+device idles while the next thread wakes. Two requests of 256 KiB kept the throughput, and removed about half
+of the added p50. The limit counts bytes, so small reads still run on all four threads.
+
+## Less work on the delivery loop and the heap
+
+A read allocated a 1 MiB window, and the delivery loop allocated and filled the frame, and compressed it if
+asked. A broker that served all three consumers ran more than 10 collections in the first second of the replay, and had
+three allocation stalls in the run.
+The read thread now reuses its window and encodes the frame itself. A read goes to the thread with the fewest
+pending reads, instead of the next in turn.
