@@ -78,6 +78,11 @@ public final class Gateway implements AutoCloseable {
     closeIdleResources();
   }
 
+  /** Must follow each change of rights, because prefetched records are served without a check. */
+  public void discardPrefetchedRecords() {
+    api.discardPrefetchedRecords();
+  }
+
   public int getPort() {
     return server.getPort();
   }

@@ -67,7 +67,13 @@ final class RunCommand implements Callable<Integer> {
                   disk),
               tokens);
       ThreadPriorities.startUpdating();
-      security.startWatchingTokens(broker);
+      security.startWatchingTokens(
+          newTokens -> {
+            broker.replaceTokens(newTokens);
+            if (gateway != null) {
+              gateway.discardPrefetchedRecords();
+            }
+          });
       LoggerFactory.getLogger(RunCommand.class)
           .info(
               "Broker {} in rack {} listens on {}, with PID {} and data directory {}",

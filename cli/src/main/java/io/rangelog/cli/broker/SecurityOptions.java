@@ -1,6 +1,5 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.broker.Broker;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.ClientLimits;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -119,15 +119,15 @@ final class SecurityOptions {
     return tokensFile == null ? null : readTokens(tokensFile);
   }
 
-  /** Passes each later version of the tokens file, if there is one, to {@code broker}. */
-  void startWatchingTokens(Broker broker) {
+  /** Passes each later version of the tokens file, if there is one, to {@code listener}. */
+  void startWatchingTokens(Consumer<TokenTable> listener) {
     Path file = tokensFile;
     if (file != null) {
       FileWatcher.startWatching(
           List.of(file),
           () -> {
             TokenTable tokens = readTokens(file);
-            broker.replaceTokens(tokens);
+            listener.accept(tokens);
             LoggerFactory.getLogger(SecurityOptions.class)
                 .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
           });

@@ -127,6 +127,24 @@ class SecureHttpIT {
   }
 
   @Test
+  void removedRightEndsLongPollDespitePrefetchedRecords() throws Exception {
+    String token = createToken("demoted", "--produce=secret", "--consume=secret");
+    HttpCaller caller = new HttpCaller(client, url, token);
+    waitForProduceStatus(caller, 200);
+    caller.sendPost("/v1/topics/secret/records", createInput(0, 10));
+    String pollPath = "/v1/topics/secret/records?maxRecords=1&timeout=30s";
+    String cursor = caller.sendGet(pollPath).body().path("cursor").asString();
+
+    replaceTokensFile(
+        Files.readString(credentials.getTokensFile())
+            .replaceAll("(?m)^(demoted .*) produce=secret consume=secret", "$1 consume=other"));
+    waitForProduceStatus(caller, 403);
+
+    assertThat(caller.sendGet(pollPath + "&cursor=" + cursor).formatError())
+        .isEqualTo("403 PERMISSION_DENIED");
+  }
+
+  @Test
   void consoleAsksForATokenAndShowsOnlyItsTopics() throws Exception {
     try (Browser browser =
         new Browser("--ignore-certificate-errors-spki-list=" + hashPublicKey())) {

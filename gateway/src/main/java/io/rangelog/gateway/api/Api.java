@@ -30,6 +30,10 @@ public final class Api implements AutoCloseable {
     return routes;
   }
 
+  public void discardPrefetchedRecords() {
+    consumers.invalidateLeases();
+  }
+
   /** Closes what has timed out or exceeds a limit, and returns the delay until the next call. */
   public Duration closeIdleResources() {
     workers.closeIdleWorkers();

@@ -24,7 +24,7 @@ final class ConsumerPool {
   static final ConsumerOptions OPTIONS = ConsumerOptions.createDefault().withPrefetchBytes(1 << 20);
 
   /** A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}. */
-  record Lease(Session session, Consumer consumer) {}
+  record Lease(Session session, Consumer consumer, long generation) {}
 
   private record IdleLease(Object key, Lease lease, long releaseNanos) {}
 
@@ -38,6 +38,9 @@ final class ConsumerPool {
   private final Map<Session, Integer> countsBySession = new HashMap<>();
   private int consumerCount;
 
+  /** Only a lease that was opened in the current generation is reused. */
+  private volatile long generation;
+
   ConsumerPool(ApiLimits limits, LongSupplier clock) {
     this.maxConsumerCount = limits.maxConsumerCount();
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
@@ -46,8 +49,10 @@ final class ConsumerPool {
 
   Lease openLease(Session session, String topic, StartPosition start, ConsumerOptions options) {
     reserveConsumer(session);
+    long openGeneration = generation;
     try {
-      return new Lease(session, session.getClient().createConsumer(topic, start, options));
+      return new Lease(
+          session, session.getClient().createConsumer(topic, start, options), openGeneration);
     } catch (RuntimeException e) {
       releaseConsumer(session);
       throw e;
@@ -66,7 +71,18 @@ final class ConsumerPool {
   }
 
   synchronized void releaseLease(Lease lease, Object key) {
-    idleLeases.add(new IdleLease(key, lease, clock.getAsLong()));
+    if (lease.generation() == generation) {
+      idleLeases.add(new IdleLease(key, lease, clock.getAsLong()));
+    } else {
+      closeLease(lease);
+    }
+  }
+
+  /** Closes the idle consumers now, and those in use when they are released. */
+  synchronized void invalidateLeases() {
+    generation++;
+    idleLeases.forEach(idle -> closeLease(idle.lease()));
+    idleLeases.clear();
   }
 
   void closeLease(Lease lease) {

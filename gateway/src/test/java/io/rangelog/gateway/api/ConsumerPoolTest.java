@@ -76,10 +76,23 @@ class ConsumerPoolTest {
     assertThat(other.isClosed).isFalse();
   }
 
+  @Test
+  void invalidationClosesIdleConsumersAndThoseInUseAtTheirRelease() {
+    List<FakeConsumer> consumers = List.of(addIdleConsumer("a"), addIdleConsumer("b"));
+    ConsumerPool.Lease leaseInUse = pool.takeIdleLease(session, "b");
+
+    pool.invalidateLeases();
+    assertThat(consumers).map(consumer -> consumer.isClosed).containsExactly(true, false);
+
+    pool.releaseLease(leaseInUse, "b");
+    assertThat(consumers).allMatch(consumer -> consumer.isClosed);
+    assertThat(pool.hasConsumers()).isFalse();
+  }
+
   private FakeConsumer addIdleConsumer(String key) {
     FakeConsumer consumer = new FakeConsumer();
     pool.reserveConsumer(session);
-    pool.releaseLease(new ConsumerPool.Lease(session, consumer), key);
+    pool.releaseLease(new ConsumerPool.Lease(session, consumer, 0), key);
     return consumer;
   }
 
