@@ -16,6 +16,10 @@
       <groupId>io.rangelog</groupId>
       <artifactId>rangelog-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -1,10 +1,14 @@
 package io.rangelog.audit;
 
 import io.rangelog.audit.check.HistoryChecker;
+import io.rangelog.audit.workload.ClientLauncher;
+import io.rangelog.audit.workload.Cluster;
+import io.rangelog.audit.workload.GroupWorkload;
 import io.rangelog.audit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** The entry point of {@code bin/audit}. */
 public final class Main {
@@ -12,7 +16,8 @@ public final class Main {
       """
       Usage: audit record DIRECTORY BOOTSTRAP TOPIC RECORDS_PER_SECOND SECONDS
              audit read-back DIRECTORY BOOTSTRAP TOPIC
-             audit check DIRECTORY""";
+             audit check DIRECTORY
+      AUDIT_HTTP_URLS=URL,... adds HTTP clients. AUDIT_SECURITY_DIRECTORY adds TLS and tokens.""";
 
   private Main() {}
 
@@ -26,13 +31,15 @@ public final class Main {
         });
     String command = arguments.length == 0 ? "" : arguments[0];
     if (command.equals("record") && arguments.length == 6) {
-      createWorkload(arguments)
+      new Workload(createLauncher(arguments))
           .record(Integer.parseInt(arguments[4]), Duration.ofSeconds(Long.parseLong(arguments[5])));
     } else if (command.equals("read-back") && arguments.length == 4) {
-      createWorkload(arguments).readBack();
+      new Workload(createLauncher(arguments)).readBack();
     } else if (command.equals(Workload.OUTBOX_COMMAND) && arguments.length == 6) {
-      createWorkload(arguments)
+      new Workload(createLauncher(arguments))
           .runOutboxProcess(Long.parseLong(arguments[4]), Long.parseLong(arguments[5]));
+    } else if (command.equals(GroupWorkload.WORKER_COMMAND) && arguments.length == 5) {
+      new GroupWorkload(createLauncher(arguments)).runWorkerProcess(Long.parseLong(arguments[4]));
     } else if (command.equals("check") && arguments.length == 2) {
       System.exit(HistoryChecker.checkHistory(Path.of(arguments[1]), System.out).isEmpty() ? 0 : 1);
     } else {
@@ -41,7 +48,14 @@ public final class Main {
     }
   }
 
-  private static Workload createWorkload(String[] arguments) {
-    return new Workload(Path.of(arguments[1]), arguments[2], arguments[3], Main.class.getName());
+  private static ClientLauncher createLauncher(String[] arguments) {
+    String httpUrls = System.getenv().getOrDefault("AUDIT_HTTP_URLS", "");
+    String securityDirectory = System.getenv().getOrDefault("AUDIT_SECURITY_DIRECTORY", "");
+    Cluster cluster =
+        new Cluster(
+            arguments[2],
+            httpUrls.isEmpty() ? List.of() : List.of(httpUrls.split(",")),
+            securityDirectory.isEmpty() ? null : Path.of(securityDirectory));
+    return new ClientLauncher(Path.of(arguments[1]), cluster, arguments[3], Main.class.getName());
   }
 }

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryChecker {
   private static final String FAULT_FILE_NAME = "faults";
 
+  /** An HTTP request goes to one broker, which may be down or cut off while a quorum exists. */
+  private static final List<String> HTTP_UNAVAILABILITY_CODES =
+      List.of("HTTP_NO_RESPONSE", "HTTP_TIMEOUT", "HTTP_KEY_UNAVAILABLE", "HTTP_OVERLOADED");
+
   private final Path directory;
   private final Violations violations;
   private final FaultTimeline timeline = new FaultTimeline();
@@ -28,6 +32,7 @@ public final class HistoryChecker {
   private final List<KeyLog> logs = new ArrayList<>();
   private final Map<String, Long> statistics = new TreeMap<>();
   private Event.SenderStarted sender = new Event.SenderStarted(false, false);
+  private @Nullable String initialProtectedState;
 
   private HistoryChecker(Path directory, PrintStream output) {
     this.directory = directory;
@@ -47,6 +52,10 @@ public final class HistoryChecker {
     checker.checkReader(directory.resolve(HistoryFile.READ_BACK));
     for (Path path : checker.listFiles(HistoryFile.READER_PREFIX)) {
       checker.checkReader(path);
+    }
+    checker.checkGroup();
+    for (Path path : checker.listFiles(HistoryFile.ACCESS_PREFIX)) {
+      HistoryFile.readEvents(path, checker::checkAccessEvent);
     }
     checker.timeline.printReport(output);
     output.println("Statistics: " + checker.statistics);
@@ -177,9 +186,8 @@ public final class HistoryChecker {
   }
 
   private void checkPolledRecord(String name, ReaderChecker reader, Event.RecordPolled polled) {
-    SentRecord record = findSentRecord(polled);
+    SentRecord record = findStoredRecord(name, polled);
     if (record == null) {
-      violations.add(Kind.NEVER_SENT, name, polled);
       return;
     }
     reader.checkRecord(polled, record);
@@ -188,14 +196,88 @@ public final class HistoryChecker {
     }
   }
 
+  private void checkGroup() throws IOException {
+    List<Path> paths = listFiles(HistoryFile.WORKER_PREFIX);
+    GroupChecker group = new GroupChecker(logs, violations, this::incrementStatistic);
+    for (Path path : paths) {
+      String name = path.getFileName().toString();
+      GroupChecker.Worker worker = group.new Worker(name);
+      HistoryFile.readEvents(
+          path,
+          event -> {
+            switch (event) {
+              case Event.BatchPolled batch -> worker.startBatch(batch);
+              case Event.RecordPolled polled -> {
+                SentRecord record = findStoredRecord(name, polled);
+                if (record != null) {
+                  worker.addRecord(record);
+                }
+              }
+              case Event.CommitInvoked commit -> worker.invokeCommit(commit.timeNanos());
+              case Event.CommitCompleted commit -> worker.completeCommit(commit.accepted());
+              case Event.BatchesDiscarded _ -> worker.discardBatches();
+              case Event.CallFailed failure ->
+                  checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), name);
+              default -> throw new IllegalStateException("unexpected event of a worker: " + event);
+            }
+          });
+    }
+    if (!paths.isEmpty()) {
+      group.checkDeliveries();
+    }
+  }
+
+  private void checkAccessEvent(Event event) {
+    switch (event) {
+      case Event.ForbiddenCallCompleted call -> {
+        String code = call.error().split(":", 2)[0].replaceFirst("^HTTP_", "");
+        String expectedCode = call.authenticated() ? "PERMISSION_DENIED" : "UNAUTHENTICATED";
+        if (code.isEmpty()) {
+          violations.add(Kind.ACCESS_GRANTED, call);
+        } else if (code.equals(expectedCode) || code.equals("WORKER_NOT_FOUND")) {
+          // A worker ID is valid only with the token that joined.
+          incrementStatistic("forbiddenCallsRefused");
+        } else {
+          checkError(call.invokedNanos(), call.timeNanos(), call.error(), call.call());
+        }
+      }
+      case Event.ProtectedStateSampled(String state) -> {
+        if (initialProtectedState == null) {
+          initialProtectedState = state;
+        } else if (!state.equals(initialProtectedState)) {
+          violations.add(Kind.ACCESS_GRANTED, initialProtectedState, "changed to", state);
+        }
+      }
+      default -> throw new IllegalStateException("unexpected event of an access check: " + event);
+    }
+  }
+
   /** Only unavailability may be reported without a quorum; any other error is never expected. */
   private void checkError(long invokedNanos, long failedNanos, String error, Object source) {
     boolean hadQuorum = timeline.addError(invokedNanos, failedNanos, error);
+    if (HTTP_UNAVAILABILITY_CODES.stream().anyMatch(error::startsWith)) {
+      return;
+    }
     if (hadQuorum
         || Stream.of("TIMEOUT", "KEY_UNAVAILABLE", "BUFFER_FULL").noneMatch(error::startsWith)) {
       violations.add(
           Kind.UNEXPECTED_ERROR, source, "invoked", invokedNanos, "failed", failedNanos, error);
     }
+  }
+
+  /** Reports a violation and returns null unless the read-back has the polled record. */
+  private @Nullable SentRecord findStoredRecord(String name, Event.RecordPolled polled) {
+    SentRecord record = findSentRecord(polled);
+    if (record == null) {
+      boolean forbidden = polled.producer() == Event.FORBIDDEN_PRODUCER;
+      violations.add(forbidden ? Kind.ACCESS_GRANTED : Kind.NEVER_SENT, name, polled);
+      return null;
+    }
+    if (record.index < 0 || record.appendTimeNanos != polled.appendTimeNanos()) {
+      violations.add(Kind.READERS_DISAGREE, name, polled, "but the read-back has", record);
+      return null;
+    }
+    return record;
   }
 
   private @Nullable SentRecord findSentRecord(Event.RecordPolled polled) {

@@ -71,10 +71,6 @@ final class ReaderChecker {
 
   void checkRecord(Event.RecordPolled polled, SentRecord record) {
     int key = record.key;
-    if (record.index < 0 || record.appendTimeNanos != polled.appendTimeNanos()) {
-      violations.add(Kind.READERS_DISAGREE, name, polled, "but the read-back has", record);
-      return;
-    }
     if (current.maxIndexes[key] == OUTSIDE_SLICE) {
       violations.add(Kind.WRONG_SLICE, name, opened, polled);
       return;

@@ -24,6 +24,11 @@ public final class Violations {
     WRONG_SLICE,
     END_TOO_EARLY,
     END_TOO_LATE,
+    GROUP_GAP,
+    COMMIT_LOST,
+    STALE_COMMIT,
+    STALE_POLL,
+    ACCESS_GRANTED,
     STALE_SEQUENCE,
     UNEXPECTED_ERROR,
     INCOMPLETE

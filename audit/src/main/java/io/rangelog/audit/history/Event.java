@@ -8,6 +8,9 @@ public sealed interface Event {
   /** Keys are the decimal integers below this count. */
   int KEY_COUNT = 2048;
 
+  /** The producer of every record that is sent without the right to produce. */
+  int FORBIDDEN_PRODUCER = 99;
+
   enum Outcome {
     APPENDED,
     DUPLICATE,
@@ -56,6 +59,26 @@ public sealed interface Event {
 
   record EndReached(long timeNanos) implements Event {}
 
+  /** A group worker's poll, followed by its records. Over HTTP, {@code generation} is 0. */
+  record BatchPolled(long timeNanos, long invokedNanos, long generation) implements Event {}
+
+  /** A commit of the worker's latest batch. Its completion is absent if the outcome is unknown. */
+  record CommitInvoked(long timeNanos) implements Event {}
+
+  record CommitCompleted(boolean accepted) implements Event {}
+
+  /** The worker rewinds or leaves, so its next poll must start at the group's last commit. */
+  record BatchesDiscarded() implements Event {}
+
+  /** A call without the required right. {@code error} is empty if the call succeeded. */
+  record ForbiddenCallCompleted(
+      long timeNanos, long invokedNanos, boolean authenticated, String call, String error)
+      implements Event {}
+
+  /** The settings, groups and broker modes that only a forbidden call would change. */
+  record ProtectedStateSampled(String state) implements Event {}
+
+  /** {@code error} starts with its code. The code of an HTTP request has the prefix HTTP_. */
   record CallFailed(long timeNanos, long invokedNanos, String error) implements Event {}
 
   /** Relates the monotonic clock to the wall-clock times of the fault file. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file with one event per line: the type's name and its components, separated by tabs, then a
@@ -24,6 +25,8 @@ import java.util.function.Consumer;
 public final class HistoryFile implements AutoCloseable {
   public static final String SENDER_PREFIX = "sender-";
   public static final String READER_PREFIX = "reader-";
+  public static final String WORKER_PREFIX = "worker-";
+  public static final String ACCESS_PREFIX = "access-";
   public static final String TAIL_READER = READER_PREFIX + "tail";
   public static final String READ_BACK = "read-back";
   public static final String ADMIN = "admin";
@@ -58,6 +61,11 @@ public final class HistoryFile implements AutoCloseable {
     } catch (IOException | ReflectiveOperationException e) {
       throw new IllegalStateException("cannot append " + event, e);
     }
+  }
+
+  /** Appends the failure of a call that ends now. */
+  public void appendFailure(long invokedNanos, @Nullable String error) {
+    append(new Event.CallFailed(System.nanoTime(), invokedNanos, String.valueOf(error)));
   }
 
   /** Passes the appended events to the operating system, so that they survive a kill. */

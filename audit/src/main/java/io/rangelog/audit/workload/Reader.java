@@ -18,11 +18,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** Reads with one consumer after another. Every way of reading ends with a read to the end. */
+/**
+ * Reads with one consumer after another. Every way of reading ends with a read to the end. With an
+ * {@link HttpApi}, most consumers are long polls or event streams, and the others use their cursors
+ * natively.
+ */
 final class Reader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration READ_TO_END_TIMEOUT = Duration.ofMinutes(3);
+  static final Duration READ_TO_END_TIMEOUT = Duration.ofMinutes(3);
 
   /** A start position, and its description in the history. */
   private record Position(Start start, long argument, StartPosition value) {
@@ -32,12 +38,15 @@ final class Reader {
 
   private final HistoryFile history;
   private final RangelogClient client;
+  private final @Nullable HttpApi http;
   private final String topic;
   private final SplittableRandom random = new SplittableRandom();
   private int nextCursorId;
   private long lastAppendTimeNanos;
+  private boolean endReached;
 
-  Reader(HistoryFile history, RangelogClient client, String topic) {
+  Reader(HistoryFile history, RangelogClient client, @Nullable HttpApi http, String topic) {
+    this.http = http;
     this.history = history;
     this.client = client;
     this.topic = topic;
@@ -50,6 +59,17 @@ final class Reader {
   /** Keeps one consumer through all faults. */
   void followTail(BooleanSupplier stopped) {
     readToEnd(readUntil(Position.EARLIEST, false, stopped));
+  }
+
+  /** Keeps each consumer for up to 20 s or until it fails, and then resumes at once. */
+  void followWithReconnects(BooleanSupplier stopped) {
+    Position position = Position.EARLIEST;
+    while (!stopped.getAsBoolean()) {
+      BooleanSupplier timedOut = createDeadline(Duration.ofMillis(random.nextInt(20_000)));
+      position =
+          readUntil(position, false, () -> timedOut.getAsBoolean() || stopped.getAsBoolean());
+    }
+    readToEnd(position);
   }
 
   /** Resumes again and again, with lag, from batch, mid-batch, split and merged cursors. */
@@ -112,14 +132,57 @@ final class Reader {
   private void readToEnd(Position position) {
     long invokedNanos = System.nanoTime();
     BooleanSupplier timedOut = createDeadline(READ_TO_END_TIMEOUT);
-    readUntil(position, true, timedOut);
+    endReached = false;
+    do {
+      position = readUntil(position, true, timedOut);
+    } while (http != null && !endReached && !timedOut.getAsBoolean());
     if (timedOut.getAsBoolean()) {
-      recordFailure(invokedNanos, "STALLED: no end within " + READ_TO_END_TIMEOUT);
+      history.appendFailure(invokedNanos, "STALLED: no end within " + READ_TO_END_TIMEOUT);
     }
   }
 
   /** Returns the position to resume from, which may be inside the last batch. */
   private Position readUntil(Position position, boolean stopAtEnd, BooleanSupplier stopped) {
+    return http != null && random.nextInt(8) > 0
+        ? readOverHttp(http, position, stopAtEnd, stopped)
+        : readNatively(position, stopAtEnd, stopped);
+  }
+
+  private Position readOverHttp(
+      HttpApi api, Position position, boolean stopAtEnd, BooleanSupplier stopped) {
+    boolean streaming = random.nextBoolean();
+    long invokedNanos = System.nanoTime();
+    HttpConsumer.Batch batch = null;
+    try (HttpConsumer consumer = new HttpConsumer(api, position.value(), stopAtEnd, streaming)) {
+      do {
+        boolean firstBatch = batch == null;
+        batch = consumer.poll();
+        long nowNanos = System.nanoTime();
+        if (firstBatch) {
+          // Each long poll has an end of its own, so only a stream must stop at the first one.
+          history.append(
+              new Event.ConsumerOpened(
+                  nowNanos,
+                  invokedNanos,
+                  position.start(),
+                  position.argument(),
+                  stopAtEnd && streaming));
+        }
+        for (JsonNode record : batch.records()) {
+          recordPoll(Payload.describeRecord(nowNanos, record));
+        }
+        if (batch.atEnd()) {
+          recordEnd();
+        }
+      } while (!batch.atEnd() && !stopped.getAsBoolean());
+    } catch (HttpFailure e) {
+      history.appendFailure(invokedNanos, e.getMessage());
+      LockSupport.parkNanos(HttpApi.RETRY_DELAY_NANOS);
+    }
+    return batch == null ? position : saveCursor(Cursor.parse(batch.cursor()));
+  }
+
+  private Position readNatively(Position position, boolean stopAtEnd, BooleanSupplier stopped) {
     ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(stopAtEnd);
     long invokedNanos = System.nanoTime();
     try (Consumer consumer = client.createConsumer(topic, position.value(), options)) {
@@ -135,8 +198,7 @@ final class Reader {
         int cursorIndex = midBatch ? random.nextInt(batch.getRecordCount()) : -1;
         int index = 0;
         for (ConsumerRecord record : batch) {
-          history.append(Payload.describeRecord(nowNanos, record));
-          lastAppendTimeNanos = record.getAppendTimeNanos();
+          recordPoll(Payload.describeRecord(nowNanos, record));
           if (index++ == cursorIndex) {
             position = saveCursor(batch.getCursorAfter(record));
           }
@@ -145,10 +207,10 @@ final class Reader {
           return midBatch ? position : saveCursor(batch.getCursor());
         }
       }
-      history.append(new Event.EndReached(System.nanoTime()));
+      recordEnd();
       return saveCursor(consumer.getCursor());
     } catch (RangelogException e) {
-      recordFailure(invokedNanos, String.valueOf(e.getMessage()));
+      history.appendFailure(invokedNanos, e.getMessage());
       return position;
     }
   }
@@ -163,15 +225,21 @@ final class Reader {
     return new Position(Start.AFTER_CURSOR, nextCursorId++, StartPosition.after(cursor));
   }
 
-  private void recordFailure(long invokedNanos, String error) {
-    history.append(new Event.CallFailed(System.nanoTime(), invokedNanos, error));
+  private void recordPoll(Event.RecordPolled polled) {
+    history.append(polled);
+    lastAppendTimeNanos = polled.appendTimeNanos();
+  }
+
+  private void recordEnd() {
+    history.append(new Event.EndReached(System.nanoTime()));
+    endReached = true;
   }
 
   private static Cursor getCursor(Position position) {
     return ((StartPosition.AfterCursor) position.value()).cursor();
   }
 
-  private static BooleanSupplier createDeadline(Duration duration) {
+  static BooleanSupplier createDeadline(Duration duration) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     return () -> System.nanoTime() >= deadlineNanos;
   }

@@ -86,9 +86,7 @@ final class Sender {
 
   private Payload recordInvocation(int sequence, long nowNanos, long scheduledNanos) {
     Payload payload = new Payload(producer, sequence);
-    int checksum = Payload.computeChecksum(payload.value);
-    history.append(
-        new Event.SendInvoked(nowNanos, scheduledNanos, producer, sequence, payload.key, checksum));
+    history.append(payload.describeSend(nowNanos, scheduledNanos));
     return payload;
   }
 

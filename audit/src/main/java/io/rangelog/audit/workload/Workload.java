@@ -11,9 +11,7 @@ import io.rangelog.protocol.proto.ForceOperations.Kind;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +22,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
-/** Runs senders, readers and range operations, each with its own client and history file. */
+/**
+ * Runs senders, readers, groups and range operations, each with its own client and history file.
+ */
 public final class Workload {
   /** The command by which the main class starts {@link #runOutboxProcess}. */
   public static final String OUTBOX_COMMAND = "outbox";
@@ -40,24 +40,22 @@ public final class Workload {
   private static final int OUTBOX_PRODUCER = MAIN_PRODUCER_COUNT;
   private static final long SIDE_INTERVAL_NANOS = 1_000_000;
 
-  private final Path directory;
-  private final String bootstrap;
+  private final ClientLauncher launcher;
+  private final Cluster cluster;
   private final String topic;
-  private final String mainClassName;
 
-  public Workload(Path directory, String bootstrap, String topic, String mainClassName) {
-    this.directory = directory;
-    this.bootstrap = bootstrap;
-    this.topic = topic;
-    this.mainClassName = mainClassName;
+  public Workload(ClientLauncher launcher) {
+    this.launcher = launcher;
+    cluster = launcher.cluster();
+    topic = launcher.topic();
   }
 
-  /** Creates the topic. Three further producers add 1,000 records/s each to the given rate. */
+  /** Creates the topic. Further producers add 3,000 records/s to the given rate, and HTTP 500. */
   public void record(int recordsPerSecond, Duration duration)
       throws IOException, InterruptedException {
-    Files.createDirectories(directory);
+    Files.createDirectories(launcher.directory());
     List<String> racks;
-    try (RangelogClient client = RangelogClient.connect(bootstrap)) {
+    try (RangelogClient client = launcher.connectClient(Credential.ADMIN)) {
       TopicSettings settings =
           TopicSettings.newBuilder().setRetentionMillis(RETENTION.toMillis()).build();
       client.getAdmin().createTopic(topic, INITIAL_RANGE_COUNT, settings);
@@ -69,8 +67,57 @@ public final class Workload {
     }
     long originNanos = System.nanoTime() + WARM_UP.toNanos();
     long endNanos = originNanos + duration.toNanos();
+    List<Thread> writers = startSenders(recordsPerSecond, originNanos, endNanos);
+    writers.add(
+        launcher.startClient(
+            HistoryFile.ADMIN,
+            Credential.ADMIN,
+            (history, client) -> changeRanges(history, client.getAdmin(), endNanos)));
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<Thread> readers = startReaders(racks, stopped::get);
+    readers.addAll(new GroupWorkload(launcher).startGroups(endNanos, stopped::get));
+    if (cluster.securityDirectory() != null) {
+      readers.add(new AccessWorkload(launcher).startCallers(endNanos));
+    }
+
+    SplittableRandom random = new SplittableRandom();
+    while (System.nanoTime() < endNanos) {
+      Process process = launcher.startProcess(OUTBOX_COMMAND, originNanos, endNanos);
+      process.waitFor(random.nextInt(5_000, 20_000), TimeUnit.MILLISECONDS);
+      process.destroyForcibly().waitFor();
+    }
+    ClientLauncher.joinThreads(writers);
+    stopped.set(true);
+    ClientLauncher.joinThreads(readers);
+  }
+
+  /** Reads the whole topic. Call it after {@link #record} has returned. */
+  public void readBack() throws InterruptedException {
+    launcher
+        .startClient(
+            HistoryFile.READ_BACK,
+            Credential.CONSUME,
+            (history, client) -> new Reader(history, client, null, topic).readAll())
+        .join();
+  }
+
+  /** Sends the same producer ID and sequences as a sender of {@link #record}, until killed. */
+  public void runOutboxProcess(long originNanos, long endNanos) throws InterruptedException {
+    SenderStarted profile = new SenderStarted(/* sequenced= */ true, /* shortTimeout= */ false);
+    long startNanos = System.nanoTime() - OUTBOX_REWIND.toNanos();
+    launcher
+        .startClient(
+            HistoryFile.SENDER_PREFIX + "outbox-" + System.nanoTime(),
+            Credential.PRODUCE,
+            (history, client) ->
+                new Sender(history, client, topic, OUTBOX_PRODUCER, profile)
+                    .sendRecords(originNanos, SIDE_INTERVAL_NANOS, startNanos, endNanos))
+        .join();
+  }
+
+  private List<Thread> startSenders(int recordsPerSecond, long originNanos, long endNanos) {
     long intervalNanos = MAIN_PRODUCER_COUNT * 1_000_000_000L / recordsPerSecond;
-    List<Thread> writers = new ArrayList<>();
+    List<Thread> senders = new ArrayList<>();
     List<SenderStarted> profiles = new ArrayList<>();
     for (int i = 0; i < MAIN_PRODUCER_COUNT; i++) {
       profiles.add(new SenderStarted(/* sequenced= */ false, /* shortTimeout= */ false));
@@ -81,91 +128,55 @@ public final class Workload {
     for (int i = 0; i < profiles.size(); i++) {
       int producer = i;
       SenderStarted profile = profiles.get(i);
-      ClientConfig.Builder config = ClientConfig.createBuilder(bootstrap);
+      ClientConfig.Builder config = cluster.createConfig(Credential.PRODUCE);
       if (profile.shortTimeout()) {
         config.setSendTimeout(SHORT_TIMEOUT);
       }
       long interval = i < MAIN_PRODUCER_COUNT ? intervalNanos : SIDE_INTERVAL_NANOS;
-      writers.add(
-          startClient(
+      senders.add(
+          launcher.startClient(
               HistoryFile.SENDER_PREFIX + i,
               config,
               (history, client) ->
                   new Sender(history, client, topic, producer, profile)
                       .sendRecords(originNanos, interval, originNanos, endNanos)));
     }
-    writers.add(
-        startClient(
-            HistoryFile.ADMIN,
-            ClientConfig.createBuilder(bootstrap),
-            (history, client) -> changeRanges(history, client.getAdmin(), endNanos)));
+    if (cluster.hasHttp()) {
+      HttpApi http = new HttpApi(cluster, Credential.PRODUCE, topic);
+      senders.add(
+          launcher.startThread(
+              HistoryFile.SENDER_PREFIX + "http",
+              history -> new HttpSender(history, http).sendRecords(originNanos, endNanos)));
+    }
+    return senders;
+  }
 
-    // Different racks make the readers prefer different replicas.
-    AtomicBoolean stopped = new AtomicBoolean();
+  /** Different racks make the readers prefer different replicas. */
+  private List<Thread> startReaders(List<String> racks, BooleanSupplier stopped) {
     String prefix = HistoryFile.READER_PREFIX;
-    List<Thread> readers =
-        List.of(
-            startReader(HistoryFile.TAIL_READER, racks, 0, Reader::followTail, stopped),
-            startReader(prefix + "resume", racks, 1, Reader::resumeRepeatedly, stopped),
-            startReader(prefix + "bounds", racks, 2, Reader::probeBounds, stopped));
-
-    restartOutboxProcesses(originNanos, endNanos);
-    for (Thread writer : writers) {
-      writer.join();
+    List<String> names = List.of(HistoryFile.TAIL_READER, prefix + "resume", prefix + "bounds");
+    List<BiConsumer<Reader, BooleanSupplier>> tasks =
+        List.of(Reader::followTail, Reader::resumeRepeatedly, Reader::probeBounds);
+    List<Thread> readers = new ArrayList<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      BiConsumer<Reader, BooleanSupplier> task = tasks.get(i);
+      readers.add(
+          launcher.startClient(
+              names.get(i),
+              cluster.createConfig(Credential.CONSUME).setRack(racks.get(i % racks.size())),
+              (history, client) -> task.accept(new Reader(history, client, null, topic), stopped)));
+      if (cluster.hasHttp()) {
+        BiConsumer<Reader, BooleanSupplier> httpTask = i == 0 ? Reader::followWithReconnects : task;
+        HttpApi http = new HttpApi(cluster, Credential.CONSUME, topic);
+        readers.add(
+            launcher.startClient(
+                names.get(i) + "-http",
+                Credential.CONSUME,
+                (history, client) ->
+                    httpTask.accept(new Reader(history, client, http, topic), stopped)));
+      }
     }
-    stopped.set(true);
-    for (Thread reader : readers) {
-      reader.join();
-    }
-  }
-
-  /** Reads the whole topic. Call it after {@link #record} has returned. */
-  public void readBack() throws InterruptedException {
-    startClient(
-            HistoryFile.READ_BACK,
-            ClientConfig.createBuilder(bootstrap),
-            (history, client) -> new Reader(history, client, topic).readAll())
-        .join();
-  }
-
-  /** Sends the same producer ID and sequences as a sender of {@link #record}, until killed. */
-  public void runOutboxProcess(long originNanos, long endNanos) throws InterruptedException {
-    SenderStarted profile = new SenderStarted(/* sequenced= */ true, /* shortTimeout= */ false);
-    long startNanos = System.nanoTime() - OUTBOX_REWIND.toNanos();
-    startClient(
-            HistoryFile.SENDER_PREFIX + "outbox-" + System.nanoTime(),
-            ClientConfig.createBuilder(bootstrap),
-            (history, client) ->
-                new Sender(history, client, topic, OUTBOX_PRODUCER, profile)
-                    .sendRecords(originNanos, SIDE_INTERVAL_NANOS, startNanos, endNanos))
-        .join();
-  }
-
-  private void restartOutboxProcesses(long originNanos, long endNanos)
-      throws IOException, InterruptedException {
-    SplittableRandom random = new SplittableRandom();
-    while (System.nanoTime() < endNanos) {
-      Process process =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "--enable-native-access=ALL-UNNAMED",
-                  "--sun-misc-unsafe-memory-access=allow",
-                  "-XX:TieredStopAtLevel=1",
-                  "-XX:+UseSerialGC",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  mainClassName,
-                  OUTBOX_COMMAND,
-                  directory.toString(),
-                  bootstrap,
-                  topic,
-                  Long.toString(originNanos),
-                  Long.toString(endNanos))
-              .inheritIO()
-              .start();
-      process.waitFor(random.nextInt(5_000, 20_000), TimeUnit.MILLISECONDS);
-      process.destroyForcibly().waitFor();
-    }
+    return readers;
   }
 
   private void changeRanges(HistoryFile history, Admin admin, long endNanos) {
@@ -187,37 +198,9 @@ public final class Workload {
                 state.getHandoffCount(),
                 state.getRecoveryCount()));
       } catch (RangelogException e) {
-        String error = e.getMessage() + " (forced " + kind + ")";
-        history.append(new Event.CallFailed(System.nanoTime(), invokedNanos, error));
+        history.appendFailure(invokedNanos, e.getMessage() + " (forced " + kind + ")");
       }
       LockSupport.parkNanos(random.nextLong(200_000_000));
     }
-  }
-
-  private Thread startReader(
-      String name,
-      List<String> racks,
-      int rackIndex,
-      BiConsumer<Reader, BooleanSupplier> task,
-      AtomicBoolean stopped) {
-    return startClient(
-        name,
-        ClientConfig.createBuilder(bootstrap).setRack(racks.get(rackIndex % racks.size())),
-        (history, client) -> task.accept(new Reader(history, client, topic), stopped::get));
-  }
-
-  private Thread startClient(
-      String name, ClientConfig.Builder config, BiConsumer<HistoryFile, RangelogClient> task) {
-    return Thread.ofPlatform()
-        .name(name)
-        .start(
-            () -> {
-              try (HistoryFile history = new HistoryFile(directory.resolve(name));
-                  RangelogClient client = RangelogClient.connect(config.build())) {
-                task.accept(history, client);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
   }
 }
