@@ -9,6 +9,7 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class GroupWorkload {
 
   private static final String CLUSTER_GROUP = "cluster-cursor";
   private static final String STORE_GROUP = "checkpoint-store";
+  private static final String PROCESS_PREFIX = "process-";
   private static final int THREAD_COUNT = 3;
   private static final int HTTP_WORKER_COUNT = 2;
 
@@ -61,7 +63,7 @@ public final class GroupWorkload {
   /** Runs a worker with the default timeouts, until it is killed. */
   public void runWorkerProcess(long endNanos) throws InterruptedException {
     startWorker(
-            "process-" + System.nanoTime(),
+            PROCESS_PREFIX + ProcessHandle.current().pid(),
             CLUSTER_GROUP,
             GroupOptions.createDefault(),
             () -> System.nanoTime() >= endNanos,
@@ -80,7 +82,14 @@ public final class GroupWorkload {
     }
     while (System.nanoTime() < endNanos) {
       Process process = launcher.startProcess(WORKER_COMMAND, endNanos);
-      Thread.sleep(ThreadLocalRandom.current().nextInt(4_000, 10_000));
+      // The file is empty until the first commit. An earlier pause would find the worker without
+      // keys.
+      Path file =
+          launcher.directory().resolve(HistoryFile.WORKER_PREFIX + PROCESS_PREFIX + process.pid());
+      while (file.toFile().length() == 0 && process.isAlive() && System.nanoTime() < endNanos) {
+        Thread.sleep(200);
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextInt(3_000, 8_000));
       if (System.nanoTime() < endNanos) {
         sendSignal(process, "STOP");
         Thread.sleep(PAUSE_DURATION);

@@ -133,9 +133,13 @@ final class Reader {
     long invokedNanos = System.nanoTime();
     BooleanSupplier timedOut = createDeadline(READ_TO_END_TIMEOUT);
     endReached = false;
-    do {
-      position = readUntil(position, true, timedOut);
-    } while (http != null && !endReached && !timedOut.getAsBoolean());
+    if (http == null) {
+      readNatively(position, true, timedOut);
+    }
+    while (http != null && !endReached && !timedOut.getAsBoolean()) {
+      // The end moves with each long poll, so a series that is slower than the load never ends.
+      position = readUntil(position, true, createDeadline(Duration.ofSeconds(5)));
+    }
     if (timedOut.getAsBoolean()) {
       history.appendFailure(invokedNanos, "STALLED: no end within " + READ_TO_END_TIMEOUT);
     }

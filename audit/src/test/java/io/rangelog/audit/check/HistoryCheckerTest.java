@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,7 @@ final class HistoryCheckerTest {
   @TempDir Path directory;
   private final List<Event> sends = new ArrayList<>();
   private final List<Event> reads = new ArrayList<>();
+  private final Map<String, List<Event>> otherFiles = new TreeMap<>();
   private final ByteArrayOutputStream report = new ByteArrayOutputStream();
   private List<Event> storedRecords = createPolls(0, 1, 2);
   private String faults = "";
@@ -247,6 +250,198 @@ final class HistoryCheckerTest {
         .contains("| start | yes | 2 | 0 | 10 | 80 |", "| kill | yes | 1 | 0 | 10 | 60 |");
   }
 
+  @Test
+  void acceptsUnavailableHttpBrokerWithQuorum() throws IOException {
+    sends.add(new Event.SenderStarted(true, false));
+    addSend(5, 70, 80, UNKNOWN, "HTTP_NO_RESPONSE: test");
+    addSend(5, 70, 80, NOT_STORED, "HTTP_OVERLOADED: test");
+    assertViolations();
+  }
+
+  @Test
+  void detectsOtherHttpError() throws IOException {
+    reads.add(new Event.CallFailed(0, 0, "HTTP_CURSOR_DAMAGED: test"));
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void acceptsRedeliveryAfterRefusedCommit() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addCommit("a", 110, true);
+    addBatch("a", 120, 1, 1, 2);
+    addBatch("b", 130, 2, 1);
+    addCommit("a", 140, false);
+    addBatch("b", 150, 2, 2);
+    addCommit("b", 160, true);
+    assertViolations();
+  }
+
+  @Test
+  void acceptsCommitThatWasAppliedButNotConfirmed() throws IOException {
+    addBatch("a", 100, 1, 0);
+    getWorkerEvents("a").add(new Event.CommitInvoked(110 * MILLIS));
+    addBatch("b", 120, 2, 1);
+    addCommit("b", 130, false);
+    addBatch("c", 140, 3, 2);
+    assertViolations();
+  }
+
+  @Test
+  void acceptsRedeliveryOfBatchFromBeforeRejoin() throws IOException {
+    addBatch("a", 100, 1, 0, 1, 2);
+    addBatch("a", 110, 2, 0);
+    addCommit("a", 120, true);
+    addBatch("b", 130, 3, 1, 2);
+    assertViolations();
+  }
+
+  @Test
+  void detectsMoveThatSkipsUncommittedRecord() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addCommit("a", 110, true);
+    addBatch("a", 120, 1, 1);
+    addBatch("b", 130, 2, 2);
+    assertViolations(Kind.GROUP_GAP);
+  }
+
+  @Test
+  void detectsMoveBeforeCommit() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addBatch("b", 110, 2, 1, 2);
+    addCommit("a", 120, true);
+    assertViolations(Kind.GROUP_GAP);
+  }
+
+  @Test
+  void detectsRewindWithoutEffect() throws IOException {
+    addBatch("a", 100, 1, 0);
+    getWorkerEvents("a").add(new Event.BatchesDiscarded());
+    addBatch("a", 110, 1, 1, 2);
+    assertViolations(Kind.GROUP_GAP);
+  }
+
+  @Test
+  void detectsRefusedCommitOfReplacedWorkerThatWasApplied() throws IOException {
+    addBatch("a", 100, 1, 0, 1);
+    addBatch("b", 110, 2, 0);
+    addCommit("a", 120, false);
+    addBatch("c", 130, 3, 2);
+    assertViolations(Kind.GROUP_GAP);
+  }
+
+  @Test
+  void detectsReorderedBatch() throws IOException {
+    addBatch("a", 100, 1, 0, 2, 1, 2);
+    assertViolations(Kind.GAP, Kind.REPEAT);
+  }
+
+  @Test
+  void detectsLostCommit() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addBatch("a", 105, 1);
+    addCommit("a", 110, true);
+    addBatch("b", 120, 2, 0, 1, 2);
+    assertViolations(Kind.COMMIT_LOST);
+  }
+
+  @Test
+  void detectsAcceptedCommitOfReplacedWorker() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addBatch("b", 110, 2, 0, 1, 2);
+    addCommit("a", 120, true);
+    assertViolations(Kind.STALE_COMMIT);
+  }
+
+  @Test
+  void detectsPollOfReplacedWorker() throws IOException {
+    addBatch("a", 100, 1, 0);
+    addBatch("b", 110, 2, 0);
+    addBatch("a", 120, 1, 1, 2);
+    assertViolations(Kind.STALE_POLL);
+  }
+
+  @Test
+  void detectsGroupWithoutLastRecord() throws IOException {
+    addBatch("a", 100, 1, 0, 1);
+    assertViolations(Kind.INCOMPLETE);
+  }
+
+  @Test
+  void detectsGroupRecordMissingFromReadBack() throws IOException {
+    addBatch("a", 100, 1, 0, 1, 2, 3);
+    assertViolations(Kind.READERS_DISAGREE);
+  }
+
+  @Test
+  void acceptsRefusalsOfForbiddenCalls() throws IOException {
+    faults = "100 outage no-quorum\n";
+    addAccessEvents(
+        new Event.ProtectedStateSampled("retention=2h"),
+        createForbiddenCall(0, true, "PERMISSION_DENIED: test"),
+        createForbiddenCall(0, false, "HTTP_UNAUTHENTICATED: test"),
+        createForbiddenCall(0, true, "HTTP_WORKER_NOT_FOUND: test"),
+        createForbiddenCall(200, true, "TIMEOUT: test"),
+        new Event.ProtectedStateSampled("retention=2h"));
+    assertViolations();
+  }
+
+  @Test
+  void detectsSuccessfulForbiddenCallWithoutQuorum() throws IOException {
+    faults = "100 outage no-quorum\n";
+    addAccessEvents(createForbiddenCall(200, true, ""));
+    assertViolations(Kind.ACCESS_GRANTED);
+  }
+
+  @Test
+  void detectsForbiddenCallThatFailedForAnotherReason() throws IOException {
+    addAccessEvents(createForbiddenCall(0, true, "GROUP_NOT_EMPTY: test"));
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void detectsUnknownTokenThatWasAuthenticated() throws IOException {
+    addAccessEvents(createForbiddenCall(0, false, "PERMISSION_DENIED: test"));
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void detectsStoredForbiddenRecord() throws IOException {
+    storedRecords.add(new Event.RecordPolled(0, Event.FORBIDDEN_PRODUCER, 0, 0, 0, 103));
+    assertViolations(Kind.ACCESS_GRANTED);
+  }
+
+  @Test
+  void detectsChangeOfProtectedState() throws IOException {
+    addAccessEvents(
+        new Event.ProtectedStateSampled("retention=2h"),
+        new Event.ProtectedStateSampled("retention=1s"));
+    assertViolations(Kind.ACCESS_GRANTED);
+  }
+
+  private void addBatch(String worker, long timeMillis, long generation, int... sequences) {
+    long timeNanos = timeMillis * MILLIS;
+    getWorkerEvents(worker).add(new Event.BatchPolled(timeNanos + 1, timeNanos, generation));
+    getWorkerEvents(worker).addAll(createPolls(sequences));
+  }
+
+  private void addCommit(String worker, long timeMillis, boolean accepted) {
+    getWorkerEvents(worker).add(new Event.CommitInvoked(timeMillis * MILLIS));
+    getWorkerEvents(worker).add(new Event.CommitCompleted(accepted));
+  }
+
+  private List<Event> getWorkerEvents(String worker) {
+    return otherFiles.computeIfAbsent(HistoryFile.WORKER_PREFIX + worker, _ -> new ArrayList<>());
+  }
+
+  private void addAccessEvents(Event... events) {
+    otherFiles.put(HistoryFile.ACCESS_PREFIX, List.of(events));
+  }
+
+  private static Event createForbiddenCall(long timeMillis, boolean authenticated, String error) {
+    long timeNanos = timeMillis * MILLIS;
+    return new Event.ForbiddenCallCompleted(timeNanos, timeNanos, authenticated, "send", error);
+  }
+
   private void addSend(int sequence, long start, long end, Event.Outcome outcome, String error) {
     sends.add(new Event.SendInvoked(start * MILLIS, start * MILLIS, 0, sequence, 0, sequence));
     sends.add(new Event.SendCompleted(end * MILLIS, start * MILLIS, 0, sequence, outcome, error));
@@ -283,6 +478,9 @@ final class HistoryCheckerTest {
     writeEvents(HistoryFile.ADMIN, List.of(new Event.ClockSampled(0, 0)));
     writeEvents(HistoryFile.TAIL_READER, reads);
     writeEvents(HistoryFile.SENDER_PREFIX, sends);
+    for (Map.Entry<String, List<Event>> file : otherFiles.entrySet()) {
+      writeEvents(file.getKey(), file.getValue());
+    }
     Files.writeString(directory.resolve(HistoryFile.SENDER_PREFIX), "SendInvoked\t12", APPEND);
     Files.writeString(directory.resolve("faults"), faults);
   }
