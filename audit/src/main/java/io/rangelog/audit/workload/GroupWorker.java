@@ -20,10 +20,11 @@ final class GroupWorker {
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_DURATION = Duration.ofSeconds(6);
-  private static final int BATCHES_PER_STALL = 400;
+  private static final Duration MAX_STALL_INTERVAL = Duration.ofSeconds(40);
 
   private final HistoryFile history;
   private final SplittableRandom random = new SplittableRandom();
+  private long nextStallNanos = System.nanoTime() + random.nextLong(MAX_STALL_INTERVAL.toNanos());
 
   GroupWorker(HistoryFile history) {
     this.history = history;
@@ -34,7 +35,7 @@ final class GroupWorker {
       boolean rewinding = random.nextInt(50) == 0;
       GroupBatch batch =
           pollBatch(consumer, rewinding ? random.nextInt(1, 100) : Integer.MAX_VALUE);
-      simulateProcessing();
+      simulateProcessing(batch.isEmpty());
       if (rewinding && random.nextBoolean()) {
         // A commit after the rewind must have no effect.
         consumer.rewind();
@@ -60,7 +61,7 @@ final class GroupWorker {
   void processBatches(GroupConsumer consumer, OutputStore store, BooleanSupplier stopped) {
     while (!stopped.getAsBoolean()) {
       GroupBatch batch = consumer.poll(POLL_TIMEOUT, random.nextInt(1, 20_000));
-      simulateProcessing();
+      simulateProcessing(batch.isEmpty());
       if (random.nextInt(50) > 0) {
         consumer.commit(batch, store.createTransaction(batch));
       }
@@ -83,7 +84,7 @@ final class GroupWorker {
       long nowNanos = System.nanoTime();
       history.append(new Event.BatchPolled(nowNanos, invokedNanos, 0));
       batch.required("records").forEach(r -> history.append(Payload.describeRecord(nowNanos, r)));
-      simulateProcessing();
+      simulateProcessing(batch.required("records").isEmpty());
       if (!batch.required("records").isEmpty() && random.nextInt(10) > 0) {
         String commitBody = "{\"batchId\": " + batch.required("batchId") + "}";
         recordCommit(() -> commitOverHttp(api, url, commitBody));
@@ -117,9 +118,13 @@ final class GroupWorker {
     history.append(new Event.CommitCompleted(commit.getAsBoolean()));
   }
 
-  private void simulateProcessing() {
-    boolean stalled = random.nextInt(BATCHES_PER_STALL) == 0;
-    LockSupport.parkNanos(stalled ? STALL_DURATION.toNanos() : random.nextLong(60_000_000));
+  /** Stalls only with records, because their redelivery shows that the worker was replaced. */
+  private void simulateProcessing(boolean emptyBatch) {
+    LockSupport.parkNanos(random.nextLong(60_000_000));
+    if (!emptyBatch && System.nanoTime() >= nextStallNanos) {
+      LockSupport.parkNanos(STALL_DURATION.toNanos());
+      nextStallNanos = System.nanoTime() + random.nextLong(MAX_STALL_INTERVAL.toNanos());
+    }
   }
 
   private static boolean commitOverHttp(HttpApi api, String workerUrl, String body) {

@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class Reader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration LONG_POLL_SERIES_TIMEOUT = Duration.ofSeconds(5);
   static final Duration READ_TO_END_TIMEOUT = Duration.ofMinutes(3);
 
   /** A start position, and its description in the history. */
@@ -133,13 +134,9 @@ final class Reader {
     long invokedNanos = System.nanoTime();
     BooleanSupplier timedOut = createDeadline(READ_TO_END_TIMEOUT);
     endReached = false;
-    if (http == null) {
-      readNatively(position, true, timedOut);
-    }
-    while (http != null && !endReached && !timedOut.getAsBoolean()) {
-      // The end moves with each long poll, so a series that is slower than the load never ends.
-      position = readUntil(position, true, createDeadline(Duration.ofSeconds(5)));
-    }
+    do {
+      position = readUntil(position, true, timedOut);
+    } while (http != null && !endReached && !timedOut.getAsBoolean());
     if (timedOut.getAsBoolean()) {
       history.appendFailure(invokedNanos, "STALLED: no end within " + READ_TO_END_TIMEOUT);
     }
@@ -156,6 +153,9 @@ final class Reader {
       HttpApi api, Position position, boolean stopAtEnd, BooleanSupplier stopped) {
     boolean streaming = random.nextBoolean();
     long invokedNanos = System.nanoTime();
+    // The end moves with each long poll, so a series that is slower than the load would never end.
+    BooleanSupplier abandoned =
+        stopAtEnd && !streaming ? createDeadline(LONG_POLL_SERIES_TIMEOUT) : () -> false;
     HttpConsumer.Batch batch = null;
     try (HttpConsumer consumer = new HttpConsumer(api, position.value(), stopAtEnd, streaming)) {
       do {
@@ -178,7 +178,7 @@ final class Reader {
         if (batch.atEnd()) {
           recordEnd();
         }
-      } while (!batch.atEnd() && !stopped.getAsBoolean());
+      } while (!batch.atEnd() && !stopped.getAsBoolean() && !abandoned.getAsBoolean());
     } catch (HttpFailure e) {
       history.appendFailure(invokedNanos, e.getMessage());
       LockSupport.parkNanos(HttpApi.RETRY_DELAY_NANOS);
