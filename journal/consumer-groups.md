@@ -85,11 +85,25 @@ Each shard batches commits and heartbeats into at most one Raft round per 20 ms;
 was measured. The figures are in [the manual](../docs/consumer-groups.md#measured-figures): 4,800
 commits/s cost about one core over three brokers, and did not raise the p99 of deliveries.
 
-Every run had a commit p99 of 0.6 to 0.9 s, and the cause is not known. Two guesses were wrong:
+At first, every run had a commit p99 of 0.6 to 0.9 s. Two guesses were wrong:
 
 | Guess | Test | Commit p99 |
 |---|---|---|
 | The benchmark's fixed-rate timer had a constant offset | Schedule each commit at an absolute time | 881 and 579 ms |
 | All 16 shards take their snapshots together | A snapshot threshold of 60 MB | 705 ms |
 
-The next step is a profile of the control loop on a quiet machine.
+The cause was in the client, not in the brokers, whose control loops were a third busy. Percentiles per half second
+showed a p99 near 35 ms, except for two periods of 2 s that began with the **client's** garbage collections.
+The benchmark's one committing thread used 88% of a core, and four fifths of that computed cursors.
+
+A batch holds its cursor as a base and a chain of advances, which was folded into the base after 256 advances. A
+commit walked 128 of them on average, each with several cache misses, since 4,800 workers take turns. A collection
+slowed that thread below the commit rate, and its queue grew. The chain is now as long as the base has steps, from 8
+to 256, so folding still costs a constant per advance.
+
+| One profiled run each, load average above 90 | Commit p50 | Commit p99 | Maximum |
+|---|---|---|---|
+| A chain of up to 256 | 21 ms | 279 ms | 348 ms |
+| **A chain as long as the base** | 21 ms | 59 ms | 194 ms |
+
+The p50 is the wait for the shard's next Raft round, and that round.

@@ -79,6 +79,18 @@ the base rate:
 Without autoscaling, the saturated stream was also handed off 22 times, probably because its brokers'
 disks looked slow. That helped nothing.
 
+The pair was repeated with 2 pinned cores per broker that nothing else used, but a busy disk and host (load
+average 120 on the other 12 cores), at `--time-scale 0.7`, which makes the rise steeper:
+
+| Autoscaling | Rate at the peak | p99; maximum | Worst 1.4 s p99 | Ranges and streams at the peak | 55 s after the fall began |
+|---|---|---|---|---|---|
+| Off | About 29,000 | 14.5 s; 14.7 s | 14.7 s | 1, 1 | The run ended at the fall |
+| On | 45,000 | 10.4 ms; 82 ms | 38.7 ms | 65, 9 | 12, 2 |
+
+With autoscaling, the p99 was 5 to 7 ms at the base rate, and 8 to 11 ms once the peak's handoffs had ended. The
+earlier 200 ms were therefore probably the machine's, and no policy was changed. The saturated stream was again
+handed off for nothing, 14 times.
+
 ## Not done
 
 Delivered bytes only rank the candidates for a new leadership, with guessed weights. They never cause
