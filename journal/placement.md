@@ -84,7 +84,7 @@ average 120 on the other 12 cores), at `--time-scale 0.7`, which makes the rise 
 
 | Autoscaling | Rate at the peak | p99; maximum | Worst 1.4 s p99 | Ranges and streams at the peak | 55 s after the fall began |
 |---|---|---|---|---|---|
-| Off | About 29,000 | 14.5 s; 14.7 s | 14.7 s | 1, 1 | The run ended at the fall |
+| Off | About 30,000 | 14.5 s; 14.7 s | 14.7 s | 1, 1 | The run ended at the fall |
 | On | 45,000 | 10.4 ms; 82 ms | 38.7 ms | 65, 9 | 12, 2 |
 
 With autoscaling, the p99 was 5 to 7 ms at the base rate, and 8 to 11 ms once the peak's handoffs had ended. The

@@ -51,3 +51,32 @@ asked. A broker that served all three consumers ran more than 10 collections in 
 three allocation stalls in the run.
 The read thread now reuses its window and encodes the frame itself. A read goes to the thread with the fewest
 pending reads, instead of the next in turn.
+
+## Both changes together
+
+The old and the new build alternated, with two runs each and three replays per run. The new build also had
+unrelated changes to the write path. After the replays, four direct readers read the brokers' **own stream files**.
+
+| | Old, run 1 | New, run 1 | Old, run 2 | New, run 2 |
+|---|---|---|---|---|
+| Delivered, MB/s | 581, 634, 754 | 536, 692, 728 | 441, 480, 551 | 436, 561, 653 |
+| Four readers of 256 KiB; of 1 MiB, MB/s | 1,662; 3,199 | 1,578; 2,712 | 1,580; 1,634 | 1,805; 2,066 |
+| Read by the brokers (3.3 GB), % of the 256 KiB readers | 69, 73, 84 | 68, 85, 87 | 55, 58, 65 | 48, 60, 68 |
+| Live p99 before the first replay, ms | 6.0 | 6.2 | 8.6 | 21.1 |
+| Live p50 during each replay, ms | 5.1, 4.7, 4.6 | 5.0, 4.2, 5.2 | 6.9, 6.8, 6.4 | 6.1, 5.6, 5.8 |
+| Live p99 during each replay, ms | 54, 46, 12 | 11, 10, 15 | 17, 15, 54 | 37, 13, 12 |
+| Collections of all brokers | 58 | 22 | 53 | 21 |
+| CPU of the read; delivery threads, s | 7.5; 11.0 | 8.7; 10.4 | 10.4; 13.9 | 9.8; 11.6 |
+
+The throughput did not change beyond the noise. The median live p99 fell from 31 to 13 ms, which is still 1.6 to 2.4
+times the p99 before the replay in the run with a quiet start. **Neither target is shown to be met.** The first
+replay of a JVM is the slowest in every run, and it is the only one in `replay.json`.
+
+The earlier 42 to 45% compared the brokers with readers that got 3.8 GB/s on an idle machine. Here, readers of
+the stream files got 1.6 to 1.8 GB/s. Whether that is the busy host or the files is not known.
+
+## Not built
+
+The brokers read twice the bytes that they deliver, because a slice that overlaps a small part of a stream needs
+all of its blocks: one checksum covers a block. Sharing those reads needs the consumers on the same replica and at
+nearly the same position, and they choose replicas at random.

@@ -78,4 +78,4 @@ delivery threads from 1.13 to 0.81 cores, in two earlier runs that both delivere
 
 No thread is more than a quarter busy. A subscription is a serial chain of device reads, a copy and a
 checksum, so the rest of the distance needs several reads in flight per subscription, located through the
-index, and reads shared between the slices of one stream. Neither was built.
+index, and reads shared between the slices of one stream. Neither was built. [replay.md](replay.md) continues from here.
