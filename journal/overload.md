@@ -52,18 +52,104 @@ rate, and TCP presumably sends its own acknowledgement where ours is withheld. T
 few hard-wired delays, and was not committed. Sending through a grid of gateway brokers would at best
 halve the packets, by calculation, for a second hop and a second protocol.
 
-## Still open at 90 brokers
+## What the runs on 90 brokers showed
 
-The figures are in [docs/scale.md](../docs/scale.md).
+The figures are in [docs/scale.md](../docs/scale.md). The causes below come from those runs' logs. The
+changes were measured in virtual time, one seed each, and "old" is the commit before all of them.
 
-- From an end marker to its open marker took 0.3 to 1.5 s, against milliseconds on one machine. Likely
-  parts are the copy and the checkpoint of 100,000 producers that all change within seconds, and a
-  coordinator that shares two saturated cores. It was not profiled.
-- Replacing lost followers, and restoring rack spread, each hand off every range within about 3 s. The
-  pace is per joining broker, and nothing limits it for the cluster.
-- When load falls, one compaction of the layout moved 4,700 of 5,700 ranges at once, and delayed some
-  records by 4 s.
-- In the power loss at the peak, 0.9 M of 143 M sends failed. Their error codes were not recorded.
-- At the peak there were 51 false recoveries in two minutes.
-- Some keys were still 30 s behind when the rate had fallen to a quarter. The cause is unknown; a
-  congestion window at its minimum would explain it.
+### Every range was handed off at once
+
+Replacing lost followers, and restoring rack spread, each handed off every range within about 3 s: 65
+of 90 end markers fell into one second. One compaction moved 4,700 of 5,700 ranges. Delays reached 5 s.
+The pace was per joining broker, and nothing limited it for the cluster.
+
+`HandoffWindow` now limits a shard's deferrable handoffs, counted per target stream: replacements,
+rolls, moves for merges, and full layouts of more than 12 leaders that add none. Recoveries, drains,
+forced handoffs, and plans that add leaders or shed excess load are not limited. The window starts at
+12, so a small cluster moves a topic at once. It grows by one per handoff within 250 ms, and otherwise
+halves. A constant floor would make the return of rack spread linear in the cluster's size, so the
+floor is a sixteenth of the shard's streams.
+
+A paced layout runs in hash order. A target stream can then be emptied and closed before its own turn,
+so a closed target stands for its leader.
+
+| `rack-loss --rate-divisor 200 --outage-seconds 40`, hops of 0.25 to 60 ms | Old | New |
+|---|---|---|
+| Ranges handed off in the 5 s after the return, of about 33,000 | 37,146 | 18,705 |
+| Longest delay in those 5 s; in the next 55 s | 718; 681 ms | 436; 654 ms |
+| Longest delay while followers are replaced | 514 ms | 582 ms |
+| Leaders 5 s after the return | 90 | 60 |
+
+The simulator gives tasks no duration, so it shows the pace but not the gain. The cost is that rack
+spread returns later, and that the returned rack leads nothing until then.
+
+### A rack cut delayed most keys
+
+58 to 84% of the key buckets saw a delay over 400 ms, although a third of the leaders were lost. The
+first guess, from 63 recoveries in the logs, was that healthy streams were fenced. Half of those lines
+were of the old coordinator in the lost rack, which cannot confirm its leadership and fenced nothing.
+
+The likely cause is the consumers. Each chose one of the three replicas at random, so a third of them
+waited for the 750 ms silence timeout on every surviving stream. With five readers per key,
+1/3 + 2/3 x (1 - (2/3)^5) = 91% of the keys can have a late delivery. No timeout is short enough for a
+p99 within 2x.
+
+Routes now say when most brokers lead the topic, since followers then add no capacity. A consumer whose
+slice spans at most two streams reads from the leaders. A wider consumer still shares followers, because
+it would need more connections, and socket writes limit fan-out. It still waits for the timeout.
+
+### A backlog never batched
+
+Some keys were 30 s behind when the rate had fallen to a quarter. `OverloadTest` reproduces two causes,
+with one client that sends a broker 55 records/s.
+
+- Each acknowledgement freed room for one record, so a client with a backlog still sent one record per
+  packet, to a broker that was limited by packets. Small requests are now spaced by a third of the
+  acknowledgement delay above 20 ms. Unlike the fixed intervals above, that costs a fast broker nothing,
+  and by calculation saves 88% of the requests at a delay of 500 ms.
+- The minimum window of 4 KiB carries 37 records/s at a delay of 500 ms. It is now 16 KiB.
+
+| Cost per request; commit delay | Longest delay, old | New, as asserted |
+|---|---|---|
+| 30 ms; 2 ms | 4.2 s | Under 0.3 s |
+| 100 ms; 2 ms | The 60 s send timeout | Under 1 s |
+| 0; 800 ms | The 60 s send timeout | Under 1.5 s |
+| 30 ms; 500 ms | 1.54 s | Under 1.5 s |
+
+The two changes were not measured separately.
+
+### Failed sends after a power loss
+
+0.9 M of 143 M sends failed, and the report had no error codes; it has them now. No delay exceeded 75 s,
+so they were not timeouts. A client buffers 1.75 MB/s at the peak, so its backlog and 16 s of outage
+filled half of its 64 MiB. The first key that returned then made it fail the excess with
+`KEY_UNAVAILABLE`, which `OverloadTest` reproduces. Shedding now starts only when the buffer is 7/8 full,
+and not within 10 s of an outage of all keys.
+
+### False recoveries
+
+Of 51 in the two minutes at the peak, 31 followed a single Assign that was unanswered for 500 ms, and
+19 the suspicion of both followers or a lost quorum. During a surge, nearly every stream has an Assign
+in flight. Two expected causes were absent: all timeouts already count ticks, so an observer's own
+stall is no silence, and any frame already counts as liveness.
+
+- While a busy leader's followers hear it, the coordinator waits 1.5 s for an Assign, and 1 s after the
+  broker is reported down. One follower's suspicion ends both waits, and that is as fast as before.
+- A follower's timeout is twice the longest recent gap, from 500 to 900 ms. A produce connection's is
+  likewise 750 to 1,125 ms, since replacing one costs a relay, a probe and a resend.
+
+| 30 brokers, 6,000 ranges; hops of up to 10 ms, of which 0.3% take up to 700 ms more | Old | New |
+|---|---|---|
+| Ranges falsely recovered in the 60 s before the rack cut | 12,449 | 200 |
+| In the 70 s after its return | 28,407 | 941 |
+| Longest delay of the rack cut, which also takes 7 Raft leaders | 1,448 ms | 1,765 ms |
+| The same on 90 brokers, with hops of up to 60 ms and no spikes | 1,429 ms | 1,469 ms |
+
+Both simulations used a changed `NetworkConfig` in `ScaleCluster`, which was not committed.
+
+### Still open
+
+- From an end marker to its open marker took 0.3 to 1.5 s, against milliseconds on one machine. See
+  [producer state](producer-state.md).
+- Leaders report the rate that they append, and not the rate that clients offer. A broker that cannot
+  keep up therefore looks lightly loaded, and the layout takes nothing away from it.
