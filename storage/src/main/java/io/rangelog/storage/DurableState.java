@@ -71,7 +71,10 @@ final class DurableState {
 
   /** Includes {@code stream} in the next checkpoint. */
   void markChanged(StoredStream stream) {
-    changedStreams.add(stream);
+    if (!stream.isChanged()) {
+      stream.setChanged(true);
+      changedStreams.add(stream);
+    }
   }
 
   void putStreamMetadata(StoredStream stream, ByteString metadata) {
@@ -115,6 +118,7 @@ final class DurableState {
             .map(stream -> new Checkpoint.StreamChange(stream, stream.createCatalogEntry()))
             .toList();
     deletedStreams.clear();
+    changedStreams.forEach(stream -> stream.setChanged(false));
     changedStreams.clear();
     extentBytes = 0;
     earlyCheckpointRequested = false;

@@ -7,6 +7,7 @@ import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -16,6 +17,13 @@ import java.util.concurrent.locks.ReentrantLock;
  * through is in the data file early, and the last stage only indexes it.
  */
 public final class StoredStream {
+  // Indexes into durableEnd. A disk thread writes them for each block, so the unused elements keep
+  // them off the cache lines that the data loop reads for each block.
+  private static final int DURABLE_BYTES = 7;
+  private static final int DURABLE_RECORD_POSITION = 8;
+  private static final int DURABLE_POSITION = 9;
+  private static final int DURABLE_END_LENGTH = 17;
+
   private final long streamId;
   private final long fileNumber;
   private boolean damaged;
@@ -25,9 +33,8 @@ public final class StoredStream {
 
   // Durable. The log's listener writes these.
   private ByteString metadata;
-  private long durableBytes;
-  private long durableRecordPosition;
-  volatile long durablePosition;
+  private final AtomicLongArray durableEnd = new AtomicLongArray(DURABLE_END_LENGTH);
+  private boolean changed;
 
   /** The data file is durable through this position, because a durable group wrote through. */
   volatile long syncedPosition;
@@ -52,9 +59,7 @@ public final class StoredStream {
     this.damaged = entry.getDamaged();
     this.cachedBlocks = new CachedBlocks(entry.getLastPosition(), 0);
     this.metadata = entry.getMetadata();
-    this.durableBytes = entry.getSizeBytes();
-    this.durableRecordPosition = entry.getLastRecordPosition();
-    this.durablePosition = entry.getLastPosition();
+    setDurableEnd(entry.getSizeBytes(), entry.getLastRecordPosition(), entry.getLastPosition());
     this.checkpointed = entry.getSizeBytes() > 0;
     this.writtenBytes = entry.getSizeBytes();
     this.writtenPosition = entry.getLastPosition();
@@ -95,6 +100,15 @@ public final class StoredStream {
     checkpointed = true;
   }
 
+  /** Returns whether the next checkpoint lists the stream already. */
+  public boolean isChanged() {
+    return changed;
+  }
+
+  public void setChanged(boolean value) {
+    changed = value;
+  }
+
   public void setSyncedPosition(long position) {
     syncedPosition = position;
   }
@@ -114,9 +128,9 @@ public final class StoredStream {
         .setStreamId(streamId)
         .setFileNumber(fileNumber)
         .setMetadata(metadata)
-        .setSizeBytes(durableBytes)
-        .setLastPosition(durablePosition)
-        .setLastRecordPosition(durableRecordPosition)
+        .setSizeBytes(durableEnd.get(DURABLE_BYTES))
+        .setLastPosition(getDurablePosition())
+        .setLastRecordPosition(durableEnd.get(DURABLE_RECORD_POSITION))
         .setDamaged(damaged)
         .build();
   }
@@ -133,9 +147,20 @@ public final class StoredStream {
   }
 
   void addDurableBlock(Block block) {
-    durableBytes += block.getSizeBytes();
-    durableRecordPosition = block.getLastRecordPosition();
-    durablePosition = block.getLastPosition();
+    setDurableEnd(
+        durableEnd.get(DURABLE_BYTES) + block.getSizeBytes(),
+        block.getLastRecordPosition(),
+        block.getLastPosition());
+  }
+
+  long getDurablePosition() {
+    return durableEnd.get(DURABLE_POSITION);
+  }
+
+  private void setDurableEnd(long sizeBytes, long recordPosition, long position) {
+    durableEnd.setRelease(DURABLE_BYTES, sizeBytes);
+    durableEnd.setRelease(DURABLE_RECORD_POSITION, recordPosition);
+    durableEnd.setRelease(DURABLE_POSITION, position);
   }
 
   private String getFileName(String suffix) {

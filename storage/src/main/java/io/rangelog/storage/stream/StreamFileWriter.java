@@ -69,7 +69,7 @@ public final class StreamFileWriter {
 
   /** Ranges with {@code minDirectBytes} of whole sectors bypass the page cache. */
   void writeDurableBlocks(StoredStream stream, int minDirectBytes) throws IOException {
-    long durablePosition = stream.durablePosition;
+    long durablePosition = stream.getDurablePosition();
     long syncedPosition = Math.min(stream.syncedPosition, durablePosition);
     while (stream.writtenPosition < durablePosition) {
       boolean synced = stream.writtenPosition < syncedPosition;

@@ -48,8 +48,11 @@ public final class StreamFlusher {
    * be added before a flush starts, since that takes all lower addresses for durable too.
    */
   public synchronized void addDurableBlock(StoredStream stream, Block block, long address) {
+    // Otherwise it has unwritten blocks, and is in the set.
+    if (stream.writtenPosition == stream.getDurablePosition()) {
+      unwrittenStreams.add(stream);
+    }
     stream.addDurableBlock(block);
-    unwrittenStreams.add(stream);
     durableAddress = Math.max(durableAddress, address + block.getSizeBytes());
   }
 
@@ -163,7 +166,7 @@ public final class StreamFlusher {
 
   private void finishBatch(Batch batch) {
     unwrittenStreams.removeIf(
-        stream -> stream.discarded || stream.writtenPosition == stream.durablePosition);
+        stream -> stream.discarded || stream.writtenPosition == stream.getDurablePosition());
     cache.setWrittenAddress(batch.endAddress());
   }
 }
