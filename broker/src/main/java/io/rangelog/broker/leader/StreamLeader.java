@@ -277,6 +277,7 @@ public final class StreamLeader implements ReplicaRole {
       return;
     }
     replica.commit(position);
+    replica.updateProducerTable();
     commitUnsent = true;
     nanosSinceCommit = 0;
     updateStalled();

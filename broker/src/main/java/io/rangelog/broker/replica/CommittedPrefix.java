@@ -7,6 +7,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Marker;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
@@ -15,10 +16,17 @@ import java.util.Queue;
  * state with its coverage. An uncommitted block contributes to neither.
  */
 final class CommittedPrefix {
+  private static final int MAX_DEFERRED_BYTES = 16 << 10;
+
   private final ProducerState producerState;
   private final Queue<Block> uncommittedBlocks = new ArrayDeque<>(0);
   // The start position of each interval that is open as of the committed position.
   private final IntervalMap<Long> openStartPositions = new IntervalMap<>();
+  // Committed blocks that the producer table lacks. No coverage is added while there are any. The
+  // table of a topic with small blocks is thus loaded into the CPU cache once for many of them.
+  private final List<Block> deferredBlocks = new ArrayList<>(0);
+  private int deferredBytes;
+
   private Ownership ownership = Ownership.NONE;
   private long position;
   private long coveredPosition;
@@ -51,12 +59,23 @@ final class CommittedPrefix {
       Block block = uncommittedBlocks.remove();
       position = block.getLastPosition();
       if (block.getRecordCount() > 0) {
-        producerState.addBlock(block);
+        deferredBlocks.add(block);
+        deferredBytes += block.getSizeBytes();
       } else {
         applyMarkers(block.readMarkers());
       }
     }
+    if (deferredBytes >= MAX_DEFERRED_BYTES) {
+      updateProducerTable();
+    }
     return position != previousPosition;
+  }
+
+  /** Adds the sequences of all committed blocks to the producer table. */
+  void updateProducerTable() {
+    deferredBlocks.forEach(producerState::addBlock);
+    deferredBlocks.clear();
+    deferredBytes = 0;
   }
 
   /** Covers the open intervals from their own start: an open marker says nothing of ancestors. */
@@ -87,6 +106,7 @@ final class CommittedPrefix {
   }
 
   private void addCoverage(HashInterval interval) {
+    updateProducerTable();
     for (IntervalMap.Entry<Long> entry : openStartPositions.getEntries(interval)) {
       producerState.addCoverage(entry.interval(), entry.value(), position);
     }

@@ -179,6 +179,11 @@ public final class StreamReplica {
     }
   }
 
+  /** Adds all committed blocks to the producer table, which may otherwise lag by a tick. */
+  public void updateProducerTable() {
+    committed.updateProducerTable();
+  }
+
   /** Sets whether subscribers can expect further commits from this copy. */
   public void setAdvancing(boolean value) {
     if (advancing != value) {
