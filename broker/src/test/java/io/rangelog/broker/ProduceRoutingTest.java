@@ -146,13 +146,10 @@ class ProduceRoutingTest extends DataPlaneFixture {
 
     waitUntil(() -> a.leaderStatuses.getLast().hasLoad());
 
-    assertThat(a.leaderStatuses.getLast().getLoad().getRangesList())
-        .containsExactly(
-            LeaderStatus.RangeLoad.newBuilder()
-                .setRangeFirst(UPPER.first())
-                .setRecordCount(2)
-                .setHottestKeyRecordCount(2)
-                .build());
+    LeaderStatus.Load load = a.leaderStatuses.getLast().getLoad();
+    assertThat(load.getRangeFirstsList()).containsExactly(UPPER.first());
+    assertThat(load.getRecordCountsList()).containsExactly(2L);
+    assertThat(load.getHottestKeyRecordCountsList()).containsExactly(2L);
   }
 
   @Test

@@ -73,15 +73,18 @@ final class LoadEstimator {
 
   void addReport(Topic topic, LeaderStatus.Load load, long nowNanos) {
     long durationNanos = load.getDurationNanos();
-    if (durationNanos <= 0) {
+    int rangeCount = load.getRangeFirstsCount();
+    if (durationNanos <= 0
+        || load.getRecordCountsCount() != rangeCount
+        || load.getHottestKeyRecordCountsCount() != rangeCount) {
       return;
     }
     // The leader's ranges are ahead of the metadata's while a split is being sealed.
     Map<HashInterval, Sample> samples = new LinkedHashMap<>();
-    for (LeaderStatus.RangeLoad range : load.getRangesList()) {
+    for (int i = 0; i < rangeCount; i++) {
       samples.merge(
-          topic.getRangeAt(range.getRangeFirst()).interval(),
-          new Sample(range.getRecordCount(), range.getHottestKeyRecordCount()),
+          topic.getRangeAt(load.getRangeFirsts(i)).interval(),
+          new Sample(load.getRecordCounts(i), load.getHottestKeyRecordCounts(i)),
           Sample::add);
     }
     double oldWeight = computeDecay(durationNanos, config.rateTimeConstantNanos());

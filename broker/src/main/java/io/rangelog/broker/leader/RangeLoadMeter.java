@@ -3,114 +3,109 @@ package io.rangelog.broker.leader;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
-/** Counts a stream's records per range. Nothing else in the data plane knows of ranges. */
+/**
+ * Counts a stream's records per range. Nothing else in the data plane knows of ranges. The counters
+ * are arrays in hash order, so neither a report nor a split follows a pointer per range.
+ */
 final class RangeLoadMeter {
   private static final int MAX_SEARCH_STEP = 256;
   private static final int SEARCH_STEP_DIVISOR = 16;
 
-  private final NavigableMap<Long, Counter> countersByFirst = new TreeMap<>(Long::compareUnsigned);
-  private final List<Counter> activeCounters = new ArrayList<>();
-  // The map's content for lookups, with the sign bit flipped for signed comparisons.
+  // The elements of one counter, which finds a dominant key by the Boyer-Moore majority vote.
+  private static final int RECORD_COUNT = 0;
+  private static final int CANDIDATE_HASH = 1;
+  private static final int CANDIDATE_VOTES = 2;
+  private static final int CANDIDATE_RECORD_COUNT = 3;
+  private static final int COUNTER_LENGTH = 4;
+
+  // Each range's first hash, with the sign bit flipped for signed comparisons.
   private long[] signedFirsts = {};
-  private Counter[] counters = {};
-  private boolean rangesChanged;
+  private long[] counters = {};
+  private int rangeCount;
   private long sizeBytes;
 
-  /** Finds a dominant key by the Boyer-Moore majority vote. */
-  private static final class Counter {
-    final long rangeFirst;
-    long recordCount;
-    long candidateHash;
-    long candidateVotes;
-    long candidateRecordCount;
-    boolean replaced;
-
-    Counter(long rangeFirst) {
-      this.rangeFirst = rangeFirst;
-    }
-
-    void addRecord(long keyHash) {
-      recordCount++;
-      if (keyHash == candidateHash) {
-        candidateVotes++;
-        candidateRecordCount++;
-      } else if (candidateVotes == 0) {
-        candidateHash = keyHash;
-        candidateVotes = 1;
-        candidateRecordCount = 1;
-      } else {
-        candidateVotes--;
-      }
-    }
-  }
-
-  /** Replaces the ranges of {@code interval}; an empty list removes them. */
+  /** Replaces the ranges of {@code interval} by {@code rangeFirsts}, which are in hash order. */
   void setRanges(HashInterval interval, List<Long> rangeFirsts) {
-    NavigableMap<Long, Counter> replaced =
-        countersByFirst.subMap(interval.first(), true, interval.last(), true);
-    replaced.values().forEach(counter -> counter.replaced = true);
-    replaced.clear();
-    for (long first : rangeFirsts) {
-      countersByFirst.put(first, new Counter(first));
+    int fromIndex = countRangesBelow(interval.first());
+    int toIndex = interval.last() == -1 ? rangeCount : countRangesBelow(interval.last() + 1);
+    int newToIndex = fromIndex + rangeFirsts.size();
+    int laterCount = rangeCount - toIndex;
+    rangeCount = newToIndex + laterCount;
+    if (rangeCount > signedFirsts.length) {
+      signedFirsts = Arrays.copyOf(signedFirsts, rangeCount + rangeCount / 4);
+      counters = Arrays.copyOf(counters, signedFirsts.length * COUNTER_LENGTH);
     }
-    rangesChanged = true;
+    System.arraycopy(signedFirsts, toIndex, signedFirsts, newToIndex, laterCount);
+    System.arraycopy(
+        counters,
+        toIndex * COUNTER_LENGTH,
+        counters,
+        newToIndex * COUNTER_LENGTH,
+        laterCount * COUNTER_LENGTH);
+    Arrays.fill(counters, fromIndex * COUNTER_LENGTH, newToIndex * COUNTER_LENGTH, 0);
+    for (int i = 0; i < rangeFirsts.size(); i++) {
+      signedFirsts[fromIndex + i] = rangeFirsts.get(i) ^ Long.MIN_VALUE;
+    }
   }
 
   void addBlock(Block block) {
-    if (rangesChanged) {
-      rangesChanged = false;
-      counters = countersByFirst.values().toArray(Counter[]::new);
-      signedFirsts =
-          Arrays.stream(counters).mapToLong(c -> c.rangeFirst ^ Long.MIN_VALUE).toArray();
-    }
     sizeBytes += block.getSizeBytes();
     int index = 0;
     for (int i = 0; i < block.getRecordCount(); i++) {
       long keyHash = block.getKeyHash(i);
-      index = findCounter(keyHash ^ Long.MIN_VALUE, index);
-      Counter counter = counters[index];
-      if (counter.recordCount == 0) {
-        activeCounters.add(counter);
-      }
-      counter.addRecord(keyHash);
+      index = findRange(keyHash ^ Long.MIN_VALUE, index);
+      addRecord(index * COUNTER_LENGTH, keyHash);
     }
   }
 
   boolean hasLoad() {
-    return !activeCounters.isEmpty();
+    return sizeBytes > 0;
   }
 
   /** Returns the counts since the previous call, and resets them. */
   LeaderStatus.Load takeLoad(long durationNanos) {
     LeaderStatus.Load.Builder load =
         LeaderStatus.Load.newBuilder().setDurationNanos(durationNanos).setSizeBytes(sizeBytes);
-    for (Counter counter : activeCounters) {
-      if (!counter.replaced) {
-        load.addRangesBuilder()
-            .setRangeFirst(counter.rangeFirst)
-            .setRecordCount(counter.recordCount)
-            .setHottestKeyRecordCount(counter.candidateRecordCount);
+    for (int index = 0; index < rangeCount; index++) {
+      int offset = index * COUNTER_LENGTH;
+      if (counters[offset + RECORD_COUNT] > 0) {
+        load.addRangeFirsts(signedFirsts[index] ^ Long.MIN_VALUE)
+            .addRecordCounts(counters[offset + RECORD_COUNT])
+            .addHottestKeyRecordCounts(counters[offset + CANDIDATE_RECORD_COUNT]);
       }
-      counter.recordCount = 0;
-      counter.candidateVotes = 0;
-      counter.candidateRecordCount = 0;
     }
-    activeCounters.clear();
+    Arrays.fill(counters, 0, rangeCount * COUNTER_LENGTH, 0);
     sizeBytes = 0;
     return load.build();
   }
 
+  private void addRecord(int offset, long keyHash) {
+    counters[offset + RECORD_COUNT]++;
+    if (keyHash == counters[offset + CANDIDATE_HASH]) {
+      counters[offset + CANDIDATE_VOTES]++;
+      counters[offset + CANDIDATE_RECORD_COUNT]++;
+    } else if (counters[offset + CANDIDATE_VOTES] == 0) {
+      counters[offset + CANDIDATE_HASH] = keyHash;
+      counters[offset + CANDIDATE_VOTES] = 1;
+      counters[offset + CANDIDATE_RECORD_COUNT] = 1;
+    } else {
+      counters[offset + CANDIDATE_VOTES]--;
+    }
+  }
+
+  private int countRangesBelow(long hash) {
+    int index = Arrays.binarySearch(signedFirsts, 0, rangeCount, hash ^ Long.MIN_VALUE);
+    return index < 0 ? -index - 1 : index;
+  }
+
   /** A block is sorted by key hash, so the search continues from the previous record's range. */
-  private int findCounter(long signedHash, int minIndex) {
+  private int findRange(long signedHash, int minIndex) {
     int index = minIndex;
     for (int step = MAX_SEARCH_STEP; step > 0; step /= SEARCH_STEP_DIVISOR) {
-      while (index + step < signedFirsts.length && signedFirsts[index + step] <= signedHash) {
+      while (index + step < rangeCount && signedFirsts[index + step] <= signedHash) {
         index += step;
       }
     }

@@ -161,7 +161,7 @@ final class FakeBroker {
         sendReplicaStatus(copy);
       } else if (isLeading(copy) && reportsLoad) {
         LeaderStatus.Load load = appendRecords(copy);
-        if (load.getRangesCount() > 0 || findActiveCopies(copy).size() < getBrokers(copy).size()) {
+        if (load.getRangeFirstsCount() > 0 || findActiveCopies(copy).size() < getBrokers(copy).size()) {
           sendLeaderStatus(copy, load);
         }
       } else if (!copy.fenced && !getBrokers(copy).getFirst().running) {
@@ -243,16 +243,15 @@ final class FakeBroker {
         // The variance of Poisson arrivals.
         long count = hotCount + Math.round(cluster.random.nextGaussian(rate, Math.sqrt(rate)));
         if (count > 0) {
-          load.addRangesBuilder()
-              .setRangeFirst(range.interval().first())
-              .setRecordCount(count)
-              .setHottestKeyRecordCount(Math.max(1, hotCount));
+          load.addRangeFirsts(range.interval().first())
+              .addRecordCounts(count)
+              .addHottestKeyRecordCounts(Math.max(1, hotCount));
           ledRecordsPerSecond += count;
           copy.sizeBytes += count * RECORD_BYTES;
         }
       }
     }
-    if (load.getRangesCount() > 0) {
+    if (load.getRangeFirstsCount() > 0) {
       commitBlock(copy, 0, true);
     }
     return load.build();

@@ -2,6 +2,7 @@ package io.rangelog.broker.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.HashInterval;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,10 +37,37 @@ class RangeLoadMeterTest {
     }
 
     Map<Long, Long> counts = new HashMap<>();
-    meter
-        .takeLoad(1)
-        .getRangesList()
-        .forEach(range -> counts.put(range.getRangeFirst(), range.getRecordCount()));
+    LeaderStatus.Load load = meter.takeLoad(1);
+    for (int i = 0; i < load.getRangeFirstsCount(); i++) {
+      counts.put(load.getRangeFirsts(i), load.getRecordCounts(i));
+    }
     assertThat(counts).isEqualTo(expectedCounts);
+  }
+
+  @Test
+  void replacingRangesKeepsTheCountsOfTheOthers() {
+    HashInterval lower = HashInterval.ALL.getLowerHalf();
+    HashInterval upper = HashInterval.ALL.getUpperHalf();
+    long secondQuarterFirst = lower.getUpperHalf().first();
+    RangeLoadMeter meter = new RangeLoadMeter();
+    meter.setRanges(HashInterval.ALL, List.of(lower.first(), upper.first()));
+    addRecords(meter, 1, upper.first(), upper.last());
+
+    meter.setRanges(lower, List.of(lower.first(), secondQuarterFirst));
+    addRecords(meter, 1, lower.last());
+    meter.setRanges(lower.getLowerHalf(), List.of());
+
+    LeaderStatus.Load load = meter.takeLoad(1);
+    assertThat(load.getRangeFirstsList()).containsExactly(secondQuarterFirst, upper.first());
+    assertThat(load.getRecordCountsList()).containsExactly(1L, 2L);
+    assertThat(meter.hasLoad()).isFalse();
+  }
+
+  private static void addRecords(RangeLoadMeter meter, long... keyHashes) {
+    BlockBuilder builder = new BlockBuilder(1);
+    for (long keyHash : keyHashes) {
+      builder.addRecord(keyHash, new byte[3], 0, 3);
+    }
+    meter.addBlock(builder.buildRecordBlock(1, List.of()));
   }
 }
