@@ -44,6 +44,7 @@ final class StreamReplacer {
   private final RecoveryDriver recoveries;
   private final FailureDetector detector;
   private final Planner planner;
+  private final RollSteps rollSteps;
 
   /** Since when each stream has had a better replica set. */
   private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
@@ -74,6 +75,7 @@ final class StreamReplacer {
     this.recoveries = recoveries;
     this.detector = detector;
     this.planner = planner;
+    this.rollSteps = new RollSteps(planner, assignments);
     this.replacementIntervalNanos = config.intervalNanos() / config.maxReplacementsPerInterval();
     this.pollTimer = new PollTimer(services.loop(), replacementIntervalNanos, this::poll);
     this.balance = new FollowerBalance(services.brokers().getView(), List.of());
@@ -87,6 +89,7 @@ final class StreamReplacer {
   void onStreamEnded(long streamId) {
     improvableNanosByStreamId.remove(streamId);
     drainNanosByStreamId.remove(streamId);
+    rollSteps.onStreamEnded(streamId);
   }
 
   /** Moves the topic's streams off draining brokers, without delay or pacing. */
@@ -111,10 +114,13 @@ final class StreamReplacer {
     for (OpenStream stream : topic.getOpenStreams()) {
       selector.addMemberships(stream.getBrokerIds(), -1);
       Optional<List<Integer>> brokerIds =
-          planHealing(stream, selector)
-              .or(() -> planRelief(stream, selector))
-              .or(() -> planRoll(stream, selector));
+          planHealing(stream, selector).or(() -> planRelief(stream, selector));
       brokerIds.ifPresent(ids -> replaceStream(stream, ids, /* deferrable= */ true));
+      if (brokerIds.isEmpty()) {
+        brokerIds = planRoll(stream, selector);
+        brokerIds.ifPresent(
+            ids -> submitPlan(stream, ids, Plan.ofDeferrableMoves(rollSteps.planStep(stream, ids))));
+      }
       selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
     }
   }
@@ -282,11 +288,15 @@ final class StreamReplacer {
   }
 
   private void replaceStream(OpenStream stream, List<Integer> brokerIds, boolean deferrable) {
-    balance.addReplicas(stream.getBrokerIds(), -1);
-    balance.addReplicas(brokerIds, 1);
     Move.Target target = new Move.ToBrokers(brokerIds);
     List<Move> moves =
         stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();
-    planner.submitPlan(stream.getTopic(), new Plan(moves, List.of(), deferrable), 0);
+    submitPlan(stream, brokerIds, new Plan(moves, List.of(), deferrable));
+  }
+
+  private void submitPlan(OpenStream stream, List<Integer> brokerIds, Plan plan) {
+    balance.addReplicas(stream.getBrokerIds(), -1);
+    balance.addReplicas(brokerIds, 1);
+    planner.submitPlan(stream.getTopic(), plan, 0);
   }
 }

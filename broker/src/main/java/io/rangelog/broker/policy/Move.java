@@ -19,7 +19,7 @@ public record Move(HashInterval interval, Target target) {
   public record ToBrokers(List<Integer> brokerIds) implements Target {}
 
   /** Appends a move to {@code moves}, or extends the last one if the two are adjacent. */
-  static void appendCoalesced(List<Move> moves, HashInterval interval, Target target) {
+  public static void appendCoalesced(List<Move> moves, HashInterval interval, Target target) {
     Move last = moves.isEmpty() ? null : moves.getLast();
     if (last != null
         && last.target.equals(target)

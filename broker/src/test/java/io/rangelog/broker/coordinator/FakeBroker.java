@@ -161,7 +161,8 @@ final class FakeBroker {
         sendReplicaStatus(copy);
       } else if (isLeading(copy) && reportsLoad) {
         LeaderStatus.Load load = appendRecords(copy);
-        if (load.getRangeFirstsCount() > 0 || findActiveCopies(copy).size() < getBrokers(copy).size()) {
+        if (load.getRangeFirstsCount() > 0
+            || findActiveCopies(copy).size() < getBrokers(copy).size()) {
           sendLeaderStatus(copy, load);
         }
       } else if (!copy.fenced && !getBrokers(copy).getFirst().running) {

@@ -7,6 +7,8 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open streams heal and roll even if autoscaling is off. */
 class HealingTest {
@@ -120,6 +122,30 @@ class HealingTest {
     assertThat(cluster.isOpen(stream)).isTrue();
 
     cluster.waitUntilReplaced(stream, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyStreamRollsInStepsOntoOneSuccessor(boolean autoscale) {
+    FakeCluster cluster = new FakeCluster(3);
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME,
+        96,
+        TopicSettings.newBuilder().setAutoscale(autoscale).setSplitRecordsPerSecond(100_000));
+    cluster.setUniformTraffic(1_500_000);
+    OpenStream stream = cluster.getStream();
+    cluster.waitUntil(() -> !cluster.getStream().equals(stream), 65);
+    OpenStream successor = cluster.getStream();
+
+    // 50,000 records/s are 3.2 ranges.
+    assertThat(successor.getOwnedIntervals())
+        .singleElement()
+        .satisfies(
+            interval -> assertThat(cluster.getTopic().getRanges(interval)).hasSizeBetween(2, 6));
+    cluster.waitUntil(() -> cluster.getTopic().getOpenStreams().size() == 3, 16);
+    assertThat(cluster.isOpen(stream)).isFalse();
+    assertThat(cluster.getStream()).isEqualTo(successor);
+    assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isEqualTo(96);
   }
 
   @Test
