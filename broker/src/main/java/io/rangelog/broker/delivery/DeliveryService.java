@@ -7,12 +7,10 @@ import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
-  // Only the data loop uses this.
-  private final Long2ObjectHashMap<StreamView> views = new Long2ObjectHashMap<>();
+  private final PublishedViews views = new PublishedViews();
   private final List<DeliveryWorker> workers;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
@@ -20,7 +18,7 @@ public final class DeliveryService {
       DataPlaneConfig config, EventLoop dataLoop, List<EventLoop> loops, Storage storage) {
     workers =
         loops.stream()
-            .map(loop -> new DeliveryWorker(config, loop, storage, dataLoop, this::getView))
+            .map(loop -> new DeliveryWorker(config, loop, storage, dataLoop, views))
             .toList();
   }
 
@@ -32,27 +30,15 @@ public final class DeliveryService {
   }
 
   public void publishView(long streamId, StreamView view) {
-    views.put(streamId, view);
-    notifyWorkers(streamId, view);
+    views.setView(streamId, view);
   }
 
   public void removeView(long streamId) {
-    views.remove(streamId);
-    notifyWorkers(streamId, StreamView.UNKNOWN);
+    views.removeView(streamId);
   }
 
   /** Any thread may call this. */
   public long getDeliveredBytes() {
     return workers.stream().mapToLong(DeliveryWorker::getDeliveredBytes).sum();
-  }
-
-  private StreamView getView(long streamId) {
-    return views.getOrDefault(streamId, StreamView.UNKNOWN);
-  }
-
-  private void notifyWorkers(long streamId, StreamView view) {
-    for (DeliveryWorker worker : workers) {
-      worker.getViewFeed().onViewChanged(streamId, view);
-    }
   }
 }

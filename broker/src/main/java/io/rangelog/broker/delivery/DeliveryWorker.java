@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongFunction;
 
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
@@ -50,10 +49,10 @@ final class DeliveryWorker {
       EventLoop loop,
       Storage storage,
       EventLoop dataLoop,
-      LongFunction<StreamView> viewSource) {
+      PublishedViews views) {
     this.config = config;
     this.loop = loop;
-    this.viewFeed = new ViewFeed(dataLoop, viewSource, this::requestFlush);
+    this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
   }
 
@@ -70,10 +69,6 @@ final class DeliveryWorker {
           }
           return consumer;
         });
-  }
-
-  ViewFeed getViewFeed() {
-    return viewFeed;
   }
 
   long getDeliveredBytes() {

@@ -3,11 +3,13 @@ package io.rangelog.broker.delivery;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongFunction;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
 
 /**
  * Passes the views of the subscribed streams from the data loop to one delivery loop. The changes
@@ -17,19 +19,19 @@ final class ViewFeed {
   private record Update(StreamSubscribers subscribers, StreamView view) {}
 
   private final EventLoop dataLoop;
-  private final LongFunction<StreamView> viewSource;
+
   private final Queue<List<Update>> batches = new ConcurrentLinkedQueue<>();
 
   // Only the data loop uses these.
-  private final Long2ObjectHashMap<StreamSubscribers> subscribersByStreamId =
-      new Long2ObjectHashMap<>();
+  private final PublishedViews views;
+  private final Map<Long, Consumer<StreamView>> listenersByStreamId = new HashMap<>();
   private final CoalescedTask sendTask;
   private List<Update> updates = new ArrayList<>();
 
-  /** {@code viewSource} and {@code onUpdatesSent} are called on the data loop. */
-  ViewFeed(EventLoop dataLoop, LongFunction<StreamView> viewSource, Runnable onUpdatesSent) {
+  /** {@code onUpdatesSent} is called on the data loop. */
+  ViewFeed(EventLoop dataLoop, PublishedViews views, Runnable onUpdatesSent) {
     this.dataLoop = dataLoop;
-    this.viewSource = viewSource;
+    this.views = views;
     this.sendTask =
         new CoalescedTask(
             dataLoop,
@@ -45,14 +47,18 @@ final class ViewFeed {
     long streamId = subscribers.getStreamId();
     dataLoop.execute(
         () -> {
-          subscribersByStreamId.put(streamId, subscribers);
-          onViewChanged(streamId, viewSource.apply(streamId));
+          Consumer<StreamView> listener = view -> addUpdate(new Update(subscribers, view));
+          listenersByStreamId.put(streamId, listener);
+          views.addListener(streamId, listener);
         });
   }
 
   /** Called on the delivery loop. */
   void removeSubscribers(long streamId) {
-    dataLoop.execute(() -> subscribersByStreamId.remove(streamId));
+    dataLoop.execute(
+        () ->
+            views.removeListener(
+                streamId, Objects.requireNonNull(listenersByStreamId.remove(streamId))));
   }
 
   /** Called on the delivery loop. */
@@ -62,12 +68,8 @@ final class ViewFeed {
     }
   }
 
-  /** Called on the data loop. */
-  void onViewChanged(long streamId, StreamView view) {
-    StreamSubscribers subscribers = subscribersByStreamId.get(streamId);
-    if (subscribers != null) {
-      updates.add(new Update(subscribers, view));
-      sendTask.request();
-    }
+  private void addUpdate(Update update) {
+    updates.add(update);
+    sendTask.request();
   }
 }

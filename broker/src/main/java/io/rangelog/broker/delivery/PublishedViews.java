@@ -1,0 +1,52 @@
+package io.rangelog.broker.delivery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The latest view of each stream, and who listens to it. Only the data loop uses this. */
+final class PublishedViews {
+  private static final class Entry {
+    StreamView view = StreamView.UNKNOWN;
+    final List<Consumer<StreamView>> listeners = new ArrayList<>(0);
+  }
+
+  private final Long2ObjectHashMap<Entry> entriesByStreamId = new Long2ObjectHashMap<>();
+
+  void setView(long streamId, StreamView view) {
+    Entry entry = getOrCreateEntry(streamId);
+    entry.view = view;
+    for (int i = 0; i < entry.listeners.size(); i++) {
+      entry.listeners.get(i).accept(view);
+    }
+  }
+
+  void removeView(long streamId) {
+    setView(streamId, StreamView.UNKNOWN);
+    removeIfUnused(streamId);
+  }
+
+  /** Calls {@code listener} with the current view, and with each later one. */
+  void addListener(long streamId, Consumer<StreamView> listener) {
+    Entry entry = getOrCreateEntry(streamId);
+    entry.listeners.add(listener);
+    listener.accept(entry.view);
+  }
+
+  void removeListener(long streamId, Consumer<StreamView> listener) {
+    getOrCreateEntry(streamId).listeners.remove(listener);
+    removeIfUnused(streamId);
+  }
+
+  private Entry getOrCreateEntry(long streamId) {
+    return entriesByStreamId.computeIfAbsent(streamId, (long _) -> new Entry());
+  }
+
+  private void removeIfUnused(long streamId) {
+    Entry entry = getOrCreateEntry(streamId);
+    if (entry.listeners.isEmpty() && entry.view.equals(StreamView.UNKNOWN)) {
+      entriesByStreamId.remove(streamId);
+    }
+  }
+}
