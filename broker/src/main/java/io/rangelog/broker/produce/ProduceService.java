@@ -1,7 +1,7 @@
 package io.rangelog.broker.produce;
 
 import io.rangelog.broker.data.DataContext;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.leader.LeaderListener;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.security.TopicAccess;
@@ -63,7 +63,12 @@ public final class ProduceService {
 
   public void onTick() {
     allLeadersStalled = leaderTotals.getLeaderCount() > 0 && !hasWorkingLeader();
-    tickConnections();
+    // Each idle connection costs a socket write.
+    TickSpreader.runInGroups(
+        context.loop(),
+        List.copyOf(connectionsByClientId.values()),
+        CONNECTIONS_PER_TICK_TASK,
+        ProduceConnection::onTick);
     routers.forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
     if (routers.removeIf(TopicRouter::isUnused)) {
       routersByTopicId.values().removeIf(TopicRouter::isUnused);
@@ -100,25 +105,6 @@ public final class ProduceService {
       }
       connection.setReadEnabled(false);
       pausedConnections.add(connection);
-    }
-  }
-
-  /**
-   * Spreads the connections over half a tick. Each idle one costs a socket write, and a thousand in
-   * one loop pass would delay all records.
-   */
-  private void tickConnections() {
-    List<ProduceConnection> connections = List.copyOf(connectionsByClientId.values());
-    for (int start = 0; start < connections.size(); start += CONNECTIONS_PER_TICK_TASK) {
-      List<ProduceConnection> group =
-          connections.subList(
-              start, Math.min(start + CONNECTIONS_PER_TICK_TASK, connections.size()));
-      if (start == 0) {
-        group.forEach(ProduceConnection::onTick);
-      } else {
-        long delayNanos = DataPlaneConfig.TICK_NANOS / 2 * start / connections.size();
-        context.loop().schedule(delayNanos, () -> group.forEach(ProduceConnection::onTick));
-      }
     }
   }
 

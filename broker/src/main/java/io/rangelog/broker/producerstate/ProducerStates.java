@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** The producer state of each topic of which this broker holds a stream. */
 public final class ProducerStates {
   private static final String LOG_NAME_PREFIX = "producers-";
-  private static final long CHECKPOINT_INTERVAL_NANOS = 5_000_000_000L;
+  private static final long CHECKPOINT_TICK_COUNT = 5_000_000_000L / DataPlaneConfig.TICK_NANOS;
 
   private final DataContext context;
   private final TransferClient transferClient;
   private final Map<Long, CoverageFetcher> fetchersByTopicId = new LinkedHashMap<>();
   private final ProducerBudget budget;
-  private long nanosSinceCheckpoint;
+  private long tickCount;
 
   public ProducerStates(DataContext context, TransferClient transferClient) {
     this.context = context;
@@ -64,13 +64,11 @@ public final class ProducerStates {
   }
 
   public void onTick() {
-    nanosSinceCheckpoint += DataPlaneConfig.TICK_NANOS;
-    boolean checkpointDue = nanosSinceCheckpoint >= CHECKPOINT_INTERVAL_NANOS;
-    if (checkpointDue) {
-      nanosSinceCheckpoint = 0;
-    }
+    long phase = ++tickCount;
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {
       fetcher.getState().removeIdleProducers();
+      // Topics take turns, so that hundreds of them do not share one loop pass.
+      boolean checkpointDue = phase++ % CHECKPOINT_TICK_COUNT == 0;
       if (checkpointDue || fetcher.getWriter().isCheckpointDue()) {
         fetcher.getWriter().checkpoint();
       }

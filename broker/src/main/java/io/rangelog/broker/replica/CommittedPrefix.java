@@ -78,9 +78,13 @@ final class CommittedPrefix {
     deferredBytes = 0;
   }
 
+  boolean hasUncoveredBlocks() {
+    return coveredPosition != position;
+  }
+
   /** Covers the open intervals from their own start: an open marker says nothing of ancestors. */
   void addOpenCoverage() {
-    if (coveredPosition != position) {
+    if (hasUncoveredBlocks()) {
       coveredPosition = position;
       addCoverage(HashInterval.ALL);
     }

@@ -3,6 +3,7 @@ package io.rangelog.broker.replica;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
+import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.producerstate.ProducerStates;
@@ -32,6 +33,7 @@ public final class ReplicaStore {
   private static final long INVENTORY_INTERVAL_NANOS = 10_000_000_000L;
 
   private static final int INVENTORY_BATCH_SIZE = 512;
+  private static final int COVERAGE_UPDATES_PER_TASK = 16;
 
   private final DataContext context;
   private final DeliveryService delivery;
@@ -178,6 +180,11 @@ public final class ReplicaStore {
         replica.onTick();
       }
     }
+    TickSpreader.runInGroups(
+        context.loop(),
+        incompleteReplicas.stream().filter(StreamReplica::hasUncoveredBlocks).toList(),
+        COVERAGE_UPDATES_PER_TASK,
+        StreamReplica::updateCoverage);
     nanosSinceInventory += DataPlaneConfig.TICK_NANOS;
     if (nanosSinceInventory >= INVENTORY_INTERVAL_NANOS) {
       nanosSinceInventory = 0;

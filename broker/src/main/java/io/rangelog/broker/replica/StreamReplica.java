@@ -344,12 +344,20 @@ public final class StreamReplica {
     store.getDelivery().removeView(streamId);
   }
 
+  boolean hasUncoveredBlocks() {
+    return committed.hasUncoveredBlocks();
+  }
+
+  /** Does nothing once the copy is not active, since it was covered when it stopped. */
+  void updateCoverage() {
+    committed.addOpenCoverage();
+  }
+
   void onTick() {
     if (repair != null) {
       repair.onTick();
     }
     if (role != null) {
-      committed.addOpenCoverage();
       role.onTick();
       return;
     }
