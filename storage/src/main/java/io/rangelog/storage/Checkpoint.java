@@ -9,12 +9,16 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that make one checkpoint durable. Replacing the manifest commits them. */
 final class Checkpoint {
   /** Bounds the open files and threads of one round of concurrent fsyncs. */
   private static final int MAX_CONCURRENT_SYNC_COUNT = 32;
+
+  /** A commit queues behind the fsyncs in progress, so there are few while the log has room. */
+  private static final int BACKGROUND_SYNC_COUNT = 2;
 
   private final Manifest header;
   private final List<CatalogEntry> deletions;
@@ -44,9 +48,10 @@ final class Checkpoint {
   }
 
   /** Blocks until the checkpoint is durable. Its blocks must be flushed. It may be repeated. */
-  void write(Disk disk, StreamCatalog catalog, FileNames fileNames) throws IOException {
+  void write(Disk disk, StreamCatalog catalog, FileNames fileNames, BooleanSupplier isUrgent)
+      throws IOException {
     if (catalogAppend == null) {
-      syncFiles(disk, listGrownStreamFiles(catalog));
+      syncFiles(disk, listGrownStreamFiles(catalog), isUrgent);
       long previousNumber = catalog.getExtent().getFileNumber();
       deleteDiscardedFiles(disk);
       catalogAppend = catalog.applyChanges(listCatalogChanges());
@@ -67,7 +72,7 @@ final class Checkpoint {
     for (EntryFile.Append append : appends) {
       append.write(disk);
     }
-    syncFiles(disk, appends.stream().map(EntryFile.Append::fileName).toList());
+    syncFiles(disk, appends.stream().map(EntryFile.Append::fileName).toList(), isUrgent);
     // The names of new files must be durable before a manifest that needs them.
     disk.syncDirectory();
     disk.rename(FileNames.NEXT_MANIFEST, FileNames.MANIFEST);
@@ -124,14 +129,16 @@ final class Checkpoint {
   }
 
   /** Skips missing files: a stream may be empty, too small for an index, or deleted meanwhile. */
-  private static void syncFiles(Disk disk, List<String> names) throws IOException {
+  private static void syncFiles(Disk disk, List<String> names, BooleanSupplier isUrgent)
+      throws IOException {
     List<DiskFile> files = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       DiskFile file = openIfExists(disk, names.get(i));
       if (file != null) {
         files.add(file);
       }
-      if (files.size() == MAX_CONCURRENT_SYNC_COUNT || i == names.size() - 1) {
+      int maxCount = isUrgent.getAsBoolean() ? MAX_CONCURRENT_SYNC_COUNT : BACKGROUND_SYNC_COUNT;
+      if (files.size() >= maxCount || i == names.size() - 1) {
         disk.syncFiles(files);
         while (!files.isEmpty()) {
           files.removeLast().close();

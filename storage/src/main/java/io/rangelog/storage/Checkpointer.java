@@ -25,6 +25,8 @@ final class Checkpointer implements WriteAheadLog.Listener {
   /** Extents occupy no log space, so only the duration of a restart limits them. */
   private static final int EXTENT_THRESHOLD_DIVISOR = 4;
 
+  private static final long MAX_BACKGROUND_NANOS = 5_000_000_000L;
+
   private final StorageConfig config;
   private final Disk disk;
   private final DurableState state;
@@ -114,6 +116,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
 
   private void startCheckpoint() {
     running = true;
+    long startNanos = disk.getMonotonicNanos();
     requested = false;
     checkpointGroupNumber = appliedGroupNumber;
     Checkpoint checkpoint =
@@ -121,10 +124,18 @@ final class Checkpointer implements WriteAheadLog.Listener {
     flusher.startFlush(
         () -> {
           queue.submit(
-              () -> checkpoint.write(disk, state.getCatalog(), state.getFileNames()),
+              () ->
+                  checkpoint.write(
+                      disk, state.getCatalog(), state.getFileNames(), () -> isUrgent(startNanos)),
               () -> finishCheckpoint(checkpoint));
           finishFlush();
         });
+  }
+
+  /** Returns whether the running checkpoint is late, or commits may soon have to wait for it. */
+  private boolean isUrgent(long startNanos) {
+    return disk.getMonotonicNanos() - startNanos >= MAX_BACKGROUND_NANOS
+        || log.getFilledBytes() >= config.maxLogBytes() / 8 * 5;
   }
 
   private void finishFlush() {

@@ -278,7 +278,7 @@ final class Recovery {
 
   private void writeCheckpoint(Manifest header) throws IOException {
     state.getFlusher().flushNow();
-    state.takeCheckpoint(header).write(disk, state.getCatalog(), state.getFileNames());
+    state.takeCheckpoint(header).write(disk, state.getCatalog(), state.getFileNames(), () -> true);
   }
 
   /** Deletes what interrupted checkpoints, replacements and deletions have left. */
