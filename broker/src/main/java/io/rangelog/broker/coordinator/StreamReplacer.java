@@ -119,7 +119,8 @@ final class StreamReplacer {
       if (brokerIds.isEmpty()) {
         brokerIds = planRoll(stream, selector);
         brokerIds.ifPresent(
-            ids -> submitPlan(stream, ids, Plan.ofDeferrableMoves(rollSteps.planStep(stream, ids))));
+            ids ->
+                submitPlan(stream, ids, Plan.ofDeferrableMoves(rollSteps.planStep(stream, ids))));
       }
       selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
     }
