@@ -66,6 +66,7 @@ final class RunCommand implements Callable<Integer> {
                   runtime.getNetwork(),
                   disk),
               tokens);
+      HeapHeadroom.applySoftLimit();
       ThreadPriorities.startUpdating();
       security.startWatchingTokens(
           newTokens -> {
