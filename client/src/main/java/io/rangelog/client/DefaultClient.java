@@ -89,7 +89,7 @@ final class DefaultClient implements RangelogClient {
             "rangelog-client", fatalError::complete, tls, ClientLimits.createDefault());
     List<EventLoop> loops = new ArrayList<>();
     for (int i = 0; i < config.ioThreadCount(); i++) {
-      EventLoop loop = runtime.createModeratedLoop("io-" + i);
+      EventLoop loop = runtime.createLoop("io-" + i);
       loop.execute(Futures::markIoThread);
       loops.add(loop);
     }

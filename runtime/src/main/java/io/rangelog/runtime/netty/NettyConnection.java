@@ -56,7 +56,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long previousFlushBytes;
   private long queuedBytes;
   private long reportedBytes;
-  private long readWindowNumber;
 
   NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder, ThrottledLog log) {
     this.loop = loop;
@@ -228,7 +227,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
-    readWindowNumber = loop.countRead(readWindowNumber);
     try {
       FrameType type;
       while (handler != null && (type = decoder.readFrame(input)) != null) {

@@ -17,10 +17,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A thread whose pass is: read sockets, run due timers, run tasks, write sockets. */
 final class NettyLoop implements EventLoop {
@@ -34,15 +32,9 @@ final class NettyLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final IdentityHashMap<WireWriter, ByteBuf> sharedFrames = new IdentityHashMap<>();
-  private final @Nullable ReadModerator readModerator;
   private volatile boolean stopping;
 
-  NettyLoop(
-      String threadName,
-      Transport transport,
-      @Nullable ReadModerator readModerator,
-      Consumer<Throwable> fatalErrorHandler) {
-    this.readModerator = readModerator;
+  NettyLoop(String threadName, Transport transport, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     ThreadFactory threadFactory =
         body -> {
@@ -123,11 +115,6 @@ final class NettyLoop implements EventLoop {
     return frame;
   }
 
-  /** Passes a read to {@link ReadModerator#countRead}, if this loop is moderated. */
-  long countRead(long previousWindowNumber) {
-    return readModerator == null ? 0 : readModerator.countRead(previousWindowNumber);
-  }
-
   IoEventLoop getExecutor() {
     return executor;
   }
@@ -177,9 +164,6 @@ final class NettyLoop implements EventLoop {
       if (!sharedFrames.isEmpty()) {
         sharedFrames.values().forEach(ByteBuf::release);
         sharedFrames.clear();
-      }
-      if (readModerator != null) {
-        LockSupport.parkNanos(readModerator.finishPass(System.nanoTime()));
       }
       return true;
     }

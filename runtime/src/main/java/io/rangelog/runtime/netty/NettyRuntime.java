@@ -80,7 +80,7 @@ public final class NettyRuntime implements AutoCloseable {
         new NettyNetwork(
             transport,
             handshakeTimeout.toNanos(),
-            () -> createNettyLoop("acceptor", null),
+            () -> createNettyLoop("acceptor"),
             new DefaultThreadFactory(threadNamePrefix + "-resolver", true),
             tls,
             limits);
@@ -88,15 +88,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Creates a loop whose thread is named {@code <threadNamePrefix>-<name>}. */
   public EventLoop createLoop(String name) {
-    return createNettyLoop(name, null);
-  }
-
-  /**
-   * Creates a loop that batches its reads while many connections receive frames. That delays a
-   * frame, task or timer by up to about 0.3 ms.
-   */
-  public EventLoop createModeratedLoop(String name) {
-    return createNettyLoop(name, new ReadModerator(System.nanoTime()));
+    return createNettyLoop(name);
   }
 
   public Network getNetwork() {
@@ -121,13 +113,11 @@ public final class NettyRuntime implements AutoCloseable {
     network.stopResolver();
   }
 
-  private synchronized NettyLoop createNettyLoop(
-      String name, @Nullable ReadModerator readModerator) {
+  private synchronized NettyLoop createNettyLoop(String name) {
     if (closed) {
       throw new IllegalStateException("cannot create loop " + name + ": the runtime is closed");
     }
-    NettyLoop loop =
-        new NettyLoop(threadNamePrefix + "-" + name, transport, readModerator, fatalErrorHandler);
+    NettyLoop loop = new NettyLoop(threadNamePrefix + "-" + name, transport, fatalErrorHandler);
     loops.add(loop);
     return loop;
   }
