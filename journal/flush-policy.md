@@ -75,3 +75,38 @@ could hardly catch up. Only a connection's first grant is now a third.
 The pause counted connections and ignored that a write of 58 KB costs twice as much as a small one. It
 now adds 1 ns per byte, which takes this load to the limit of 6 ms and hardly changes small frames. A longer
 limit gains 5% and leaves no room under the p99 target of 20 ms.
+
+## Fan-out: fewer wake-ups, other pauses and `sendfile`
+
+All of this ran on a busy machine, where writes cost about twice their usual CPU. A C program wrote one
+buffer to 67 loopback connections, which four threads read. Each figure is the mean of 32 rounds.
+
+| Sender's CPU per write, µs | 2 KB | 64 KB | 74 KB | 128 KB |
+|---|---|---|---|---|
+| `write`; the readers wait in `epoll` | 20 | 31 | 47 | 63 |
+| `write`; the readers poll every 0.3 ms | 14 | 23 | 31 | 36 |
+| `sendfile` from a memory file; waiting | 29 | 41 | 49 | 57 |
+| The same; polling | 15 | 19 | 28 | 31 |
+| `sendfile` from ext4's page cache; waiting | 32 | 31 | 47 | 42 |
+| The same; polling | 12 | 17 | 24 | 24 |
+
+Polling readers spare the sender a wake-up, so the commit "Batch the reads of a client loop with many busy
+connections" made a client loop poll while 16 connections were active. One run of `fanout.json` with a third of
+the services, clients and delivery threads then changed the variant every second, six or seven times each:
+
+| Polling interval | Longest pause | Broker cores | Median one-second p50 / p99, ms |
+|---|---|---|---|
+| None | 6 ms | 3.33 | 10.9 / 25 |
+| 0.25 ms | 6 ms | 3.38 | 9.8 / 24 |
+| 0.6 ms | 6 ms | 3.38 | 10.1 / 25 |
+| 0.25 ms | 4.5 ms, which fits most writes into one segment | 3.30 | 9.4 / 28 |
+| 0.25 ms | 9 ms | 3.38 | 12.3 / 28 |
+| None | 9 ms | 3.30 | 11.4 / 27 |
+| 0.6 ms | 9 ms, and blocks every 2.9 ms | 3.23 | 13.0 / 26 |
+
+Nothing gained more than the noise, and in a surge polling saved 1 to 3% of the CPU. A real client has work to
+do for each frame, so its loop is probably awake for most writes anyway. "Remove the batching of a client
+loop's reads" removes it. Neither was run on a quiet machine.
+
+`sendfile` was not built. It gains only for writes above 64 KB from a file system with large folios, and a
+frame's pages must never be overwritten, so each delivery loop would write a growing file on the data disk.

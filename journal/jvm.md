@@ -35,3 +35,23 @@ The warm-up needs no port and no file, and it runs handoffs, splits, merges and 
 traffic reaches too rarely to warm them. Its price is start-up time: a broker listens 4.2 s after its
 start instead of 1.5 s, so an outage of the whole cluster lasts that much longer. `--warm-up 0s` turns
 it off.
+
+## Heap headroom
+
+These runs were on a busy machine, with different options on the brokers of one cluster.
+
+ZGC started nearly every young collection at 92% of the heap. In one surge, three of six brokers then
+stalled their loops in allocation or relocation, for up to 12 ms. That run gave the collector's threads
+nice 10 in three of every five seconds, which probably caused the stalls: other runs had none. So the
+collector keeps its priority, and `HeapHeadroom` sets a soft limit of 80%, because the data path now
+preempts it.
+
+| 150,000 records/s on 6 brokers, two per row | Collector's workers, cores | Resident, MiB | Stalls |
+|---|---|---|---|
+| Default | 0.009, 0.013 | 728, 727 | 0 |
+| **Soft limit of 80%** | 0.014, 0.016 | 638, 630 | 0 |
+| The same, with `-XX:-ZProactive` and a major collection each minute | About 0.010, 0.014 | 645, 648 | 0 |
+
+The last row gains too little for two more options. Generational Shenandoah was a wrong guess: unlike ZGC's
+heap, its heap gets transparent huge pages here, but the data thread took 0.53 and 0.59 cores at 250,000
+records/s against 0.54 and 0.56 with ZGC, and its own threads took 0.07 cores instead of 0.025.

@@ -53,3 +53,37 @@ log's write and fsync took that long. The end of the disk's burst is the likely 
 
 In the final runs the p99 was 6.2 to 6.9 ms, against 5.3 and 6.4 ms for the tag `baseline`, which cuts a block in every
 loop pass and takes 7% more CPU. None of this work lowered the p99.
+
+## Thread priorities
+
+The first figures below come from 20 cores of a machine whose other 12 were overloaded. A socket write
+cost twice its usual CPU, and the unchanged broker had a p99 of 6 to 21 ms. Latency showed nothing
+there, so the measure is a scheduler trace: the time that data, commit and delivery threads spent in
+run-queue waits of over 0.5 ms. One run at 150,000 records/s changed the variant every second, and each
+variant had 4 s.
+
+| Compiler and collector threads | Slices of data and commit; of delivery | Long waits, ms | Of these, behind a compiler |
+|---|---|---|---|
+| Default | Default, 2.8 ms | 123 | 59 |
+| Default | 0.1; 0.1 ms | 102 | 33 |
+| Default | 0.1; 0.5 ms | 73 | 16 |
+| `SCHED_IDLE` | Default | 70 | About 12 |
+| `SCHED_IDLE` | 0.1; 0.1 ms | 60 | 26 |
+| Nice 19, `SCHED_BATCH`, a slice of 100 ms | Default | 109 | About 5 |
+| The same | 0.1; 0.1 ms | 60 | 9 |
+
+The compilers are only half of the problem. The rest is the control loop, flushes and checkpoints, which
+only a shorter slice preempts. `ThreadPriorities` therefore does both:
+
+- **Compilers get nice 10, not `SCHED_IDLE`.** An unprivileged thread cannot leave that policy, and a
+  saturated broker would never compile. The warm-up still runs at the normal priority.
+- **Collector threads keep their nice value.** See [jvm.md](jvm.md#heap-headroom).
+- **It scans the thread names every 2 s,** for 0.002 cores. The JVM's own `-XX:CompilerThreadPriority` needs
+  `-XX:ThreadPriorityPolicy=1`, and sets no slice. A launcher cannot reach single threads.
+
+A surge on 4 + 2 brokers of 2 cores, at 40% of the rate, alternated the variants every second on the same
+busy machine. The median one-second p99 was 20.9 ms without priorities and 20.7 ms with them, and that
+of acknowledgements 14.1 and 12.9 ms.
+
+A profile of the data thread showed no periodic work worth moving. Socket calls and wake-ups are over
+half of its time, and the largest Java method, `RangeLoadMeter.addBlock`, is 3%.

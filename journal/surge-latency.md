@@ -94,3 +94,19 @@ The steady p99 fell from 12 to 11 ms, not from 13 as in the short runs, whose ol
 compiling. On a noisy host the last and largest step still costs over 100 ms.
 Both runs with the join delay also peaked at 157 to 158 s, by 255 and 40 ms. The same second in two
 runs suggests a cause in the system, which is not identified.
+
+## The peak at 157 s
+
+It did not recur in two full-length runs on a busy machine, where a peak of 255 ms would have shown in
+the acknowledgements of both and in the deliveries of the second. The first had the full rate and half the
+services, and its generator was saturated. The second had 40% of the rate, and 5,449 splits.
+
+| Suspect | Evidence against it |
+|---|---|
+| The first Raft snapshot, after 1 MiB of splits | The second run logged snapshots, and took none |
+| A rebalancing | Neither run had a handoff after 118 s |
+| A stream roll | A stream holds about 0.4 of its 1 GiB by then |
+| A timer in the broker | The second run's maximum was 43 ms in that second, as in its neighbors |
+
+What depends on the bytes written remains: by then the brokers have written about 16 GB to one disk, whose
+[burst](roofline.md) ends near 13 GB, and `latency.json` also stalled once per run. That is not confirmed.
