@@ -116,7 +116,9 @@ with one client that sends a broker 55 records/s.
 | 0; 800 ms | The 60 s send timeout | Under 1.5 s |
 | 30 ms; 500 ms | 1.54 s | Under 1.5 s |
 
-The two changes were not measured separately.
+The two changes were not measured separately. One run of each version on real processes, with 900 clients
+and three brokers of one core on a busy machine, was inconclusive. Both carried 30,000 to 60,000 of the
+offered 150,000 records/s, and all records were equally late, which suggests that the generator was the limit.
 
 ### Failed sends after a power loss
 
