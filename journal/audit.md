@@ -127,3 +127,59 @@ Two findings in the logs, neither of which affected a client:
 
 Not repeated: power loss with `O_DIRECT` and with write-through (both last at `46f6a4f`, with no violation),
 and the client cut from a whole rack (0.94 s at `5d713be`).
+
+## Groups, HTTP and access control
+
+The audit covered only the native producer and consumer, on brokers without TLS. The new checks were written from
+the user docs, the OpenAPI description and the client's public interfaces.
+
+### How a group is checked
+
+| Option | Result |
+|---|---|
+| Compare the union of all deliveries with the log | Rejected on paper: at-least-once delivery allows any repeat, so a lost or a stale commit would pass. |
+| Decode the group's stored cursor | Rejected on paper: it needs the product's cursor code, and checks the cluster against itself. |
+| Per key, bound the start of each delivery by commits in real time | Chosen. It needs only polls and commits, so it covers HTTP workers, which have no generation. |
+
+A false `commit` does not prove that nothing was stored, because the worker can be replaced before the response
+arrives. Counting every refused commit as possibly applied would hide a stale commit that is applied and
+reported as refused. So a refused commit counts as not applied if its records had been delivered again before
+it was invoked. The report's `staleDeliveriesRefused` counts those cases. It was 0 in the first run, with one stall in 400
+batches on a slow machine, so stalls are now scheduled by time.
+
+The group with a checkpoint store needed no checker: its store writes the committed output as one reader's history.
+The HTTP readers reuse the reader's checker too.
+
+### Runs on one machine
+
+Nine brokers with TLS and tokens, each in its own network namespace, with the schedules of the separate machines.
+Partitions drop packets silently. A power loss is only `kill -9`, and clock steps, packet loss, and slow and full disks are omitted.
+All processes shared 12 cores with other work, at a load average of about 100, so the delays mean nothing.
+
+| Run | New records/s | Acknowledged records | Commits accepted, refused | Forbidden calls refused | Violations |
+|---|---|---|---|---|---|
+| Partitions, on about 2 cores | 4,500 | 1,076,238 | 1,214, 43 | 11,073 | 2 HTTP reads without an end, which left one reader incomplete; 1 `TIMEOUT` |
+| Kills of brokers, racks and all | 4,500 | 542,408 | 770, 32 | 5,931 | 1 HTTP read without an end |
+| Partitions, destroyed broker | 4,500 | 1,615,579 | 7,635, 104 | 23,845 | The same |
+| Restarts, kills, pauses, empty disk | 4,500 | 1,354,057 | 5,099, 72 | 18,999 | The same |
+| The same, with the final recorder | 7,500 | 2,331,370 | 4,016, 110 | 18,058 | None |
+
+No run lost, duplicated, reordered or skipped a record, accepted a stale commit, or granted a forbidden call.
+
+- **Reads without an end** were the recorder's fault. Its HTTP readers kept receiving records, but only about as fast as
+  they were written, probably because the JDK's TLS ran without the optimizing compiler. The end of `untilEnd` moves with each long
+  poll, so a series never arrived. The first correction restarted every read after 5 s, which moved the fixed end of a stream
+  too. Now only a series of long polls is abandoned; the limit of 3 minutes is unchanged. The last run also had that compiler.
+- **The `TIMEOUT` is not diagnosed.** Three forced handoffs made no progress for 30 s, which included a 20 s cut of a rack and
+  many elections without a fault. Records were 10 s late in that run before any fault. The repeat did not show it.
+- **In the last run, a 20 s pause of a broker delayed records by 21.4 s.** Another broker had been killed 10 s earlier, and served
+  again 1 s before the pause. Two streams had both as replicas, which fits recovery's documented wait for the third replica.
+- The worker process rarely held records when it was paused: it received none in 8 of 9 lifetimes of one run. The group's generations changed
+  about twice a second under this churn. Most stale commits therefore came from the processing timeout.
+
+### A revoked token could still read
+
+A separate test of revocation found a defect. After a token had lost its `consume` right, HTTP long polls on the
+same broker returned 4,000 more records 10 s later, and only then status 403. They had been prefetched for its cursor. Streams, HTTP workers,
+HTTP produce and the native clients were refused correctly. With "Discard a long poll's prefetched records when the tokens
+change", the same test gets no record.
