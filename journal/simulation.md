@@ -187,3 +187,30 @@ and a Prepare completed at once on any replica of the source, although this one 
 table. A Prepare could also complete by copying from such a replica. It now carries the position at which the
 source began to own the interval, and needs coverage through it. Coverage above that position would be a
 stronger test, but it is recorded only once per tick, so a healthy replica would have copied a table that it has.
+
+## The two machines that did not finish
+
+Their seeds, 2014001 to 2016000 and 2084001 to 2086000, were run again on the same broker code. All 4,000
+passed, and the slowest took 17 s of CPU. They averaged 366,000 and 345,000 events, within the 331,000 to
+369,000 of the other machines. Those had taken 167 to 420 s for 2,000 seeds, with a median of 290 s, so the
+two were most likely the tail of that spread, and about a third of the campaign's core-hours was idle.
+Campaigns now have a time limit, and report a seed that has run for 60 s.
+
+## The simulator's speed
+
+The profile is flat: 15% in the simulated runtime, 12.5% in the cluster model, 2.6% in the checkers, 4% in the
+collector, and most of the rest in the product. Seeds 2085501 to 2086000 ran once per row, at the same time,
+each row with 6 threads on its own 6 cores of a busy 32-core machine. All 500 trace hashes of the first and
+last row are equal.
+
+| Variant | CPU seconds | Seeds per core-minute | Without warm-up |
+|---|---|---|---|
+| Before, `-XX:+UseParallelGC -Xms512m -Xmx8g` | 897 | 33 | 52 |
+| `-XX:+UseParallelGC -Xmn4g -Xmx12g -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages` | 871 | 34 | 50 |
+| The same, with the changes below | 816 | 37 | 60 |
+
+The last column counts only the seed threads, in the last 300 seeds. The JVM options gain nothing beyond the
+noise, so `bin/simulate` keeps its own. The changes were not measured separately; these are their shares in
+the profile: a separate queue for events with short delays (6%), skipping streams without records in the
+searched positions (3%), an index of streams by topic (1%), and reusing the views of closed streams (3%).
+Compilation and slow early seeds cost each JVM over 200 CPU seconds, so few long processes are cheaper than many short ones.
