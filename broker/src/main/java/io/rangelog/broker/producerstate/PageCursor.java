@@ -21,6 +21,11 @@ final class PageCursor {
     request.setTableId(tableId).setAfterVersion(afterVersion).setBlocksOnly(blocksOnly);
   }
 
+  /** Makes the next request start a scan from version 0. */
+  void reset() {
+    request.clearAfterVersion().clearNextRow();
+  }
+
   boolean isScanInProgress() {
     return request.getNextRow() != 0;
   }

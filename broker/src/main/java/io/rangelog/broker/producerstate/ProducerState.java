@@ -22,7 +22,7 @@ public final class ProducerState {
   /**
    * A page that a seal waits for is this many times larger, to save round trips and loop passes.
    */
-  private static final int SEAL_PAGE_SIZE_FACTOR = 8;
+  private static final int SEAL_PAGE_SIZE_FACTOR = 4;
 
   private final EventLoop loop;
   private final int pageBytes;

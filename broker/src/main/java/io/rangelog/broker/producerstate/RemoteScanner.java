@@ -3,6 +3,7 @@ package io.rangelog.broker.producerstate;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,13 @@ final class RemoteScanner {
       return;
     }
     ProducerStatePage page = cursor.advance(response.getPage());
-    writer.importPage(page);
+    try {
+      writer.importPage(page);
+    } catch (MalformedDataException exception) {
+      // Resuming after this page would claim coverage without its rows.
+      cursor.reset();
+      throw exception;
+    }
     totalPageCount++;
     int pageCount = ++scanPageCount;
     if (page.getIsLast()) {

@@ -1,18 +1,23 @@
 package io.rangelog.broker.producerstate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.storage.StateLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -116,6 +121,36 @@ class ProducerStateTest {
     scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
 
     assertThat(log.getSizeBytes() - importedBytes).isBetween(1L, 100L);
+    ProducerState restarted = createState();
+    var _ = new ProducerStateWriter(restarted, log, loop);
+    assertCovers(restarted, PRODUCER_COUNT, 1);
+  }
+
+  @Test
+  void scanStartsOverAfterAMalformedPage() {
+    addToAllProducers(PRODUCER_COUNT, 1);
+    Queue<Runnable> responses = new ArrayDeque<>();
+    AtomicBoolean truncateNextPage = new AtomicBoolean(true);
+    RemoteScanner.PageClient client =
+        (request, callback) -> {
+          ProducerStatePage.Builder page = source.exportPage(request).toBuilder();
+          if (truncateNextPage.getAndSet(false)) {
+            page.setEntries(page.getEntries().substring(0, 30));
+          }
+          responses.add(() -> callback.accept(TransferResponse.newBuilder().setPage(page).build()));
+        };
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(target, log, loop);
+    RemoteScanner scanner = new RemoteScanner(loop, client, writer, null);
+    scanner.joinScan(_ -> {});
+    assertThatThrownBy(responses.remove()::run).isInstanceOf(MalformedDataException.class);
+
+    scanner.joinScan(_ -> writer.persist(() -> {}));
+    while (!responses.isEmpty()) {
+      responses.remove().run();
+    }
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+
     ProducerState restarted = createState();
     var _ = new ProducerStateWriter(restarted, log, loop);
     assertCovers(restarted, PRODUCER_COUNT, 1);
