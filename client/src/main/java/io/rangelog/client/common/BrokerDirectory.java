@@ -28,15 +28,22 @@ public final class BrokerDirectory {
     }
   }
 
+  /** Records a failure that may be silent, and may include other brokers such as a rack. */
   public void markSuspected(String address) {
-    long nowNanos = loop.getMonotonicNanos();
-    failureNanosByAddress.values().removeIf(nanos -> nowNanos - nanos > SUSPICION_NANOS);
-    if (failureNanosByAddress.put(address, nowNanos) == null) {
+    if (!isSuspected(address)) {
       suspicionCount++;
     }
+    markDisconnected(address);
   }
 
-  /** Returns how often a broker that was not suspected has become so. */
+  /** Suspects a broker that closed an open connection, which says nothing about other brokers. */
+  public void markDisconnected(String address) {
+    long nowNanos = loop.getMonotonicNanos();
+    failureNanosByAddress.values().removeIf(nanos -> nowNanos - nanos > SUSPICION_NANOS);
+    failureNanosByAddress.put(address, nowNanos);
+  }
+
+  /** Returns how often {@link #markSuspected} has named a broker that was not suspected. */
   public long getSuspicionCount() {
     return suspicionCount;
   }

@@ -106,7 +106,8 @@ public final class ControlClient {
     // that sooner than an attempt's timeout.
     if (currentLink != null
         && currentLink.open
-        && currentLink.suspicionCount != context.brokers().getSuspicionCount()) {
+        && (currentLink.suspicionCount != context.brokers().getSuspicionCount()
+            || context.brokers().isSuspected(currentLink.address))) {
       currentLink.retire();
     }
     if (currentLink == null) {

@@ -249,7 +249,11 @@ public final class Sender implements Ticker.Listener {
       String address = connection.getAddress();
       lastConnectionError = address + ": " + reason;
       LOG.debug("Produce connection to {} closed: {}", address, reason);
-      context.brokers().markSuspected(address);
+      if (connection.isPathSuspected()) {
+        context.brokers().markSuspected(address);
+      } else {
+        context.brokers().markDisconnected(address);
+      }
       connections.removeConnection(connection);
       topics.getTopics().forEach(topic -> topic.onConnectionClose(address));
       connection.removeRecords(
