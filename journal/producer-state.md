@@ -105,6 +105,8 @@ with 64-byte pages. One run each, on a shared and overloaded machine:
 | Scans only | 24.0 s | 2 | 146 | 0 |
 | Both orders | 2.3 s | 0 | 36 | 0 |
 
+The change order was removed later, because 3fd3b87 was never a release. Stored pages still load.
+
 ## 500,000 producers on a quiet machine
 
 **Roofline.** One record per request costs a leader a read and a write of about 15 µs each, so 17,000
@@ -128,5 +130,4 @@ continues from the last page's end. A broker waits for its own replica for 1 µs
 | Before | 42.2 ms | 61 ms | 2,023 ms |
 | After | 15.7 ms | 23 ms | 967 ms |
 
-The kill still misses its 500 ms, and the rest was not traced. All 1,000 clients open a new control
-connection and ask for routes at once, which is the next suspect.
+The kill still missed its 500 ms. [handoff-pause.md](handoff-pause.md) traces the rest.
