@@ -1,6 +1,7 @@
 package io.rangelog.consensus.swim;
 
 import io.rangelog.consensus.PauseTolerantClock;
+import io.rangelog.consensus.proto.MemberUpdate;
 import io.rangelog.consensus.proto.PingAck;
 import io.rangelog.consensus.proto.PingNack;
 import io.rangelog.consensus.proto.PingRequest;
@@ -80,6 +81,7 @@ final class FailureDetector {
     if (clock.getNanos() >= nextProbeNanos) {
       nextProbeNanos = clock.getNanos() + health.scale(config.probeIntervalNanos());
       startProbe();
+      notifyVerdictSubject();
     }
   }
 
@@ -130,6 +132,15 @@ final class FailureDetector {
     if (!skippedIds.isEmpty()
         && (neighborIds.isEmpty() || probeCount % PROBES_PER_DEAD_MEMBER_PING == 0)) {
       sendPing(skippedIds.get(random.nextInt(skippedIds.size())), NO_PROBE);
+    }
+  }
+
+  /** One per probe interval, since the subject is rarely a neighbor and needs a new connection. */
+  private void notifyVerdictSubject() {
+    MemberUpdate verdict = table.getDeferredVerdicts().takeNotification(clock.getNanos());
+    if (verdict != null) {
+      int subjectId = verdict.getBrokerId();
+      sender.accept(subjectId, antiEntropy.createPing(subjectId, NO_PROBE).addUpdates(verdict));
     }
   }
 

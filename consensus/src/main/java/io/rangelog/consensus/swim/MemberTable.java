@@ -23,8 +23,6 @@ final class MemberTable {
    */
   private static final int PROCESS_NONCE_BITS = 24;
 
-  private record Verdict(MemberUpdate update, long dueNanos) {}
-
   private final SwimConfig config;
   private final PauseTolerantClock clock;
   private final SwimHost host;
@@ -42,8 +40,7 @@ final class MemberTable {
   /** The records with an urgent change to forward, and whether it includes the payload. */
   private final LinkedHashMap<MemberRecord, Boolean> urgentQueue = new LinkedHashMap<>();
 
-  /** Other members' verdicts on members that are alive here, in order of arrival. */
-  private final LinkedHashMap<MemberRecord, Verdict> deferredVerdicts = new LinkedHashMap<>();
+  private final DeferredVerdicts deferredVerdicts = new DeferredVerdicts();
 
   private @Nullable Overlay overlay;
 
@@ -86,6 +83,14 @@ final class MemberTable {
     return record != null && (record.dead || clock.getNanos() < record.recentlyDeadUntilNanos);
   }
 
+  int getSizeFactor() {
+    return SwimConfig.getSizeFactor(records.size());
+  }
+
+  DeferredVerdicts getDeferredVerdicts() {
+    return deferredVerdicts;
+  }
+
   Overlay getOverlay() {
     if (overlay == null) {
       overlay = Overlay.compute(records, self.brokerId);
@@ -108,7 +113,7 @@ final class MemberTable {
       unknownRecords.remove(record);
       suspectedRecords.remove(record);
       urgentQueue.remove(record);
-      deferredVerdicts.remove(record);
+      deferredVerdicts.remove(brokerId);
       overlay = null;
     }
   }
@@ -122,8 +127,15 @@ final class MemberTable {
     }
   }
 
-  /** Suspects one generation of another member. A later generation has already refuted it. */
+  /**
+   * Suspects one generation of another member. A later generation has already refuted it. A member
+   * that has just returned is exempt, since its refutation arrives before most links have
+   * redialled.
+   */
   void suspect(int brokerId, long generation) {
+    if (isRecentlyDead(brokerId)) {
+      return;
+    }
     merge(
         MemberUpdate.newBuilder()
             .setBrokerId(brokerId)
@@ -156,17 +168,21 @@ final class MemberTable {
       return refuteIfNeeded(update);
     }
     MemberState previousState = record.getState();
-    boolean firstContact = record.generation == 0 && update.getGeneration() > 0;
+    long previousGeneration = record.generation;
+    boolean firstContact = previousGeneration == 0 && update.getGeneration() > 0;
     boolean newPayload =
         update.getVersion() > 0
             && record.hasOlderPayloadThan(update.getGeneration(), update.getVersion());
     boolean urgentPayload = newPayload && adoptPayload(record, update);
+    if (newPayload && update.getGeneration() > previousGeneration) {
+      deferredVerdicts.remove(record.brokerId);
+    }
     boolean newSuspector = false;
     if ((update.getDead() || (senderDead && update.getSuspectorIdsCount() > 0))
         && !firstContact
         && record.getState() == MemberState.ALIVE
         && update.getGeneration() == record.generation) {
-      deferVerdict(record, update);
+      deferredVerdicts.add(update, clock.getNanos(), 2 * getMinSuspicionNanos());
     } else if (update.getGeneration() == record.generation) {
       for (int suspectorId : update.getSuspectorIdsList()) {
         newSuspector |= record.addSuspector(suspectorId, clock.getNanos());
@@ -192,9 +208,7 @@ final class MemberTable {
   /** Turns the deferred verdicts that were not refuted into suspicions, and returns their IDs. */
   List<Integer> adoptDueVerdicts() {
     List<Integer> brokerIds = new ArrayList<>();
-    while (!deferredVerdicts.isEmpty()
-        && deferredVerdicts.firstEntry().getValue().dueNanos <= clock.getNanos()) {
-      MemberUpdate update = deferredVerdicts.pollFirstEntry().getValue().update;
+    for (MemberUpdate update : deferredVerdicts.takeDueSuspicions(clock.getNanos())) {
       if (merge(update, false)) {
         brokerIds.add(update.getBrokerId());
       }
@@ -217,22 +231,12 @@ final class MemberTable {
   List<MemberUpdate> takeUrgentUpdates() {
     List<MemberUpdate> updates = new ArrayList<>();
     int sizeBytes = 0;
-    while (!urgentQueue.isEmpty() && sizeBytes < config.maxUpdateBytes()) {
+    while (!urgentQueue.isEmpty() && sizeBytes < getSizeFactor() * config.maxUpdateBytes()) {
       Map.Entry<MemberRecord, Boolean> entry = urgentQueue.pollFirstEntry();
       updates.add(entry.getKey().toUpdate(entry.getValue()));
       sizeBytes += updates.getLast().getSerializedSize();
     }
     return updates;
-  }
-
-  /**
-   * After a partition, each side holds all of the other dead. They refute that within a few probes,
-   * so adopting it at once would only make running members look down to their own side.
-   */
-  private void deferVerdict(MemberRecord record, MemberUpdate update) {
-    MemberUpdate suspicion = update.toBuilder().clearDead().clearVersion().clearPayload().build();
-    deferredVerdicts.putIfAbsent(
-        record, new Verdict(suspicion, clock.getNanos() + 2 * config.minSuspicionNanos()));
   }
 
   /** Returns whether the payload includes an urgent change. */
@@ -279,7 +283,7 @@ final class MemberTable {
       suspectedRecords.remove(record);
     }
     if (record.dead != (previousState == MemberState.DEAD)) {
-      record.recentlyDeadUntilNanos = clock.getNanos() + config.minSuspicionNanos();
+      record.recentlyDeadUntilNanos = clock.getNanos() + getMinSuspicionNanos();
       overlay = null;
     }
   }
@@ -288,11 +292,15 @@ final class MemberTable {
   private long getSuspicionTimeoutNanos(MemberRecord record) {
     int possibleSuspectors = Math.min(MemberRecord.MAX_SUSPECTORS, records.size() - 1);
     if (record.suspectorIds.size() >= possibleSuspectors) {
-      return config.minSuspicionNanos();
+      return getMinSuspicionNanos();
     }
     double fraction =
         StrictMath.log(record.suspectorIds.size()) / StrictMath.log(possibleSuspectors);
     long spanNanos = config.maxSuspicionNanos() - config.minSuspicionNanos();
-    return config.maxSuspicionNanos() - (long) (spanNanos * fraction);
+    return getSizeFactor() * (config.maxSuspicionNanos() - (long) (spanNanos * fraction));
+  }
+
+  private long getMinSuspicionNanos() {
+    return getSizeFactor() * config.minSuspicionNanos();
   }
 }

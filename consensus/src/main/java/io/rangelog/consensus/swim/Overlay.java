@@ -7,9 +7,10 @@ import java.util.NavigableMap;
 import java.util.Set;
 
 /**
- * The members that one member talks to. On the ring of all members in ID order, its neighbors are
- * the first that are not dead at distances 1, 2, 4 and so on. That bounds connections and hops by
- * the logarithm of the member count, and gives every member that is not dead a prober.
+ * The members that one member talks to. On the ring of all members in ID order, it takes steps of
+ * 1, 2, 4 and so on, and for each stride its neighbor is the first member that is not dead. Each
+ * stride thus permutes those members, so both the out-degree and the in-degree are at most the
+ * logarithm of the member count, whichever members are dead. Stride 1 gives each member a prober.
  *
  * @param skippedIds the dead members that would be neighbors if they returned
  */
@@ -19,12 +20,14 @@ record Overlay(List<Integer> neighborIds, List<Integer> skippedIds) {
     ring.addAll(records.headMap(selfId, false).values());
     Set<Integer> neighborIds = new LinkedHashSet<>();
     Set<Integer> skippedIds = new LinkedHashSet<>();
-    for (int distance = 1; distance < ring.size(); distance *= 2) {
-      int index = distance;
-      while (index < ring.size() && ring.get(index).dead) {
-        skippedIds.add(ring.get(index++).brokerId);
+    for (int stride = 1; stride < ring.size(); stride *= 2) {
+      int index = stride;
+      // The member at index 0 is selfId, which is never dead and ends the cycle.
+      while (ring.get(index).dead) {
+        skippedIds.add(ring.get(index).brokerId);
+        index = (index + stride) % ring.size();
       }
-      if (index < ring.size()) {
+      if (index != 0) {
         neighborIds.add(ring.get(index).brokerId);
       }
     }

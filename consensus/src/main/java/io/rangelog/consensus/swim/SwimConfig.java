@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * The timeouts and size limits of a SWIM member. The local health multiplier scales the probe
- * interval and the probe timeout.
+ * interval and the probe timeout. {@link #getSizeFactor} scales the suspicion timeouts, and the
+ * interval and size of the messages that forward urgent updates.
  *
  * @param tickIntervalNanos the longest time between calls of {@link SwimNode#tick}, and the
  *     interval at which urgent updates are forwarded
@@ -26,16 +27,27 @@ public record SwimConfig(
     int digestSize,
     int maxUpdateBytes) {
 
-  public static SwimConfig createDefault() {
+  private static final int MEMBERS_PER_SIZE_UNIT = 64;
+
+  /**
+   * Returns the defaults for a network on which a peer counts as down after {@code
+   * peerTimeoutNanos} of silence. A failed probe takes 1.2 times as long, and at least 600 ms.
+   */
+  public static SwimConfig createDefault(long peerTimeoutNanos) {
     return new SwimConfig(
         MILLISECONDS.toNanos(50),
         MILLISECONDS.toNanos(250),
-        MILLISECONDS.toNanos(200),
+        Math.max(MILLISECONDS.toNanos(200), peerTimeoutNanos / 5 * 2),
         3,
         8,
         MILLISECONDS.toNanos(1500),
         MILLISECONDS.toNanos(5000),
         48,
         8 << 10);
+  }
+
+  /** Returns 1 below 256 members, and one more for each doubling: 2 from 256, 3 from 512. */
+  static int getSizeFactor(int memberCount) {
+    return Math.max(1, 31 - Integer.numberOfLeadingZeros(memberCount / MEMBERS_PER_SIZE_UNIT));
   }
 }

@@ -25,6 +25,7 @@ public final class SwimNode {
   private final PauseTolerantClock clock;
   private final SwimConfig config;
   private final SwimHost host;
+  private final LocalHealth health;
   private final MemberTable table;
   private final AntiEntropy antiEntropy;
   private final FailureDetector detector;
@@ -41,7 +42,7 @@ public final class SwimNode {
     this.config = config;
     this.host = host;
     clock = new PauseTolerantClock(monotonicNanos, 2 * config.tickIntervalNanos());
-    LocalHealth health = new LocalHealth(config.maxHealthMultiplier());
+    health = new LocalHealth(config.maxHealthMultiplier());
     table = new MemberTable(config, brokerId, clock, random, host, health);
     antiEntropy = new AntiEntropy(config, table);
     detector = new FailureDetector(config, clock, random, table, antiEntropy, health, this::send);
@@ -81,11 +82,14 @@ public final class SwimNode {
   /**
    * Suspects another member at once, for example after a connection reset. All members hear of it,
    * and the member refutes it if it runs. Repeating the hint does nothing until then.
+   *
+   * <p>The hint is ignored, and later probes decide, if this member is degraded itself or the other
+   * has just returned.
    */
   public void suspect(int brokerId) {
     clock.advance();
     MemberRecord record = table.getRecord(brokerId);
-    if (record != null && brokerId != table.getSelf().brokerId) {
+    if (record != null && brokerId != table.getSelf().brokerId && !health.isDegraded()) {
       table.suspect(brokerId, record.generation);
     }
   }
@@ -138,7 +142,8 @@ public final class SwimNode {
     List<MemberUpdate> updates = table.takeUrgentUpdates();
     if (!updates.isEmpty()) {
       // Slightly less than the interval, so that a tick that is a little early still counts.
-      nextForwardNanos = clock.getNanos() + config.tickIntervalNanos() * 3 / 4;
+      long tickNanos = config.tickIntervalNanos();
+      nextForwardNanos = clock.getNanos() + table.getSizeFactor() * tickNanos - tickNanos / 4;
       SwimMessage.Builder message = SwimMessage.newBuilder().addAllUpdates(updates);
       neighborIds.forEach(neighborId -> send(neighborId, message));
     }

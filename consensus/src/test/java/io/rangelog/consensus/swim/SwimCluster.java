@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
 
 /** SWIM members in virtual time. Each payload holds the time at which its member published it. */
 final class SwimCluster {
-  private static final SwimConfig CONFIG = SwimConfig.createDefault();
+  private static final SwimConfig CONFIG = SwimConfig.createDefault(500 * NANOS_PER_MILLI);
   private static final int PAYLOAD_BYTES = 80;
   private static final long PAYLOAD_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
 
@@ -59,6 +59,7 @@ final class SwimCluster {
     @Override
     public void send(int recipientId, SwimMessage message) {
       sentBytes += message.getSerializedSize();
+      sentMessageCount++;
       contactedIds.set(recipientId);
       for (MemberUpdate update : message.getUpdatesList()) {
         if (update.getBrokerId() == brokerId) {
@@ -123,6 +124,7 @@ final class SwimCluster {
   double lossProbability;
   long maxDelayMillis = 4;
   long sentBytes;
+  long sentMessageCount;
 
   SwimCluster(long seed, int brokerCount) {
     this.random = new SplittableRandom(seed);
@@ -145,6 +147,20 @@ final class SwimCluster {
 
   void heal() {
     linkCut = (from, to) -> false;
+  }
+
+  /** Restores each cut link at its own time within durationMillis, as periodic redials do. */
+  void healGradually(int durationMillis) {
+    BiPredicate<Integer, Integer> wasCut = linkCut;
+    long startNanos = scheduler.getNanos();
+    int[] delaysMillis = random.ints((long) brokerCount * brokerCount, 0, durationMillis).toArray();
+    linkCut =
+        (from, to) ->
+            wasCut.test(from, to)
+                && scheduler.getNanos() - startNanos
+                    < delaysMillis[from * brokerCount + to] * NANOS_PER_MILLI;
+    scheduler.runForMillis(durationMillis);
+    heal();
   }
 
   /** Waits until every running broker holds exactly the reachable, running ones alive. */

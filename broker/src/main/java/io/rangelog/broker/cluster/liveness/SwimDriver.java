@@ -38,7 +38,7 @@ public final class SwimDriver implements SwimHost {
     this.published = createGossip(BrokerLoad.NONE, List.of());
     this.node =
         new SwimNode(
-            SwimConfig.createDefault(),
+            SwimConfig.createDefault(local.getTimeouts().peerTimeoutNanos()),
             local.getBrokerId(),
             published.toByteArray(),
             local.getLoop()::getMonotonicNanos,
