@@ -47,7 +47,8 @@ Only the last was built.
 | Relay every peer frame | Votes would bypass the closing of old connections that I8 relies on, and Raft already tolerates these cuts. |
 | Relay only commands, reports, requests and leader hints | Chosen. |
 
-A broker probes for a relay only while its link is down and gossip holds the peer alive. SWIM suspects a
+A broker probes for a relay only while its link is down, gossip holds the peer alive, and one of the two
+is a Raft group member ([swim.md](swim.md#a-rack-cut-among-1000-real-brokers)). SWIM suspects a
 broker that has really failed, so a rack loss causes no search.
 
 ## Options for a client that is cut from a leader

@@ -12,6 +12,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -90,6 +91,7 @@ public final class BrokerDirectory {
   private final Runnable onChange;
   private final RelayRoutes relays;
   private final DowntimeQuery downtimeQuery;
+  private final FailureLog failureLog = new FailureLog(LOG::info);
   private final Map<Integer, Entry> entries = new TreeMap<>();
 
   /** Omits brokers that are alive by gossip alone and not slow, so a tick does not visit all. */
@@ -198,6 +200,7 @@ public final class BrokerDirectory {
   }
 
   public void setView(ClusterView view) {
+    relays.setView(view);
     for (Registration broker : view.getBrokers()) {
       Entry entry =
           entries.computeIfAbsent(
@@ -275,6 +278,7 @@ public final class BrokerDirectory {
   }
 
   public void tick() {
+    failureLog.flushIfDue(local.getUptimeNanos());
     if (local.isIntervalDue(REVIEW_INTERVAL_NANOS)) {
       List.copyOf(reviewedEntries.values()).forEach(this::reviewDirectEvidence);
       reviewRelayRoutes();
@@ -310,13 +314,15 @@ public final class BrokerDirectory {
   /** Gossip suspects a broker that has really failed, so such a failure causes no probes. */
   private void reviewRelayRoutes() {
     relays.expireRoutes(REVIEW_INTERVAL_NANOS + local.getTimeouts().peerTimeoutNanos());
+    List<Integer> hiddenIds = new ArrayList<>();
     reviewedEntries.forEach(
         (brokerId, entry) -> {
           if ((entry.gossiped.serving() || relays.findDestination(brokerId) != null)
               && links.isDown(getAddress(entry))) {
-            relays.probeBroker(brokerId);
+            hiddenIds.add(brokerId);
           }
         });
+    relays.probeBrokers(hiddenIds);
   }
 
   /** Returns the incarnation that serves the registered disk and is reachable, or 0. */
@@ -390,11 +396,10 @@ public final class BrokerDirectory {
     }
     if (alive != entry.alive || (alive && incarnation != entry.incarnation)) {
       if (entry.alive && !alive) {
-        LOG.info(
-            "Broker {} is down: {}",
+        failureLog.addBroker(
             entry.registration.getEndpoint().getBrokerId(),
             incarnation != 0
-                ? "its link is down"
+                ? "by link failure"
                 : entry.direct != null ? "by direct evidence" : "by gossip");
       }
       entry.alive = alive;

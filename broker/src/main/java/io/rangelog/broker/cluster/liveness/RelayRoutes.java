@@ -4,11 +4,14 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class RelayRoutes {
   private static final int PROBED_RELAY_COUNT = 3;
 
+  /** A search opens up to three connections per relay, and a rack's return hides many brokers. */
+  private static final int MAX_SEARCHES_PER_REVIEW = 8;
+
   private record Route(int relayId, Sender destination, long confirmedNanos) {}
 
   private final LocalBroker local;
   private final BrokerDirectory directory;
   private final Runnable onChange;
   private final Map<Integer, Route> routesByBrokerId = new TreeMap<>();
+
+  /** The brokers that have been in a Raft group's placement, and so may be a coordinator. */
+  private final Set<Integer> groupMemberIds = new HashSet<>();
 
   RelayRoutes(LocalBroker local, BrokerDirectory directory, Runnable onChange) {
     this.local = local;
@@ -51,17 +60,37 @@ final class RelayRoutes {
     return true;
   }
 
-  /** Confirms the route to a broker whose link is down, or searches for one. */
-  void probeBroker(int brokerId) {
-    Route route = routesByBrokerId.get(brokerId);
-    if (route != null) {
-      sendProbe(route.relayId(), brokerId);
+  void setView(ClusterView view) {
+    for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
+      groupMemberIds.addAll(view.getPlacement(group));
+    }
+  }
+
+  /**
+   * Confirms the routes to brokers whose link is down, and searches for some of the missing ones.
+   *
+   * <p>Only a pair with a group member needs a route. If every broker searched, each relay's link
+   * to an overloaded broker would time out in turn, until all brokers had connected to it.
+   */
+  void probeBrokers(List<Integer> brokerIds) {
+    List<Integer> searchedIds = new ArrayList<>();
+    for (int brokerId : brokerIds) {
+      Route route = routesByBrokerId.get(brokerId);
+      if (route != null) {
+        sendProbe(route.relayId(), brokerId);
+      } else if (groupMemberIds.contains(brokerId)
+          || groupMemberIds.contains(local.getBrokerId())) {
+        searchedIds.add(brokerId);
+      }
+    }
+    if (searchedIds.isEmpty()) {
       return;
     }
     List<Integer> relayIds = new ArrayList<>(directory.getAliveBrokerIds());
     relayIds.removeIf(id -> id == local.getBrokerId());
-    Collections.shuffle(relayIds, local.getLoop().getRandom());
-    relayIds.stream().limit(PROBED_RELAY_COUNT).forEach(relayId -> sendProbe(relayId, brokerId));
+    for (int brokerId : selectRandomIds(searchedIds, MAX_SEARCHES_PER_REVIEW)) {
+      selectRandomIds(relayIds, PROBED_RELAY_COUNT).forEach(id -> sendProbe(id, brokerId));
+    }
   }
 
   void expireRoutes(long timeoutNanos) {
@@ -111,6 +140,12 @@ final class RelayRoutes {
       case STREAM_COMMANDS, LEADER_MESSAGE, CONTROL_RESPONSE, GROUP_LEADER -> true;
       default -> false;
     };
+  }
+
+  /** Shuffles {@code brokerIds} in place, and returns a view of at most {@code maxCount}. */
+  private List<Integer> selectRandomIds(List<Integer> brokerIds, int maxCount) {
+    Collections.shuffle(brokerIds, local.getLoop().getRandom());
+    return brokerIds.subList(0, Math.min(maxCount, brokerIds.size()));
   }
 
   private void sendProbe(int relayId, int destinationId) {
