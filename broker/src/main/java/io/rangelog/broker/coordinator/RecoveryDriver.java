@@ -131,7 +131,12 @@ final class RecoveryDriver {
   }
 
   void onStreamEnded(long streamId) {
-    recoveries.remove(streamId);
+    Recovery recovery = recoveries.remove(streamId);
+    if (recovery != null) {
+      long durationMillis = (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
+      LOG.info(
+          "Recovery of stream {} ended after {} ms", Long.toHexString(streamId), durationMillis);
+    }
   }
 
   private void onLeadershipConfirmed(Recovery recovery) {
