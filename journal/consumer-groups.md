@@ -106,4 +106,5 @@ to 256, so folding still costs a constant per advance.
 | A chain of up to 256 | 21 ms | 279 ms | 348 ms |
 | **A chain as long as the base** | 21 ms | 59 ms | 194 ms |
 
-The p50 is the wait for the shard's next Raft round, and that round.
+Three more runs without the profiler, at a load average of 16 to 25, had a p99 of 43, 39 and 52 ms. The p50 fits
+the wait for the shard's next Raft round, plus that round.
