@@ -81,6 +81,17 @@ only a shorter slice preempts. `ThreadPriorities` therefore does both:
 - **It scans the thread names every 2 s,** for 0.002 cores. The JVM's own `-XX:CompilerThreadPriority` needs
   `-XX:ThreadPriorityPolicy=1`, and sets no slice. A launcher cannot reach single threads.
 
+On an idle 32-core machine with Linux 6.18, `latency.json` then ran alternately without and with the
+priorities and the heap headroom, at `--time-scale 0.4`. The two changes were not timed separately.
+
+| Version | p50, ms | p99, ms | Maximum, ms | Broker cores | Resident, MiB |
+|---|---|---|---|---|---|
+| Without | 2.1, 2.0, 2.3 | 6.8, 5.8, 7.7 | 47, 15, 19 | 3.32, 3.23, 3.46 | 743, 737, 741 |
+| With | 2.1, 2.3, 2.1 | 5.0, 5.4, 4.9 | 15, 17, 37 | 3.46, 3.56, 3.47 | 641, 648, 691 |
+
+The p99 falls by 26% for about 4% more CPU, by medians. That is less than the 4.1 to 4.3 ms of `SCHED_IDLE`
+above, but those phases came after 20 s of warm-up, and these runs after 8 s.
+
 A surge on 4 + 2 brokers of 2 cores, at 40% of the rate, alternated the variants every second on the same
 busy machine. The median one-second p99 was 20.9 ms without priorities and 20.7 ms with them, and that
 of acknowledgements 14.1 and 12.9 ms.
