@@ -41,3 +41,9 @@ and that their p99 is near that of the background. **It does not measure the gai
 200 ms were not reproduced with small records. In the original runs the first roll also came near the end of
 the disk's burst, and a new stream writes its blocks twice until its first checkpoint; a small first step
 gives it that checkpoint before most of its load.
+
+**A step can still cost 80 ms.** A full-length `latency.json` with 32 B values and a size limit of 300 MB ran on
+a quiet machine, with steps. Its three streams began their first roll in the run's last second. That second had a p50
+of 2.3 ms, so other keys did not queue, but a p99 of 72 ms and a maximum of 83 ms, against a p99 of 4 to 10 ms before it.
+The first steps moved a third of the ranges together, and their hold was not traced; it is the JVMs' first handoff.
+The whole run had a p99 of 6.6 ms and a p99.9 of 63 ms. Shortening the hold itself remains to be done.
