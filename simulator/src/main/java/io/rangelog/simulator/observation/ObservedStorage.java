@@ -115,7 +115,8 @@ public final class ObservedStorage implements Storage {
       Function<List<Block>, T> converter,
       EventLoop loop,
       Consumer<T> callback) {
-    delegate.readConverted(streamId, afterPosition, throughPosition, maxBytes, converter, loop, callback);
+    delegate.readConverted(
+        streamId, afterPosition, throughPosition, maxBytes, converter, loop, callback);
   }
 
   @Override
