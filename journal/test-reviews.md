@@ -156,3 +156,33 @@ That flush padded the file with zeros, and the test, which draws a bit from the 
 29 bytes before the end. All blocks were intact, and nothing reads or repairs padding. A draw from the
 blocks only passed 40 seeds. It was dropped when bc81ed0 removed that flush for its cost: the original
 test passes 40 seeds again. It will need that draw if its stream is ever written through.
+
+## Changes after 4ba2e0a (model-reviewed)
+
+A model that wrote none of them read the changes to existing tests, checkers, harnesses and mutation
+patches through a5c9879. Nothing was run. No safety check, deadline value, scenario or regression seed was
+changed or removed. Two changes to the audit's recorder are weaker than needed, and were not yet corrected at a5c9879.
+
+| Weaker change | What is no longer checked | Correction |
+|---|---|---|
+| After `STALLED` runs, a series of long polls is abandoned after 5 s (c5df078, 8c657d1), and `maxRecords` starts at 200 instead of 100 (c5df078) | Under load the old check was wrong, since the documented end moves with each request. But the series is also abandoned after the senders have stopped. A stream or a native consumer then finishes the read, so long polls that never set `atEnd` pass. Only `test_http_api.py` requires it, without faults. | Abandon a series only while senders run, and let one reader's last read use only long polls. Restore 100. |
+| The worker process is paused only after its first commit (c5df078) | The pause finds keys more often. But the wait is unbounded, so a process that never gets keys suppresses all later pauses and kills. | End the wait after 20 s. |
+
+The passing audit run had both the final recorder and the optimizing compiler, so it does not show which
+of them ended the stalls. The gateway sets `atEnd` only if a new consumer reaches its end within one
+response, so a series with a small `maxRecords` may never end under load, whatever the client's speed.
+
+| Change | Verdict |
+|---|---|
+| A stream keeps its end for the whole 3 minutes (8c657d1) | Restores the check that c5df078 had weakened. The native readers' check is unchanged. |
+| Workers stall by time, and only with records (8c657d1) | Better suited to its check: stalls by batch count had produced no refused stale commit. The 6 s are unchanged. |
+| `READERS_DISAGREE` moves to `HistoryChecker`; four HTTP errors are always allowed (3119436) | As strict. The condition is the same, and no native error has the prefix `HTTP_`. |
+| Two event queues, an index of streams, position bounds and cached views (c41cfe8) | As strict. Both queue heads are compared by the same total order. The bounds skip only ranges without records. Views are cached by the identity of an immutable record. |
+| `SealSteps` and `StepDetector` read batched commits (4c1e066) | As strict: every entry is read. A fault at a marker's commit fires one task later, still before the leader's report is sent. |
+| Two tests of brokers that predate scans, added in f235040, are removed (736343e) | Removed with that code. Scans of several pages and recovery from the state log keep their tests. No test mixes broker versions. |
+| `cursorStartsOverWhenItsSourceRestartsDuringAScan` expects the table's version instead of 1 (736343e) | As strict: a summary now takes two versions, and the comparison is still exact. |
+| `SwimCluster` passes a peer timeout of 500 ms (aad73cc) | It gives the earlier probe timeout of 200 ms. |
+| Delays in the fake clusters (64edd57, 0845b34); packed load lists (1d9b2d4) | The defaults and expected values are unchanged. |
+| Four mutation patches regenerated (736343e, 6e82705, cddb6ac) | Each plants the same fault for the same test. |
+| `--time-limit` for campaigns (97e8720) | Off by default. It ends no seed that has started. |
+| `ReadModeratorTest` removed (3f0b401) | Removed with the feature that it tested. |
