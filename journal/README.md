@@ -29,12 +29,12 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 
 | Area | Entries |
 |---|---|
-| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [placement](placement.md), [replica-sets](replica-sets.md) |
+| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [placement](placement.md), [replica-sets](replica-sets.md), [stream-rolls](stream-rolls.md) |
 | Cluster | [raft](raft.md), [swim](swim.md), [cluster-formation](cluster-formation.md), [old-disk-detection](old-disk-detection.md), [partial-partitions](partial-partitions.md), [overload](overload.md), [maintenance](maintenance.md) |
-| Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [producer-state](producer-state.md), [cursor-format](cursor-format.md) |
+| Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [producer-state](producer-state.md), [handoff-pause](handoff-pause.md), [cursor-format](cursor-format.md) |
 | Storage | [storage](storage.md), [write-once](write-once.md) |
 | Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
-| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [scale-costs](scale-costs.md) |
+| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md) |
 | Services | [consumer-groups](consumer-groups.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
 | Evidence | [simulation](simulation.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [command-line](command-line.md) |

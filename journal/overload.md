@@ -155,3 +155,38 @@ Both simulations used a changed `NetworkConfig` in `ScaleCluster`, which was not
   [producer state](producer-state.md).
 - Leaders report the rate that they append, and not the rate that clients offer. A broker that cannot
   keep up therefore looks lightly loaded, and the layout takes nothing away from it.
+
+## The second set of runs on 90 brokers
+
+These ran at `e2cdc25`, with all the changes above and a [shorter handoff pause](handoff-pause.md).
+Their separate gains are unknown. The figures are in [docs/scale.md](../docs/scale.md).
+
+| One run each | Before | After |
+|---|---|---|
+| Surge: p99, boundary p99, maximum | 16.5 s, 15.8 s, 43 s | 0.49 s, 1.2 s, 3.0 s |
+| False recoveries in the surge | 51 | 0 |
+| Highest rate with a p99 under 100 ms | 250,000/s | 300,000/s |
+| Rate at which a backlog drained | 2.0 to 2.3 M/s | 3.1 to 3.7 M/s |
+| Sends that failed in a power loss at the peak | 0.9 M | 0 |
+| Restart to first deliveries | 15 s | 18 s |
+| Rack cut | At a third of the peak: 3.2 s, then spikes of 5.3 and 4.5 s | At the peak: 9.1 s, and some keys never caught up |
+
+Nine brokers with a tenth of the load, at `8c657d1`, had passed the same rack cut with a longest delay
+of 2.0 s, and 4.3 s after the return. That did not predict the result at 90.
+
+### Still open
+
+- **A new coordinator is slow on saturated cores.** The rack held 13 of the 16 shard leaders, because
+  consecutive brokers lead consecutive shards. All were replaced within 1.4 s, and all 30 recoveries had
+  started after 2.6 s. Each then took 3.2 to 7.6 s, and they ended in bursts about a second apart. A lone
+  recovery on an established coordinator took 0.1 s, and 0.8 s during the cut. The likely cause is long
+  tasks over 33,000 ranges in code that the new coordinator had not compiled, with its compilers at a low
+  [priority](latency.md). It was not profiled. Forced splits were slow too: 200 took about 9 s.
+- **A saturated broker sheds nothing.** Leaders report the rate that they append, so one that falls
+  behind looks lightly loaded. That would explain the keys whose delay grew for 80 s after the cut, while
+  the total rate held. A leader could report its clients' backlog instead.
+- **Polling 304 topics is too slow for the generator.** It missed most seals of `surge-many-topics.json`,
+  so that boundary p99 is of a sample.
+
+`headroom.json` and `full-fan-out.json` were lost to an error in the start script, which started the
+second on 39 generators while the first waited for them. The machine time did not allow a repeat.

@@ -93,7 +93,9 @@ One commit of 228 ms, a second after a checkpoint, is unexplained.
 
 A limit of 20,000 blocks/s per leader broker was also built: streams waited in turn, for at most 4 ms. It
 took a broker from 26,000 to 15,000 blocks/s.
-It is kept: the CPU time was lower in all three pairs, and the latency in the only quiet one.
+The CPU time was lower in all three pairs, by 2 to 5%, and the latency in the only quiet one. It was added
+in `26e3a97` and reverted, because one quiet pair does not show a gain and it had no test. It is the first
+thing to measure again for this target.
 
 | Pair of runs | Cores without, with the limit | p50 / p99 without, ms | With |
 |---|---|---|---|

@@ -214,3 +214,9 @@ noise, so `bin/simulate` keeps its own. The changes were not measured separately
 the profile: a separate queue for events with short delays (6%), skipping streams without records in the
 searched positions (3%), an index of streams by topic (1%), and reusing the views of closed streams (3%).
 Compilation and slow early seeds cost each JVM over 200 CPU seconds, so few long processes are cheaper than many short ones.
+
+## The first clean campaign on new seeds
+
+With both seeds fixed, and the changes for overload and speed merged, three runs of new seeds had no
+failure: 14,469 at `6963d50`, 42,083 at `0ba8f25`, and 219,374 at `e2cdc25`. The last took 56 core-hours,
+because a time limit ends all machines together. The campaign before it, at `10c06ee`, had taken 97.

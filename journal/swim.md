@@ -73,6 +73,11 @@ of those streams needed a replica on the overloaded machine, one coordinator was
 suspected machine, and two shards had elections 9 and 12 s into the cut. The end of a recovery was not
 logged; it is now.
 
+The repeat at `e2cdc25`, on other machines of the same kind, had a longest delay of 7.5 s after the cut and
+2.8 s after the return, against 46 s. Its 348 recoveries took 1.0 s at the median and 3.9 s at most. The
+surviving machines were 18 to 44% idle, on average over 10 s. The first run's status polls continued
+through the cut, and the repeat's did not.
+
 ## Figures
 
 Simulated, one seed, 80-byte payloads that change every second, message delay up to 4 ms. Traffic is
