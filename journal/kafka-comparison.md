@@ -85,3 +85,11 @@ That setting only stops the next read of a connection, and one read can bring in
 `write-delay-per-mib` delays each write in proportion to its size instead. The log's writes are
 serial, so 125 ms caps a broker at 8 MiB/s. Stream files are written on other threads and do not
 share that budget, as they would on a real volume.
+
+## A repeat on a noisy host
+
+At commit `e2cdc25`, both systems were much slower than on the earlier day; [Performance](../docs/performance.md)
+has every run. The median p99 of `latency.json` rose from 6.8 to 18.2 ms for Rangelog, and from 6.8 to 15.6 ms for
+the unchanged Kafka. Two conditions differed. The steal time was 6 to 37 s per run. And free memory was filled with
+page cache before each run, because first writes to free pages ran at only 450 MB/s. The two were not separated,
+and the older Rangelog did not run as a control, so the runs neither show nor exclude a regression.

@@ -131,3 +131,16 @@ continues from the last page's end. A broker waits for its own replica for 1 µs
 | After | 15.7 ms | 23 ms | 967 ms |
 
 The kill still missed its 500 ms. [handoff-pause.md](handoff-pause.md) traces the rest.
+
+## Half-length runs, old against new
+
+`producers.json --time-scale 0.5` ran alternately on a quiet 32-core machine, with 0 violations. The new
+commit's third run was skipped for lack of machine time.
+
+| | p99 outside the failover, ms | Maximum outside it, ms | Longest delay after the kill, ms | Resident, MiB |
+|---|---|---|---|---|
+| `4ba2e0a` | 17.2, 30.7, 17.8 | 53, 202, 58 | 2,834, 2,343, 334 | 735, 745, 742 |
+| `e2cdc25` | 166.9, 29.8 | 469, 213 | 281, 3,080 | 678, 671 |
+
+In both commits a kill costs either about 300 ms or over 2 s, so these runs show no gain. The p99 outside the
+failover may have regressed. Halving the run also halves the warm-up and the gaps between events. No run was traced.

@@ -120,3 +120,14 @@ per-stream state in a few flat arrays.
 | 50 | 78.6 | 105 | 67.1 / 78.8 / 85 |
 
 All three held the full rate and are within 1.4 ms of the roofline, so nothing was changed.
+
+## Commit `4ba2e0a` against `e2cdc25`
+
+`range-count.json --time-scale 0.5` ran alternately on a quiet 32-core machine.
+
+| | Old: cores | New: cores | Old: p99, ms | New: p99, ms |
+|---|---|---|---|---|
+| 48 ranges | 2.38, 2.31, 2.33 | 2.34, 2.36, 2.31 | 4.8, 5.0, 5.1 | 4.0, 4.2, 4.1 |
+| 300 topics | 6.72, 5.91, 5.95 | 5.79, 5.71, 5.54 | 45.3, 45.6, 36.1 | 9.3, 9.3, 8.7 |
+
+With 300 topics, the median p99 fell by 79% and the CPU by only 4%. Both still miss the target of 2x.

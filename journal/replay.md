@@ -75,6 +75,13 @@ replay of a JVM is the slowest in every run, and it is the only one in `replay.j
 The earlier 42 to 45% compared the brokers with readers that got 3.8 GB/s on an idle machine. Here, readers of
 the stream files got 1.6 to 1.8 GB/s. Whether that is the busy host or the files is not known.
 
+## One run on a quiet host
+
+At commit `e2cdc25`, `replay.json --time-scale 0.4` delivered 827 MB/s. Four direct readers of 256 KiB then got
+2,583 and 2,284 MB/s from two sets of its stream files, so the earlier 3.8 GB/s was not reproduced. The live p99
+rose from 4.2 to 63.5 ms, against 7.3 to 8.0 ms on the earlier day. Free memory was filled with page cache before
+this run. It was neither repeated nor traced, so a regression is not excluded.
+
 ## Not built
 
 The brokers read twice the bytes that they deliver, because a slice that overlaps a small part of a stream needs

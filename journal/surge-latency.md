@@ -110,3 +110,15 @@ services, and its generator was saturated. The second had 40% of the rate, and 5
 
 What depends on the bytes written remains: by then the brokers have written about 16 GB to one disk, whose
 [burst](roofline.md) ends near 13 GB, and `latency.json` also stalled once per run. That is not confirmed.
+
+## Commit `4ba2e0a` against `e2cdc25`
+
+The full scenario ran alternately, old first, on a 32-core machine with a noisy host. All runs had 0 violations.
+
+| | p99, ms | Boundary p99, ms | Maximum, ms | Broker cores | Host wait, s |
+|---|---|---|---|---|---|
+| Old | 44.3, 17.0, 26.0 | 53.5, 24.4, 30.7 | 191, 196, 136 | 6.5, 5.9, 6.1 | 495, 50, 118 |
+| New | 14.1, 18.7, 13.4 | 18.6, 30.2, 14.5 | 194, 208, 109 | 6.1, 6.2, 6.1 | 46, 129, 24 |
+
+The medians overstate the gain, because the old runs had more host wait. At similar waits, the p99 fell from
+17.0 to 14.1 ms and from 26.0 to 18.7 ms. The maximum did not improve: the new runs all peak 7 to 9 s after the join.
