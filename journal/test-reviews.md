@@ -186,3 +186,7 @@ response, so a series with a small `maxRecords` may never end under load, whatev
 | Four mutation patches regenerated (736343e, 6e82705, cddb6ac) | Each plants the same fault for the same test. |
 | `--time-limit` for campaigns (97e8720) | Off by default. It ends no seed that has started. |
 | `ReadModeratorTest` removed (3f0b401) | Removed with the feature that it tested. |
+
+Both weaker audit changes were then made strict again. After the senders stop, one reader must reach the
+end by long polls alone, with the earlier minimum of 100 records per poll. A worker process is paused after
+20 s even if it has not committed.

@@ -36,6 +36,8 @@ public final class GroupWorkload {
   private static final int HTTP_WORKER_COUNT = 2;
 
   /** Long enough for the session timeout of 3 s and the move of the keys. */
+  private static final Duration FIRST_COMMIT_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(6);
 
   private static final GroupOptions OPTIONS =
@@ -82,11 +84,14 @@ public final class GroupWorkload {
     }
     while (System.nanoTime() < endNanos) {
       Process process = launcher.startProcess(WORKER_COMMAND, endNanos);
-      // The file is empty until the first commit. An earlier pause would find the worker without
-      // keys.
+      // The file is empty until the first commit. An earlier pause would find no keys to fence.
       Path file =
           launcher.directory().resolve(HistoryFile.WORKER_PREFIX + PROCESS_PREFIX + process.pid());
-      while (file.toFile().length() == 0 && process.isAlive() && System.nanoTime() < endNanos) {
+      BooleanSupplier timedOut = Reader.createDeadline(FIRST_COMMIT_TIMEOUT);
+      while (file.toFile().length() == 0
+          && process.isAlive()
+          && !timedOut.getAsBoolean()
+          && System.nanoTime() < endNanos) {
         Thread.sleep(200);
       }
       Thread.sleep(ThreadLocalRandom.current().nextInt(3_000, 8_000));

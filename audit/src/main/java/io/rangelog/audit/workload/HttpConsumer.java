@@ -37,7 +37,7 @@ final class HttpConsumer implements AutoCloseable {
     cursor = start instanceof StartPosition.AfterCursor after ? after.cursor().encode() : "";
     query =
         "?appendTime&timeout=100ms&maxRecords=%d&from=%s%s"
-            .formatted(random.nextInt(200, 5000), formatStart(start), stopAtEnd ? "&untilEnd" : "");
+            .formatted(random.nextInt(100, 5000), formatStart(start), stopAtEnd ? "&untilEnd" : "");
     String url = brokerUrl + api.topicPath + "/events" + query;
     stream =
         streaming

@@ -46,6 +46,9 @@ final class Reader {
   private long lastAppendTimeNanos;
   private boolean endReached;
 
+  /** Set after the senders have stopped, when long polls alone must reach the end. */
+  private boolean usesOnlyLongPolls;
+
   Reader(HistoryFile history, RangelogClient client, @Nullable HttpApi http, String topic) {
     this.http = http;
     this.history = history;
@@ -70,6 +73,7 @@ final class Reader {
       position =
           readUntil(position, false, () -> timedOut.getAsBoolean() || stopped.getAsBoolean());
     }
+    usesOnlyLongPolls = true;
     readToEnd(position);
   }
 
@@ -144,18 +148,20 @@ final class Reader {
 
   /** Returns the position to resume from, which may be inside the last batch. */
   private Position readUntil(Position position, boolean stopAtEnd, BooleanSupplier stopped) {
-    return http != null && random.nextInt(8) > 0
+    return http != null && (usesOnlyLongPolls || random.nextInt(8) > 0)
         ? readOverHttp(http, position, stopAtEnd, stopped)
         : readNatively(position, stopAtEnd, stopped);
   }
 
   private Position readOverHttp(
       HttpApi api, Position position, boolean stopAtEnd, BooleanSupplier stopped) {
-    boolean streaming = random.nextBoolean();
+    boolean streaming = !usesOnlyLongPolls && random.nextBoolean();
     long invokedNanos = System.nanoTime();
     // The end moves with each long poll, so a series that is slower than the load would never end.
     BooleanSupplier abandoned =
-        stopAtEnd && !streaming ? createDeadline(LONG_POLL_SERIES_TIMEOUT) : () -> false;
+        stopAtEnd && !streaming && !usesOnlyLongPolls
+            ? createDeadline(LONG_POLL_SERIES_TIMEOUT)
+            : () -> false;
     HttpConsumer.Batch batch = null;
     try (HttpConsumer consumer = new HttpConsumer(api, position.value(), stopAtEnd, streaming)) {
       do {
