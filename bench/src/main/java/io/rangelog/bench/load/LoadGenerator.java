@@ -103,11 +103,11 @@ public final class LoadGenerator {
     return threads.stream().noneMatch(Thread::isAlive);
   }
 
-  /** Returns the key and value bytes that the finished threads sent. */
   public Map<String, Long> getFailedSendCounts() {
     return failedSends.getCounts();
   }
 
+  /** Returns the key and value bytes that the finished threads sent. */
   public long getSentBytes() {
     return sentBytes.sum();
   }
