@@ -93,3 +93,19 @@ has every run. The median p99 of `latency.json` rose from 6.8 to 18.2 ms for Ran
 the unchanged Kafka. Two conditions differed. The steal time was 6 to 37 s per run. And free memory was filled with
 page cache before each run, because first writes to free pages ran at only 450 MB/s. The two were not separated,
 and the older Rangelog did not run as a control, so the runs neither show nor exclude a regression.
+
+## The same comparison on a noisy and on a quiet machine
+
+At `e2cdc25`, the first set of runs had 6 to 37 s of host wait each, and a page cache that had been filled
+before each run. It looked like a regression, so the second set added the older commit as a control.
+
+| | Noisy: `e2cdc25` | Noisy: Kafka | Quiet: `e2cdc25` | Quiet: `4ba2e0a` | Quiet: Kafka |
+|---|---|---|---|---|---|
+| Latency: p99, ms | 18.2, 16.8, 18.6 | 15.6, 20.1, 14.6 | 5.0, 4.7, 5.0 | 6.4, 6.7, 6.7 | 8.3, 7.9, 8.1 |
+| Latency: cores | 3.70, 3.43, 3.71 | 5.73, 6.13, 6.45 | 3.30, 3.31, 3.35 | 3.21, 3.24, 3.26 | 6.44, 6.41, 6.45 |
+| Throughput, M records/s | 1.01, 1.26, 0.56 | 1.09, 1.15, 0.97 | 1.66, 1.73, 1.54 | 1.60, 1.35, 2.11 | 1.53, 1.39, 1.34 |
+| Fan-out: p99, ms | 24.1, 29.1, 26.2 | 19 to 22 s | 15.6, 13.5, 13.4 | Not run | 43.5; 8 s twice |
+| Fan-out: M deliveries/s per core | 4.8, 4.5, 4.7 | 1.9, 1.8, 1.7 | 4.7, 5.2, 5.1 | Not run | 1.8, 2.3, 2.0 |
+
+The p99 is 25% lower than before, for 2% more CPU. Throughput is unchanged within its spread. Fan-out per core
+is 9% below the 5.6 M that `4ba2e0a` reached on another machine; without a control, that may be a regression.
