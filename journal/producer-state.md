@@ -144,3 +144,49 @@ commit's third run was skipped for lack of machine time.
 
 In both commits a kill costs either about 300 ms or over 2 s, so these runs show no gain. The p99 outside the
 failover may have regressed. Halving the run also halves the warm-up and the gaps between events. No run was traced.
+
+## A slow kill is spent in the generator's JVM
+
+These runs are of `29bee7e`, with 0 violations and 0 failed sends, on a **noisy** host.
+
+| Length | Steal time, s | p99 outside the failover, ms | Median p99 of a second before the kill, ms | Longest delay after the kill, ms | Recovery, ms | Resident, MiB |
+|---|---|---|---|---|---|---|
+| Full | 176 | 150 | 83 | 1,425 | 25 | 635 |
+| Full | 220 | 243 | 93 | 537 | 173 | 664 |
+| Full | 175 | 399 | 78 | 485 | 157 | 671 |
+| Half | 85 | 116 | 67 | 438 | 26 | 652 |
+| Half | 117 | 479 | 87 | 1,262 | 19 | 651 |
+
+A full listen backlog and SYN retransmissions were wrong guesses: the kernel counted no listen overflow in any run,
+and no retransmitted SYN at the two slow kills. In the last run, all 1,000 clients had seen their connection close, and
+the open marker was appended, 200 ms after the kill. Yet their 330 new control connections were spread over 1.2 s.
+
+Two shorter runs took a thread dump of the generator 250 ms after the recovery began. In one, 889 client threads
+stood at the first lambda of `RouteTable.applyClose`, and the JVM defined 1,228 classes for the lambdas of that
+class, until 9 s after the kill. In the other, 612 threads stood at a lambda in `Sender`, and 218 waited for a
+class loader's lock. The dumps and the class loading log disturb the runs: the delays were 10.0 and 6.9 s, after
+recoveries of 19 and 24 ms.
+
+The generator runs 1,000 clients, with a thread each, in one JVM. The first kill sends all of them into code that has
+never run, and every thread that reaches an unlinked `invokedynamic` links it again. A process with one client pays
+for that once. The runs of 2.3 to 3.1 s above were not traced, so the same cause is likely for them, not shown.
+
+Three runs of 38 s killed one broker at 15 s, restarted it at 19 s, and killed another at 34 s, when that code was linked.
+They kept the class loading log, which probably lengthens the first kill: no run without it exceeded 5.5 s.
+
+| Steal time, s | Longest delay after the first kill, ms | After the second, ms |
+|---|---|---|
+| 82 | 13,631 | 733 |
+| 27 | 7,143 | 492 |
+| 41 | 8,061 | 680 |
+
+**Not built.** The generator could take one client through a closed connection before the load starts, or the clients
+could run in several processes. Until then, the first kill of this scenario measures the generator as well as the brokers.
+
+**The p99 outside the failover** shows no regression, but the noise would hide one. One half-length run of `4ba2e0a`, with
+208 s of steal time, had a p99 of 502 ms, a median second of 102 ms, and 5,472 ms after the kill. Two things raise the figure:
+
+- In the sampled runs of the new commit, each data loop was 85 to 100% busy before the kill, against a roofline of 50%.
+- The report counts 5 s after a restart as disturbed, but the broker listened only after 5.5 to 6.2 s, in both commits.
+  Its return recovers the two other streams, and held the maximum outside the failover in all five runs of the first table.
+  The restart event should end when the broker serves. That was not changed.

@@ -80,7 +80,25 @@ the stream files got 1.6 to 1.8 GB/s. Whether that is the busy host or the files
 At commit `e2cdc25`, `replay.json --time-scale 0.4` delivered 827 MB/s. Four direct readers of 256 KiB then got
 2,583 and 2,284 MB/s from two sets of its stream files, so the earlier 3.8 GB/s was not reproduced. The live p99
 rose from 4.2 to 63.5 ms, against 7.3 to 8.0 ms on the earlier day. Free memory was filled with page cache before
-this run. It was neither repeated nor traced, so a regression is not excluded.
+this run. Nearly all of the rise was one pause of about 100 ms. It was not traced, and that run kept no GC log.
+
+## Old against new, alternately
+
+The same command then ran three times each on `4ba2e0a` and `29bee7e`, with 0 violations. The page cache was not
+filled, and the host was noisier than in the run above.
+
+| | `4ba2e0a` | `29bee7e` |
+|---|---|---|
+| Delivered, MB/s | 524, 571, 501 | 650, 627, 659 |
+| Live p99 before the replay, ms | 6.3, 7.3, 5.1 | 6.4, 6.9, 6.0 |
+| Live p99 during the replay, ms | 115.2, 77.3, 109.1 | 12.7, 10.9, 9.8 |
+| Live maximum during the replay, ms | 155, 126, 199 | 53, 16, 17 |
+| ZGC allocation stalls of all brokers | 4, 6, 5 | Not logged, 0, 0 |
+| Steal time, s | 19, 49, 13 | 12, 19, 7 |
+
+The suspected regression did not appear: the new commit was better in every pair. The old one had allocation stalls of
+up to 84 ms. A replay lasts 2 to 3 s, so one pause above about 30 ms sets its p99, and a single run says little.
+The live p99 still rises 1.6 to 2.0 times, which misses the target of 1.5.
 
 ## Not built
 
