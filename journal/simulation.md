@@ -219,4 +219,4 @@ Compilation and slow early seeds cost each JVM over 200 CPU seconds, so few long
 
 With both seeds fixed, and the changes for overload and speed merged, three runs of new seeds had no
 failure: 14,469 at `6963d50`, 42,083 at `0ba8f25`, and 219,374 at `e2cdc25`. The last took 56 core-hours,
-because a time limit ends all machines together. The campaign before it, at `10c06ee`, had taken 97.
+because a time limit ends all machines together. The campaign before it, at `10c06ee`, had taken about 97.
