@@ -83,3 +83,11 @@ covered the seals, so only each leader's largest run has one.
 Of 36 variants of a JSON Lines sample, as editors and exports write them, 28 were accepted with the
 content that they held. The other 8 were refused with their line and cause: carriage returns alone, a
 code fence, an array, a trailing comma, a comment, a null, a missing and an extra field.
+
+## Prefetched records after a loss of rights
+
+The [audit](audit.md) read 4,000 records by long poll after its token had lost the right. Three fixes were
+weighed, and only the last was built. Discarding the client's prefetch queue on an access error misses a consumer
+that has fetched to its end, since it never hears of the change. Reopening every consumer each second costs a
+subscription per broker and poller. Closing all cached consumers when the tokens file changes covers both
+cases, for one reopen per poller and change.

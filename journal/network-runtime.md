@@ -23,3 +23,12 @@ These were made from Netty's design and not from measurements of the alternative
 - **Transport.** From JDK 24, loading the epoll library prints a warning unless native access is
   enabled, so the runtime then uses NIO, whose timers have millisecond resolution. A client program
   without flags ran on JDK 17 and on JDK 25 with no JVM warning.
+
+## Stopping while connections arrive
+
+About one broker start in seven logged a `RejectedExecutionException` when the network warm-up ended. It was
+taken for cosmetic until it failed `MainTest`. All loops were stopped at once, so a connection could be
+accepted by a loop that was already stopping. Closing the listening socket first was not enough: a handshake in
+progress still moved its channel to a stopped loop. The runtime now closes the socket, stops the acceptor
+loop, and only then stops the others. A test that times out 100 warm-ups failed before and after the first
+step, and passes with both.

@@ -71,3 +71,8 @@ and every slow fsync of either shows. The simulator, where 1% of fsyncs are slow
 
 Nothing was changed for it. The three runs gave 1.46, 1.35 and 1.40. The ratio thus depends on the fsync tail
 of the good disks, and a disk with a longer tail can miss the target.
+
+## Graceful restarts on a noisy host
+
+At `e2cdc25`, two runs with 82 to 104 s of host wait had maxima of 116 and 222 ms, above the 100 ms target.
+Alone on a quiet machine and alternating, that code had 28, 29 and 36 ms, and `4ba2e0a` had 50, 25 and 49 ms.
