@@ -10,6 +10,8 @@ public enum ErrorCode {
   CURSOR_WRONG_TOPIC,
   /** The cursor belongs to a deleted topic of the same name, or to that name in another cluster. */
   CURSOR_TOPIC_DELETED,
+  /** An operator has accepted that records after the cursor may have been lost with their disks. */
+  DATA_LOST,
   /** The record was not appended now, and its sequence is too old to tell whether it was before. */
   STALE_SEQUENCE,
   /** The producer ID is new, and the broker holds its limit of IDs. */
@@ -34,6 +36,12 @@ public enum ErrorCode {
   INVALID_ARGUMENT,
   /** A drain or decommission is refused, because it would lose redundancy. */
   INSUFFICIENT_REDUNDANCY,
+  /** Declaring a disk lost may lose acknowledged data, and the call does not accept that. */
+  DATA_LOSS_NOT_ACCEPTED,
+  /** A broker's budget for disk space, heap or descriptors is used up. The message names it. */
+  RESOURCE_EXHAUSTED,
+  /** The broker belongs to another cluster than the one that this client is bound to. */
+  WRONG_CLUSTER,
   /** The broker and the client have no protocol version in common. */
   UNSUPPORTED_VERSION,
   /** The token is missing, unknown or revoked. */

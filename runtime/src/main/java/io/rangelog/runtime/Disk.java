@@ -48,6 +48,9 @@ public interface Disk {
 
   DiskQueue createQueue(String name);
 
+  /** Returns this machine's values for {@code diskId}. Called once, during start-up. */
+  BootMemory openBootMemory(long diskId);
+
   /** Returns a time that never decreases. Any thread may call this. */
   long getMonotonicNanos();
 }

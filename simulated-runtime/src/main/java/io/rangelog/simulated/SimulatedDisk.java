@@ -1,5 +1,6 @@
 package io.rangelog.simulated;
 
+import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class SimulatedDisk {
   private final SortedMap<String, SimulatedFile> durableEntries = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntryChanges = new ArrayList<>();
   private final ArrayDeque<List<String>> recentSyncs = new ArrayDeque<>();
+  private final Map<Long, long[]> bootMemoryByDiskId = new TreeMap<>();
   private @Nullable SimulatedMount mount;
   private long syncDelayNanos;
   private long capacityBytes = Long.MAX_VALUE;
@@ -72,9 +74,10 @@ public final class SimulatedDisk {
     }
   }
 
-  /** Crashes the process, then drops, tears and reorders what was not synced. */
+  /** Reboots the machine, and drops, tears and reorders what was not synced. */
   public void losePower() {
     crashProcess();
+    bootMemoryByDiskId.clear();
     double keepProbability = random.nextInt(3) / 2.0;
     unsyncedEntryChanges.removeIf(change -> random.nextDouble() >= keepProbability);
     syncEntries();
@@ -180,6 +183,10 @@ public final class SimulatedDisk {
   /** Returns the file names of each of the latest calls of {@link Disk#syncFiles}, newest first. */
   public List<List<String>> listRecentSyncs() {
     return List.copyOf(recentSyncs);
+  }
+
+  long[] getBootMemory(long diskId) {
+    return bootMemoryByDiskId.computeIfAbsent(diskId, id -> new long[BootMemory.SLOT_COUNT]);
   }
 
   void recordSync(List<String> names) {

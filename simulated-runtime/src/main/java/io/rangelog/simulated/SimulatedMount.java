@@ -1,5 +1,6 @@
 package io.rangelog.simulated;
 
+import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
@@ -139,6 +140,22 @@ final class SimulatedMount implements Disk {
   @Override
   public DiskQueue createQueue(String name) {
     return new Queue();
+  }
+
+  @Override
+  public BootMemory openBootMemory(long diskId) {
+    long[] values = disk.getBootMemory(diskId);
+    return new BootMemory() {
+      @Override
+      public long getValue(int slotIndex) {
+        return values[slotIndex];
+      }
+
+      @Override
+      public void setValue(int slotIndex, long value) {
+        values[slotIndex] = value;
+      }
+    };
   }
 
   @Override

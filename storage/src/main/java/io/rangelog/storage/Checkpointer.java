@@ -47,7 +47,8 @@ final class Checkpointer implements WriteAheadLog.Listener {
       Manifest manifest,
       RecoveredLog recoveredLog,
       DurableState state,
-      WriteThroughPolicy writeThroughPolicy) {
+      WriteThroughPolicy writeThroughPolicy,
+      Lineage lineage) {
     this.config = config;
     this.disk = disk;
     this.state = state;
@@ -57,7 +58,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
     this.queue = disk.createQueue("checkpoint");
     this.appliedGroupNumber = recoveredLog.getLastGroupNumber();
     this.checkpointGroupNumber = manifest.getGroupNumber();
-    this.log = new WriteAheadLog(config, disk, recoveredLog, this);
+    this.log = new WriteAheadLog(config, disk, recoveredLog, this, lineage::onGroupDurable);
   }
 
   WriteAheadLog getLog() {

@@ -2,6 +2,8 @@ package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.proto.CatalogEntry;
@@ -25,7 +27,11 @@ public final class LogStorage implements Storage {
   /** After this write delay, deleted streams free their space without waiting for the log. */
   private static final long STALLED_WRITE_DELAY_NANOS = 5_000_000_000L;
 
+  /** Its one entry is the incarnation of the last process that wrote to the disk. */
+  private static final String INCARNATION_LOG_NAME = "incarnation";
+
   private final EventLoop dataLoop;
+  private final Lineage lineage;
   private final long diskId;
   private final boolean newDisk;
   private final StreamTable streams;
@@ -46,6 +52,15 @@ public final class LogStorage implements Storage {
     this.streams = result.streams();
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
+    List<ByteString> incarnations = result.stateEntriesByName().remove(INCARNATION_LOG_NAME);
+    this.lineage =
+        new Lineage(
+            disk.openBootMemory(diskId),
+            incarnations == null
+                ? 0
+                : new WireReader(incarnations.getFirst().toByteArray()).readLong(),
+            result.log().getLastGroupNumber(),
+            dataLoop.getRandom());
     this.checkpointer =
         new Checkpointer(
             config,
@@ -53,7 +68,8 @@ public final class LogStorage implements Storage {
             result.manifest(),
             result.log(),
             result.state(),
-            new WriteThroughPolicy(config, streams.getCommitWriter(), mutations, result.state()));
+            new WriteThroughPolicy(config, streams.getCommitWriter(), mutations, result.state()),
+            lineage);
     this.log = checkpointer.getLog();
     this.stateLogs =
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
@@ -83,6 +99,7 @@ public final class LogStorage implements Storage {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
     }
+    storage.appendIncarnation();
     storage.checkpointer.startDueWork();
     dataLoop.execute(() -> storage.startTimers(config));
     return storage;
@@ -91,6 +108,11 @@ public final class LogStorage implements Storage {
   @Override
   public long getDiskId() {
     return diskId;
+  }
+
+  @Override
+  public Lineage getLineage() {
+    return lineage;
   }
 
   @Override
@@ -217,6 +239,17 @@ public final class LogStorage implements Storage {
   @Override
   public StateLog openStateLog(String name, EventLoop loop) {
     return stateLogs.open(name, loop);
+  }
+
+  /** Needs no commit of its own, because it is the first record of this process's first group. */
+  private void appendIncarnation() {
+    byte[] entry = new WireWriter().writeLong(lineage.getIncarnation()).toByteArray();
+    Mutation.Builder mutation = Mutation.newBuilder();
+    mutation
+        .getReplaceStateBuilder()
+        .setName(INCARNATION_LOG_NAME)
+        .addEntries(ByteString.copyFrom(entry));
+    log.append(mutations.applyMutation(mutation.build()));
   }
 
   private StoredStream getExistingStream(long streamId) {

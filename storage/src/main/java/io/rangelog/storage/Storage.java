@@ -19,6 +19,9 @@ public interface Storage {
   /** Returns the random ID that the data directory received when it was initialized. */
   long getDiskId();
 
+  /** Returns which earlier processes' durable writes the disk provably holds. */
+  Lineage getLineage();
+
   /** Returns whether this process initialized the data directory. */
   boolean isNewDisk();
 

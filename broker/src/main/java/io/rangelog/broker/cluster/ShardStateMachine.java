@@ -9,6 +9,14 @@ public interface ShardStateMachine<R> {
   /** Applies a committed command. The outcome depends only on the state and the command. */
   R apply(byte[] command);
 
+  /**
+   * Applied in log order, like a command: an operator has accepted that commands which were
+   * committed after the previous one may be lost, although they may have taken effect elsewhere.
+   *
+   * @param term the Raft term that continued without them. It exceeds every earlier term.
+   */
+  default void onEntriesLost(long term) {}
+
   byte[] createSnapshot();
 
   /** Replaces the whole state. Never called while a coordinator runs. */

@@ -129,6 +129,9 @@ public final class ControlClient {
           case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
           case TLS_FAILED -> ErrorCode.TLS_FAILED;
           case INSUFFICIENT_REDUNDANCY -> ErrorCode.INSUFFICIENT_REDUNDANCY;
+          case DATA_LOSS_NOT_ACCEPTED -> ErrorCode.DATA_LOSS_NOT_ACCEPTED;
+          case RESOURCE_EXHAUSTED -> ErrorCode.RESOURCE_EXHAUSTED;
+          case WRONG_CLUSTER -> ErrorCode.WRONG_CLUSTER;
           default -> ErrorCode.INTERNAL;
         };
     return new RangelogException(code, failure.getMessage());

@@ -20,11 +20,11 @@ final class ApiErrors {
       case TOPIC_NOT_FOUND, GROUP_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case TOPIC_ALREADY_EXISTS, STALE_SEQUENCE, GROUP_NOT_EMPTY, GROUP_LIMIT_EXCEEDED ->
           HttpResponseStatus.CONFLICT;
-      case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED, DATA_LOST -> HttpResponseStatus.GONE;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case RECORD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-      case TOO_MANY_PRODUCERS, BUFFER_FULL, KEY_UNAVAILABLE, CLOSED ->
+      case TOO_MANY_PRODUCERS, BUFFER_FULL, KEY_UNAVAILABLE, RESOURCE_EXHAUSTED, CLOSED ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
       case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
       default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
@@ -38,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +82,7 @@ public final class FileDisk implements Disk, Closeable {
   private volatile long fsyncDelayNanos;
   private volatile long writeDelayNanosPerMebibyte;
   private volatile boolean syncFailed;
+  private volatile @Nullable MappedBootMemory bootMemory;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it.
@@ -114,6 +117,13 @@ public final class FileDisk implements Disk, Closeable {
   /** Makes each later write slower in proportion to its size. Any thread may call this. */
   public void setWriteDelayPerMebibyte(Duration delay) {
     writeDelayNanosPerMebibyte = delay.toNanos();
+  }
+
+  @Override
+  public BootMemory openBootMemory(long diskId) {
+    MappedBootMemory memory = new MappedBootMemory(diskId);
+    bootMemory = memory;
+    return memory;
   }
 
   @Override
@@ -260,6 +270,9 @@ public final class FileDisk implements Disk, Closeable {
     syncExecutor.shutdown();
     for (ChannelFile file : List.copyOf(openFiles)) {
       file.close();
+    }
+    if (bootMemory != null) {
+      bootMemory.close();
     }
     lockChannel.close();
   }

@@ -4,6 +4,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
+import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;
@@ -58,6 +59,11 @@ public final class ObservedStorage implements Storage {
   @Override
   public long getDiskId() {
     return delegate.getDiskId();
+  }
+
+  @Override
+  public Lineage getLineage() {
+    return delegate.getLineage();
   }
 
   @Override

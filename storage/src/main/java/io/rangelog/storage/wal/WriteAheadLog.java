@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class WriteAheadLog {
   private final StorageConfig config;
   private final Disk disk;
   private final Listener listener;
+  private final LongConsumer syncCounterSink;
   private final LogSegments segments;
   private final LogWriter writer;
   private final ArrayDeque<LogRecord> pendingRecords = new ArrayDeque<>();
@@ -72,7 +74,14 @@ public final class WriteAheadLog {
 
   private record Waiter(long offset, long requestNanos, @Nullable Runnable notification) {}
 
-  public WriteAheadLog(StorageConfig config, Disk disk, RecoveredLog recovered, Listener listener) {
+  /** {@code syncCounterSink} receives each durable group's number before any callback does. */
+  public WriteAheadLog(
+      StorageConfig config,
+      Disk disk,
+      RecoveredLog recovered,
+      Listener listener,
+      LongConsumer syncCounterSink) {
+    this.syncCounterSink = syncCounterSink;
     this.config = config;
     this.disk = disk;
     this.listener = listener;
@@ -204,6 +213,7 @@ public final class WriteAheadLog {
     lastCommitNanos = disk.getMonotonicNanos() - committer.startNanos;
     while (!busyCommitters.isEmpty() && busyCommitters.getFirst().synced) {
       Committer oldest = busyCommitters.remove();
+      syncCounterSink.accept(oldest.groupNumber);
       durableGroupNumber = oldest.groupNumber;
       durableOffset = oldest.endOffset;
       unsyncedBytes = appendedOffset - durableOffset;

@@ -1,0 +1,108 @@
+package io.rangelog.storage;
+
+import io.rangelog.runtime.BootMemory;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An unbroken series of processes on one data directory, in which each provably started with every
+ * write that the earlier ones reported as durable.
+ *
+ * <p>The proof is in the {@link BootMemory}, which holds the number of the last durable group of
+ * the write-ahead log, the <i>sync counter</i>. A reboot, a restore from a backup, and damage to
+ * the last groups therefore each start a new lineage, with a random ID. The processes of a lineage
+ * have consecutive <i>incarnations</i>, starting at that ID.
+ */
+public final class Lineage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
+
+  private static final int ID_SLOT = 0;
+  private static final int INCARNATION_SLOT = 1;
+  private static final int SYNC_COUNTER_SLOT = 2;
+  // What the last process found on the disk. The disk is still like that if it wrote nothing.
+  private static final int FOUND_INCARNATION_SLOT = 3;
+  private static final int FOUND_SYNC_COUNTER_SLOT = 4;
+  private static final int ROLLED_BACK_SLOT = 5;
+  private static final int BROKER_COUNT_SLOT = 6;
+
+  private final BootMemory memory;
+  private final long id;
+  private final long incarnation;
+  private final boolean rolledBack;
+
+  /**
+   * Continues the lineage in {@code memory} if the disk is as its last process left it.
+   *
+   * @param storedIncarnation the last process that wrote to the disk, or 0. It tells two copies of
+   *     the data directory apart that have reached the same sync counter with different writes.
+   */
+  public Lineage(
+      BootMemory memory, long storedIncarnation, long syncCounter, RandomGenerator random) {
+    this.memory = memory;
+    long expectedSyncCounter = memory.getValue(SYNC_COUNTER_SLOT);
+    boolean isLatestCopy =
+        storedIncarnation == memory.getValue(INCARNATION_SLOT)
+            || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
+                && syncCounter == memory.getValue(FOUND_SYNC_COUNTER_SLOT));
+    boolean isSameBoot = memory.getValue(ID_SLOT) != 0;
+    if (isSameBoot && isLatestCopy && syncCounter >= expectedSyncCounter) {
+      id = memory.getValue(ID_SLOT);
+      incarnation = memory.getValue(INCARNATION_SLOT) + 1;
+      rolledBack = memory.getValue(ROLLED_BACK_SLOT) != 0;
+    } else {
+      id = random.nextLong(1, Long.MAX_VALUE / 2);
+      incarnation = id;
+      rolledBack = isSameBoot;
+      if (rolledBack) {
+        LOGGER.warn(
+            "The data directory was restored or has lost writes: its sync counter is {}, and the"
+                + " last process reached {}. Its contents count only as a lower bound.",
+            syncCounter,
+            expectedSyncCounter);
+      }
+    }
+    // The ID is written last, so that a kill in between leaves no proof instead of a wrong one.
+    memory.setValue(ID_SLOT, 0);
+    memory.setValue(INCARNATION_SLOT, incarnation);
+    memory.setValue(SYNC_COUNTER_SLOT, syncCounter);
+    memory.setValue(FOUND_INCARNATION_SLOT, storedIncarnation);
+    memory.setValue(FOUND_SYNC_COUNTER_SLOT, syncCounter);
+    memory.setValue(ROLLED_BACK_SLOT, rolledBack ? 1 : 0);
+    memory.setValue(ID_SLOT, id);
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /** Returns the number of this process, which is never 0. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns whether the disk holds every durable write of the process {@code otherIncarnation}. */
+  public boolean containsIncarnation(long otherIncarnation) {
+    return id <= otherIncarnation && otherIncarnation <= incarnation;
+  }
+
+  /** Returns whether the lineage began with a known loss of writes, and not just with a reboot. */
+  public boolean isRolledBack() {
+    return rolledBack;
+  }
+
+  /**
+   * Returns the highest count of registered brokers that was passed to this method since the boot.
+   * It reveals a backup that is older than some of the cluster's brokers.
+   */
+  public long raiseBrokerCount(long brokerCount) {
+    long highestCount = Math.max(brokerCount, memory.getValue(BROKER_COUNT_SLOT));
+    memory.setValue(BROKER_COUNT_SLOT, highestCount);
+    return highestCount;
+  }
+
+  /** Must be called after the group's fsync, and before any callback that depends on it. */
+  void onGroupDurable(long groupNumber) {
+    memory.setValue(SYNC_COUNTER_SLOT, groupNumber);
+  }
+}
