@@ -134,8 +134,11 @@ final class CommandSender {
     flushTask.request();
   }
 
-  private static StreamDescriptor.Builder createDescriptor(long streamId, long topicId) {
-    return StreamDescriptor.newBuilder().setStreamId(streamId).setTopicId(topicId);
+  private StreamDescriptor.Builder createDescriptor(long streamId, long topicId) {
+    return StreamDescriptor.newBuilder()
+        .setStreamId(streamId)
+        .setTopicId(topicId)
+        .setLossEpoch(Objects.requireNonNull(metadata.findTopic(topicId)).getLossEpoch());
   }
 
   private Operation convertOperation(OpenStream stream, PendingOperation pending) {

@@ -89,7 +89,8 @@ final class RouteRequests {
       }
       addresses.put(run.interval(), endpoints.getFirst().getAddress());
     }
-    Routes.Builder routes = Routes.newBuilder().setTopicId(topic.getTopicId());
+    Routes.Builder routes =
+        Routes.newBuilder().setTopicId(topic.getTopicId()).setLossEpoch(topic.getLossEpoch());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()

@@ -128,6 +128,9 @@ final class SealChanges {
       }
     }
     editor.closeStream(stream, change.getEndPosition());
+    if (change.getPossibleLoss()) {
+      editor.raiseLossEpoch(topic);
+    }
   }
 
   /**

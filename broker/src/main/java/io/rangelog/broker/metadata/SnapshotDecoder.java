@@ -86,6 +86,7 @@ public final class SnapshotDecoder {
             encoded.getSettings(),
             encoded.getCreatedRangeCount(),
             new SealLog(encoded.getSealLog()));
+    topic.lossEpoch = encoded.getLossEpoch();
     for (IntervalPosition floor : encoded.getFloorsList()) {
       topic.floors.put(HashInterval.fromProto(floor.getInterval()), floor.getPosition());
     }

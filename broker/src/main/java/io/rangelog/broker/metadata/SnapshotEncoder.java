@@ -55,6 +55,7 @@ public final class SnapshotEncoder {
             .addAllFloors(encodePositions(topic.floors))
             .addAllForcedRequests(topic.getForcedRequests())
             .setSealLog(topic.getSealLog().toProto())
+            .setLossEpoch(topic.lossEpoch)
             .build());
     topic.getOpenStreams().forEach(this::writeOpenStream);
     topic.getRanges().forEach(this::writeRange);

@@ -136,6 +136,12 @@ final class StreamEditor {
     markChanged(stream.getTopic());
   }
 
+  /** Each leader gets a new assignment, whose descriptor carries the epoch. */
+  void raiseLossEpoch(Topic topic) {
+    topic.lossEpoch++;
+    topic.openStreams.values().forEach(this::raiseVersion);
+  }
+
   void markChanged(Topic topic) {
     topic.changeCount++;
     effects.changedTopicIds().add(topic.getTopicId());

@@ -26,6 +26,7 @@ public final class Topic {
   private final SealLog sealLog;
 
   TopicSettings settings;
+  long lossEpoch;
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
   final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
@@ -73,6 +74,11 @@ public final class Topic {
 
   public long getRetentionNanos() {
     return TimeUnit.MILLISECONDS.toNanos(settings.getRetentionMillis());
+  }
+
+  /** Returns a number that increases with each accepted data loss, or 0 if there was none. */
+  public long getLossEpoch() {
+    return lossEpoch;
   }
 
   public int getCreatedRangeCount() {
