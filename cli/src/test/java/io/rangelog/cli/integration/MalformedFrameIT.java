@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -89,7 +90,12 @@ class MalformedFrameIT {
 
   private static void assertBrokerCloses(ConnectionKind kind, byte[] frames) throws IOException {
     byte[] hello =
-        Hello.newBuilder().setMinVersion(1).setMaxVersion(1).setKind(kind).build().toByteArray();
+        Hello.newBuilder()
+            .setMinVersion(WireVersion.CURRENT)
+            .setMaxVersion(WireVersion.CURRENT)
+            .setKind(kind)
+            .build()
+            .toByteArray();
     try (Socket socket = openSocket()) {
       socket.getOutputStream().write("RLOG".getBytes(US_ASCII));
       socket.getOutputStream().write(encodeFrame(hello.length, FrameType.HELLO.getCode(), hello));

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -40,7 +41,13 @@ final class TlsFrameSocket implements AutoCloseable {
     socket.connect(new InetSocketAddress(target.host(), target.port()));
     input = new DataInputStream(socket.getInputStream());
     socket.getOutputStream().write("RLOG".getBytes(US_ASCII));
-    sendFrame(FrameType.HELLO, hello.setMinVersion(1).setMaxVersion(1).build().toByteArray());
+    sendFrame(
+        FrameType.HELLO,
+        hello
+            .setMinVersion(WireVersion.CURRENT)
+            .setMaxVersion(WireVersion.CURRENT)
+            .build()
+            .toByteArray());
     input.skipNBytes(Integer.BYTES);
     refusal = HelloResponse.parseFrom(readFrame(FrameType.HELLO_RESPONSE)).getFailure();
   }

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -17,8 +18,8 @@ final class Handshake {
   static final int MAGIC = 0x524c4f47;
 
   static final int MAX_PAYLOAD_BYTES = 4096;
-  static final int MIN_VERSION = 1;
-  static final int MAX_VERSION = 1;
+  static final int MIN_VERSION = WireVersion.CURRENT;
+  static final int MAX_VERSION = WireVersion.CURRENT;
 
   private Handshake() {}
 
@@ -55,8 +56,12 @@ final class Handshake {
     }
     String message =
         String.format(
-            "protocol versions %d to %d were offered, but the broker supports %d to %d",
-            hello.getMinVersion(), hello.getMaxVersion(), MIN_VERSION, MAX_VERSION);
+            "protocol versions %d to %d were offered, but the broker supports %d to %d: upgrade %s",
+            hello.getMinVersion(),
+            hello.getMaxVersion(),
+            MIN_VERSION,
+            MAX_VERSION,
+            hello.getMaxVersion() < MIN_VERSION ? "the connecting client or broker" : "the broker");
     return HelloResponse.newBuilder()
         .setFailure(
             Failure.newBuilder().setCode(StatusCode.UNSUPPORTED_VERSION).setMessage(message))

@@ -5,14 +5,19 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.Network;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The successive connections to one address. A link is down until a frame is acknowledged again.
  */
 final class OutboundLink implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
+
   /** TCP would otherwise retransmit with a backoff of minutes after a partition has healed. */
   private static final long SILENT_REDIAL_NANOS = 2_000_000_000;
 
@@ -24,6 +29,7 @@ final class OutboundLink implements ConnectionHandler {
   private final PeerLinks.Listener listener;
   private final String address;
   private @Nullable FrameChannel channel;
+  private @Nullable StatusCode loggedRefusalCode;
   private boolean down;
   private long lastSendNanos;
   private long dialNanos;
@@ -101,6 +107,7 @@ final class OutboundLink implements ConnectionHandler {
     PeerFrame frame = current.parseFrame(type, payload);
     waitingSinceNanos = NOT_WAITING;
     backoffNanos = 0;
+    loggedRefusalCode = null;
     if (local.isForeign(current.getPeer())) {
       setDown(true);
       listener.onForeignCluster(address, current.getPeer().getClusterId());
@@ -112,6 +119,10 @@ final class OutboundLink implements ConnectionHandler {
 
   @Override
   public void onClose(Failure failure) {
+    if (failure.getCode() != StatusCode.UNAVAILABLE && failure.getCode() != loggedRefusalCode) {
+      loggedRefusalCode = failure.getCode();
+      LOG.warn("{} refuses this broker: {}: {}", address, failure.getCode(), failure.getMessage());
+    }
     channel = null;
     redialNanos = local.getUptimeNanos() + backoffNanos;
     backoffNanos = Math.clamp(2 * backoffNanos, LocalBroker.TICK_NANOS, MAX_BACKOFF_NANOS);

@@ -1,0 +1,94 @@
+package io.rangelog.cli.integration;
+
+import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
+import static io.rangelog.cli.integration.NumberedRecords.createInput;
+import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Opens the data directories and the cursor that {@code bin/record-release-fixture} recorded with a
+ * released version. The archive of a release never changes.
+ */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReleasedFormatsIT {
+  /** The archive fixes the brokers' ports, so concurrent runs on one machine take this lock. */
+  private static final Path PORT_LOCK_FILE =
+      Path.of(System.getProperty("java.io.tmpdir"))
+          .resolve("rangelog-released-formats-" + System.getProperty("user.name") + ".lock");
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @TempDir Path directory;
+
+  @Test
+  void opensEverythingThatTheFirstReleaseStored() throws Exception {
+    extractArchive("/released/0.1.0.tar.gz");
+    try (FileChannel lockFile =
+        FileChannel.open(PORT_LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      try {
+        cluster.startCluster(directory, 3);
+        assertReleasedState();
+
+        // The second start reads whatever the first one has converted.
+        cluster.killBrokers();
+        cluster.startMissingBrokers(3);
+        assertThat(produceRecords(2200)).isEqualTo(formatSummary(100, 2100, 0));
+        assertExactRecords(consumeRecords(""), 0, 2200);
+        assertExactRecords(consumeRecords(" --group billing"), 2000, 2200);
+      } finally {
+        cluster.killBrokers();
+      }
+    }
+  }
+
+  private void assertReleasedState() throws IOException {
+    assertExactRecords(consumeRecords(""), 0, 2000);
+    String afterCursor = consumeRecords(" --cursor-file " + directory.resolve("cursor"));
+    assertExactRecords(readFile("before-cursor.jsonl") + afterCursor, 0, 2000);
+    assertExactRecords(
+        readFile("before-group.jsonl") + consumeRecords(" --group billing"), 0, 2000);
+    assertThat(produceRecords(2100)).isEqualTo(formatSummary(100, 2000, 0));
+
+    JsonNode expected = JsonMapper.shared().readTree(readFile("topic.json"));
+    JsonNode actual = cluster.runCommand("topic describe parcels --json").parseOutput();
+    for (String field : List.of("rangeCount", "splitCount", "mergeCount")) {
+      assertThat(actual.required(field)).as(field).isEqualTo(expected.required(field));
+    }
+  }
+
+  private void extractArchive(String resourceName) throws Exception {
+    Path archive = Path.of(getClass().getResource(resourceName).toURI());
+    Process tar =
+        new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()).start();
+    assertThat(tar.waitFor()).as("exit code of tar").isZero();
+  }
+
+  private String produceRecords(int recordCount) throws IOException {
+    return cluster
+        .tryCommand(
+            "produce parcels --producer-id scanner --first-sequence 0", createInput(0, recordCount))
+        .requireSuccess()
+        .output();
+  }
+
+  private String consumeRecords(String options) throws IOException {
+    return cluster.runCommand("consume parcels --until-end" + options).output();
+  }
+
+  private String readFile(String name) throws IOException {
+    return Files.readString(directory.resolve(name));
+  }
+}
