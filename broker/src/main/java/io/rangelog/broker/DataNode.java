@@ -142,6 +142,10 @@ final class DataNode {
       replicas.delete(stream.getStreamId(), command.getDelete());
       return;
     }
+    if (command.hasFenceShard()) {
+      replicas.fenceShard(stream.getStreamId());
+      return;
+    }
     StreamReplica replica =
         command.hasAssign() && DataContext.isLeaderOf(stream, context.identity())
             ? replicas.findOrCreateActive(stream, this::createLeader)
@@ -155,7 +159,7 @@ final class DataNode {
       case FENCE -> replica.fence();
       case COPY -> replica.copyThrough(command.getCopy().getThroughPosition());
       case CLOSE -> replica.close(stream, command.getClose().getClosure());
-      case DELETE, KIND_NOT_SET -> {}
+      case DELETE, FENCE_SHARD, KIND_NOT_SET -> {}
     }
     replica.reportStatus();
   }

@@ -11,11 +11,13 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.broker.security.AccessControl;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -133,6 +135,31 @@ public final class ReplicaStore {
         || existing.getDescriptor().getReplicaListVersion() <= command.getReplicaListVersion()) {
       delete(streamId);
     }
+  }
+
+  /**
+   * Fences the streams of {@code floorId}'s shard with lower IDs, and reports their highest
+   * position.
+   */
+  public void fenceShard(long floorId) {
+    deletionFloors.raiseFloor(floorId);
+    List<StreamReplica> fenced =
+        replicasByStreamId.values().stream()
+            .filter(
+                replica ->
+                    ShardIds.getShard(replica.getStreamId()) == ShardIds.getShard(floorId)
+                        && replica.getStreamId() < floorId)
+            .sorted(Comparator.comparingLong(StreamReplica::getStreamId))
+            .toList();
+    fenced.forEach(StreamReplica::fence);
+    ReplicaStatus status =
+        ReplicaStatus.newBuilder()
+            .setStreamId(floorId)
+            .setState(ReplicaStatus.State.FENCED)
+            .setLastPosition(
+                fenced.stream().mapToLong(StreamReplica::getLastPosition).max().orElse(0))
+            .build();
+    context.storage().sync(() -> reportSender.send(status));
   }
 
   private void delete(long streamId) {

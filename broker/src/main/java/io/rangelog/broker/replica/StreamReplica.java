@@ -211,7 +211,12 @@ public final class StreamReplica {
   }
 
   public void close(StreamDescriptor descriptor, StreamClosure closure) {
-    boolean wasClosed = isClosed();
+    long closureEpoch = metadata.getClosure().getLossEpoch();
+    if (closure.getLossEpoch() < closureEpoch) {
+      return;
+    }
+    // After an accepted data loss, a closure of a later epoch replaces the stored one.
+    boolean wasClosed = isClosed() && closure.getLossEpoch() == closureEpoch;
     if (wasClosed && !metadata.getClosure().equals(closure)) {
       throw new IllegalStateException("closure of stream %016x changed".formatted(streamId));
     }
@@ -236,6 +241,9 @@ public final class StreamReplica {
       status.setLastPosition(durablePosition).setLastRecordPosition(durableRecordPosition);
       status.setRestarted(restarted);
       status.setCreatedFenced(!restarted && !everActive && !context.storage().isNewDisk());
+    }
+    if (isClosed()) {
+      status.setLastPosition(Math.min(durablePosition, getEndPosition()));
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());
