@@ -1,14 +1,10 @@
 package io.rangelog.bench;
 
-import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.driver.RangelogDriver;
 import io.rangelog.bench.driver.TemporaryCluster;
-import io.rangelog.bench.group.GeneratorGroup;
 import io.rangelog.bench.measure.Report;
-import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.run.ProgressPrinter;
 import io.rangelog.bench.run.ScenarioRun;
-import io.rangelog.bench.scenario.ConsumerClass;
 import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.ScenarioOverrides;
@@ -16,10 +12,10 @@ import io.rangelog.client.ClientConfig;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +32,7 @@ public final class BenchRunner {
    * @param bootstrap the addresses and credentials of a running cluster, or null to start a local
    *     one
    * @param group null for a run in one process. Only generator 0 writes a report.
+   * @param metricsUrls the metrics of the running cluster's brokers, for the latency stages
    * @param reportFile receives the JSON report, or null to print it to {@code out}
    * @param progress receives live progress and violations
    * @throws IllegalArgumentException if the scenario is invalid
@@ -45,6 +42,7 @@ public final class BenchRunner {
       ScenarioOverrides overrides,
       ClientConfig.@Nullable Builder bootstrap,
       @Nullable GroupOptions group,
+      List<URI> metricsUrls,
       @Nullable Path reportFile,
       PrintStream out,
       PrintStream progress)
@@ -56,13 +54,24 @@ public final class BenchRunner {
       throw new IllegalArgumentException(
           scenarioFile + ": events on brokers cannot run with --bootstrap");
     }
+    SharedClusterRun sharedRun =
+        bootstrap == null
+            ? null
+            : new SharedClusterRun(
+                scenario,
+                json.toString(),
+                (share, suffix) -> new RangelogDriver(bootstrap, scenario, share, suffix),
+                printer);
+    if (sharedRun == null && !metricsUrls.isEmpty()) {
+      throw new IllegalArgumentException("--metrics-urls requires --bootstrap");
+    }
     if (group != null) {
-      if (bootstrap == null) {
+      if (sharedRun == null) {
         throw new IllegalArgumentException("a run with --coordinator requires --bootstrap");
       }
-      requireDivisible(scenario, scenarioFile);
+      SharedClusterRun.requireDivisible(scenario, scenarioFile.toString());
       if (group.share().index() > 0) {
-        return runAsMember(scenario, json, bootstrap, group, printer) == 0;
+        return sharedRun.runAsMember(group) == 0;
       }
     }
     if (reportFile != null) {
@@ -70,9 +79,9 @@ public final class BenchRunner {
       Files.writeString(reportFile, "");
     }
     Report report =
-        bootstrap == null
+        sharedRun == null
             ? runOnLocalCluster(scenario, printer)
-            : runOnExistingCluster(scenario, json, bootstrap, group, printer);
+            : sharedRun.runAsCoordinator(group, metricsUrls);
     printer.printSummary(report);
     if (reportFile == null) {
       out.println(report.formatJson());
@@ -92,73 +101,12 @@ public final class BenchRunner {
       cluster
           .findConsoleUrl()
           .ifPresent(url -> progress.printMessage("Watch it in the console: " + url));
-      Report report = new ScenarioRun(scenario, driver, cluster, progress).run();
+      Report report =
+          new ScenarioRun(scenario, driver, cluster, progress).run(cluster.listMetricsUrls());
       if (report.violationCount() > 0) {
         progress.printMessage("The brokers' logs are in " + cluster.saveLogs());
       }
       return report;
-    }
-  }
-
-  private static Report runOnExistingCluster(
-      Scenario scenario,
-      JsonNode json,
-      ClientConfig.Builder bootstrap,
-      @Nullable GroupOptions options,
-      ProgressPrinter progress)
-      throws IOException, InterruptedException {
-    String topicSuffix = String.format("-bench-%08x", ThreadLocalRandom.current().nextInt());
-    GeneratorShare share = options == null ? GeneratorShare.WHOLE : options.share();
-    try (RangelogDriver driver = new RangelogDriver(bootstrap, scenario, share, topicSuffix);
-        Cleanup _ = Cleanup.register(() -> driver.deleteTopics(progress::printMessage))) {
-      if (options == null) {
-        return new ScenarioRun(scenario, driver, null, progress).run();
-      }
-      List<Driver.Topic> topics = scenario.topics().stream().map(driver::createTopic).toList();
-      progress.printMessage(
-          "Created the topics *" + topicSuffix + "; waiting for " + share.count() + " workers");
-      try (GeneratorGroup group =
-          GeneratorGroup.startCoordinator(
-              options.coordinatorAddress(),
-              share.count(),
-              json.toString(),
-              topicSuffix,
-              new RunClock(),
-              progress::printMessage)) {
-        return new ScenarioRun(scenario, driver, topics, group, null, progress).run();
-      }
-    }
-  }
-
-  /** Returns the count of violations that this process found. */
-  private static long runAsMember(
-      Scenario scenario,
-      JsonNode json,
-      ClientConfig.Builder bootstrap,
-      GroupOptions options,
-      ProgressPrinter progress)
-      throws IOException, InterruptedException {
-    progress.printMessage("This worker's part of the run follows; worker 0 has the whole");
-    try (GeneratorGroup group =
-            GeneratorGroup.joinCoordinator(
-                options.coordinatorAddress(), options.share(), json.toString(), new RunClock());
-        RangelogDriver driver =
-            new RangelogDriver(bootstrap, scenario, options.share(), group.getTopicSuffix())) {
-      List<Driver.Topic> topics = scenario.topics().stream().map(driver::openTopic).toList();
-      return new ScenarioRun(scenario, driver, topics, group, null, progress).runAsMember();
-    }
-  }
-
-  /** Checking a start in mid-run needs every lane's sequences at that moment. */
-  private static void requireDivisible(Scenario scenario, Path scenarioFile) {
-    for (ConsumerClass spec : scenario.consumers().classes()) {
-      if (spec.start() == ConsumerClass.Start.LATEST || spec.start() == ConsumerClass.Start.TIME) {
-        throw new IllegalArgumentException(
-            scenarioFile
-                + ": consumer class "
-                + spec.name()
-                + " starts at latest or at a time, which cannot run with --coordinator");
-      }
     }
   }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ final class BenchCommand {
               paramLabel = "HOST:PORT[,...]",
               description = "Use this cluster instead of starting a local one.")
           @Nullable String bootstrap,
+      @Option(
+              names = "--metrics-urls",
+              split = ",",
+              paramLabel = "URL",
+              description = "With --bootstrap: the brokers' /metrics, for the latency stages.")
+          @Nullable List<URI> metricsUrls,
       @Mixin ClientSecurityOptions securityOptions)
       throws IOException, InterruptedException {
     requirePromisesKept(
@@ -57,6 +64,7 @@ final class BenchCommand {
                 : ClientConfig.createBuilder(bootstrap)
                     .setSecurity(securityOptions.createSecurity()),
             workerOptions.getGroupOptions(),
+            metricsUrls == null ? List.of() : metricsUrls,
             reportFile,
             streams.createOutputPrinter(),
             streams.error()));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that divide a benchmark among several processes. */
-final class BenchWorkerOptions {
+public final class BenchWorkerOptions {
   private static final Pattern ADDRESS = Pattern.compile("(\\S+):(\\d{1,5})");
 
   @Option(
@@ -31,7 +31,7 @@ final class BenchWorkerOptions {
   private @Nullable String coordinator;
 
   /** Returns null for a run in one process. */
-  @Nullable GroupOptions getGroupOptions() {
+  public @Nullable GroupOptions getGroupOptions() {
     GeneratorShare share = new GeneratorShare(workerIndex, workerCount);
     if (coordinator == null) {
       if (workerCount > 1) {

@@ -34,6 +34,9 @@ public interface EventLoop {
         });
   }
 
+  /** Adds {@code sampleCount} samples to the stage's histogram, if the runtime keeps one. */
+  default void recordLatency(LatencyStage stage, long latencyNanos, int sampleCount) {}
+
   /** A scheduled task. */
   interface Timer {
     /** Prevents the task from running, unless it already has. */

@@ -47,6 +47,11 @@ public final class TopicLedger {
     return lanes.get(cellIndex * generatorCount + generatorIndex);
   }
 
+  /** Returns the index of the generator thread, among all processes, that writes a lane. */
+  public int findGeneratorIndex(int laneId) {
+    return (laneId - firstLaneId) % generatorCount;
+  }
+
   public int getLaneCount() {
     return lanes.size();
   }

@@ -8,6 +8,7 @@ import io.rangelog.bench.measure.BoundaryLatency;
 import io.rangelog.bench.measure.LatencySeries;
 import io.rangelog.bench.measure.ReplayMeter;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Checks and times the batches of one worker, without allocating. */
 final class BatchProcessor {
@@ -19,8 +20,10 @@ final class BatchProcessor {
     private final long[] scheduledNanos = new long[MAX_RECORD_COUNT];
     private final int[] keyHashPrefixes = new int[MAX_RECORD_COUNT];
     private final BoundaryLatency.Log boundaryLog;
+    private final LatencySeries.Recorder ownLatencies;
 
-    ThreadState(BoundaryLatency.Log boundaryLog) {
+    ThreadState(BoundaryLatency.Log boundaryLog, LatencySeries.Recorder ownLatencies) {
+      this.ownLatencies = ownLatencies;
       this.boundaryLog = boundaryLog;
     }
   }
@@ -31,8 +34,10 @@ final class BatchProcessor {
   private final DeliveryChecker checker;
   private final LatencySeries.Recorder latencies;
   private final ReplayMeter replay;
+  private final IntPredicate isOwnLane;
   private final ThreadState thread;
   private final Consumer<RecordBytes> recordHandler = this::processRecord;
+  private long pollNanos;
   private int intactCount;
   private int backlogCount;
   private long backlogBytes;
@@ -43,6 +48,7 @@ final class BatchProcessor {
       DeliveryChecker checker,
       LatencySeries.Recorder latencies,
       ReplayMeter replay,
+      IntPredicate isOwnLane,
       ThreadState thread) {
     this.topicIndex = plan.topicIndex();
     this.isHeadline = plan.consumerClass().isHeadline();
@@ -50,11 +56,13 @@ final class BatchProcessor {
     this.checker = checker;
     this.latencies = latencies;
     this.replay = replay;
+    this.isOwnLane = isOwnLane;
     this.thread = thread;
   }
 
   /** Processes the first {@code recordCount} records of a batch polled at {@code nowNanos}. */
   void processBatch(DriverConsumer consumer, int recordCount, long nowNanos) {
+    pollNanos = nowNanos;
     intactCount = 0;
     synchronized (checker) {
       consumer.readRecords(recordCount, recordHandler);
@@ -89,6 +97,9 @@ final class BatchProcessor {
     if (replay.isBacklog(stamp.getScheduledNanos())) {
       backlogCount++;
       backlogBytes += record.getKeyLength() + record.getValueLength();
+    }
+    if (isHeadline && isOwnLane.test(stamp.getLaneId())) {
+      thread.ownLatencies.recordLatency(pollNanos, stamp.getScheduledNanos());
     }
     thread.scheduledNanos[intactCount] = stamp.getScheduledNanos();
     thread.keyHashPrefixes[intactCount++] = stamp.getKeyHashPrefix();

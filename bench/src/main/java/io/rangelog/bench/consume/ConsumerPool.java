@@ -30,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Starts every worker at its join time, and owns their threads. */
@@ -94,7 +95,8 @@ public final class ConsumerPool implements AutoCloseable {
               Thread.ofPlatform().name("bench-consumer-" + i).daemon().factory(),
               new ThreadPoolExecutor.DiscardPolicy());
       BatchProcessor.ThreadState state =
-          new BatchProcessor.ThreadState(boundaryLatency.createLog());
+          new BatchProcessor.ThreadState(
+              boundaryLatency.createLog(), timeline.getOwnDelivery().createRecorder());
       threads.add(new ConsumerThread(executor, state, new ConcurrentHashMap<>()));
     }
   }
@@ -246,7 +248,18 @@ public final class ConsumerPool implements AutoCloseable {
             .computeIfAbsent(
                 plan.consumerClass(), spec -> timeline.getDelivery(spec).createRecorder());
     Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
+    int threadCount = scenario.load().threadCount();
+    IntPredicate isOwnLane =
+        share.count() == 1
+            ? _ -> false
+            : laneId -> ledger.findGeneratorIndex(laneId) / threadCount == share.index();
     return new BatchProcessor(
-        plan, stamp, checker, recorder, timeline.getReplay(plan.consumerClass()), thread.state());
+        plan,
+        stamp,
+        checker,
+        recorder,
+        timeline.getReplay(plan.consumerClass()),
+        isOwnLane,
+        thread.state());
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Drives Rangelog through its public client, with default settings except the send timeout. */
-public final class RangelogDriver implements Driver {
+public final class RangelogDriver implements SharedClusterDriver {
   private final RangelogClient adminClient;
   private final List<RangelogClient> producerClients;
   private final List<RangelogClient> consumerClients;
@@ -52,7 +52,7 @@ public final class RangelogDriver implements Driver {
     return openTopic(spec);
   }
 
-  /** Opens a topic that exists, such as one that another generator process has created. */
+  @Override
   public Topic openTopic(TopicSpec spec) {
     return new RangelogTopic(
         spec.name() + topicSuffix, adminClient, producerClients, consumerClients, consumerOptions);
@@ -69,7 +69,7 @@ public final class RangelogDriver implements Driver {
     return (int) brokers.stream().filter(ClusterStatus.Broker::getAlive).count();
   }
 
-  /** Deletes the topics that this driver created. A failure must not discard the run's report. */
+  @Override
   public synchronized void deleteTopics(Consumer<String> failureListener) {
     try {
       topicNames.forEach(adminClient.getAdmin()::deleteTopic);

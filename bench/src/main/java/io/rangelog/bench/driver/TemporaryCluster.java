@@ -13,9 +13,12 @@ import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -76,6 +79,18 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   /** Returns the URL of the last broker, because scenarios usually stop the first ones. */
   public Optional<String> findConsoleUrl() throws IOException {
     return cluster.getBrokers().getLast().findHttpUrl();
+  }
+
+  /** Returns the URLs of the brokers that serve their metrics without TLS. */
+  public List<URI> listMetricsUrls() throws IOException {
+    List<URI> urls = new ArrayList<>();
+    for (LocalBroker broker : cluster.getBrokers()) {
+      broker
+          .findHttpUrl()
+          .filter(url -> url.startsWith("http:"))
+          .ifPresent(url -> urls.add(URI.create(url).resolve("/metrics")));
+    }
+    return urls;
   }
 
   @Override

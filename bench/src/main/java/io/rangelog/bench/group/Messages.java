@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests to the coordinator, and its replies. */
 final class Messages {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private Messages() {}
 

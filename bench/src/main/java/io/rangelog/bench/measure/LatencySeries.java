@@ -1,5 +1,6 @@
 package io.rangelog.bench.measure;
 
+import io.rangelog.bench.scenario.PeakPeriod;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -9,15 +10,19 @@ import org.HdrHistogram.Histogram;
 public final class LatencySeries {
   /**
    * What one generator process recorded in one window; {@code lastNanos} is the last completion.
+   * {@code measured} includes {@code peak}.
    */
-  public record Sample(Histogram warmUp, Histogram measured, long lastNanos) {}
+  public record Sample(Histogram warmUp, Histogram measured, Histogram peak, long lastNanos) {}
 
   private final long warmUpNanos;
+  private final PeakPeriod peakPeriod;
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
   private final Histogram total = LatencySummary.createHistogram();
+  private final Histogram peakTotal = LatencySummary.createHistogram();
   private long lastCompletionNanos;
 
-  public LatencySeries(long warmUpNanos) {
+  public LatencySeries(long warmUpNanos, PeakPeriod peakPeriod) {
+    this.peakPeriod = peakPeriod;
     this.warmUpNanos = warmUpNanos;
   }
 
@@ -32,17 +37,21 @@ public final class LatencySeries {
   Sample takeSample() {
     Histogram warmUp = LatencySummary.createHistogram();
     Histogram measured = LatencySummary.createHistogram();
+    Histogram peak = LatencySummary.createHistogram();
     long lastNanos = 0;
     for (Recorder recorder : recorders) {
       synchronized (recorder) {
         warmUp.add(recorder.warmUp);
         measured.add(recorder.measured);
+        peak.add(recorder.peak);
         lastNanos = Math.max(lastNanos, recorder.lastNanos);
         recorder.warmUp.reset();
         recorder.measured.reset();
+        recorder.peak.reset();
       }
     }
-    return new Sample(warmUp, measured, lastNanos);
+    measured.add(peak);
+    return new Sample(warmUp, measured, peak, lastNanos);
   }
 
   /** Adds the samples of one window to the total, and returns their sum. */
@@ -53,6 +62,7 @@ public final class LatencySeries {
           window.add(sample.warmUp());
           window.add(sample.measured());
           total.add(sample.measured());
+          peakTotal.add(sample.peak());
           lastCompletionNanos = Math.max(lastCompletionNanos, sample.lastNanos());
         });
     return window;
@@ -60,6 +70,14 @@ public final class LatencySeries {
 
   public LatencySummary summarizeTotal() {
     return LatencySummary.summarizeHistogram(total);
+  }
+
+  public LatencySummary summarizePeak() {
+    return LatencySummary.summarizeHistogram(peakTotal);
+  }
+
+  Histogram getPeakTotal() {
+    return peakTotal;
   }
 
   Histogram getTotal() {
@@ -75,6 +93,7 @@ public final class LatencySeries {
   public final class Recorder {
     private final Histogram warmUp = LatencySummary.createHistogram();
     private final Histogram measured = LatencySummary.createHistogram();
+    private final Histogram peak = LatencySummary.createHistogram();
     private long lastNanos;
 
     private Recorder() {}
@@ -92,7 +111,10 @@ public final class LatencySeries {
     }
 
     private void addLatency(long nowNanos, long scheduledNanos) {
-      Histogram histogram = scheduledNanos < warmUpNanos ? warmUp : measured;
+      Histogram histogram =
+          peakPeriod.containsTime(scheduledNanos)
+              ? peak
+              : scheduledNanos < warmUpNanos ? warmUp : measured;
       histogram.recordValue(LatencySummary.convertToMicros(nowNanos - scheduledNanos));
     }
   }

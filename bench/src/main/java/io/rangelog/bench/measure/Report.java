@@ -38,6 +38,7 @@ public record Report(
     double clockErrorMillis,
     Verification verification,
     Latencies latency,
+    Peak peak,
     Map<String, ClassResult> consumerClasses,
     Conditions conditions,
     List<Generator> generators,
@@ -63,6 +64,21 @@ public record Report(
       long missedSealCount,
       LatencySummary acknowledge,
       LatencySummary schedulingDelay) {}
+
+  /** The records that were scheduled while the rate was at its maximum, and their stages. */
+  public record Peak(
+      double startSeconds,
+      double endSeconds,
+      LatencySummary deliver,
+      @Nullable LatencySummary deliverOwn,
+      LatencySummary acknowledge,
+      LatencySummary schedulingDelay,
+      @Nullable Stages clients,
+      @Nullable Stages brokers) {}
+
+  /** What the generator processes, or the brokers, measured in themselves. */
+  public record Stages(
+      int processCount, double socketWritesPerRecord, Map<String, LatencySummary> stages) {}
 
   /** The result of one consumer class. */
   public record ClassResult(

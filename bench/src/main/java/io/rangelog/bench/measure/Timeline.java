@@ -4,11 +4,13 @@ import io.rangelog.bench.driver.Driver.TopicCounts;
 import io.rangelog.bench.measure.Report.Phase;
 import io.rangelog.bench.measure.Report.Window;
 import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.PeakPeriod;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
 /** All latency series of a run. One thread closes the windows and reads the totals. */
@@ -20,11 +22,13 @@ public final class Timeline {
       long endNanos,
       LatencySeries.Sample schedulingDelay,
       LatencySeries.Sample acknowledgement,
+      LatencySeries.Sample ownDelivery,
       List<LatencySeries.Sample> deliveries,
       List<ReplayMeter.Sample> replays) {}
 
   private final LatencySeries schedulingDelay;
   private final LatencySeries acknowledgement;
+  private final LatencySeries ownDelivery;
   private final Map<ConsumerClass, LatencySeries> deliveryByClass = new LinkedHashMap<>();
   private final List<Window> windows = new ArrayList<>();
   private final Map<ConsumerClass, ReplayMeter> replayByClass = new LinkedHashMap<>();
@@ -32,12 +36,13 @@ public final class Timeline {
   private long windowStartNanos;
   private long deliveryCount;
 
-  public Timeline(List<ConsumerClass> classes, long warmUpNanos) {
+  public Timeline(List<ConsumerClass> classes, long warmUpNanos, PeakPeriod peak) {
     this.warmUpNanos = warmUpNanos;
     classes.forEach(spec -> replayByClass.put(spec, new ReplayMeter(spec)));
-    schedulingDelay = new LatencySeries(warmUpNanos);
-    acknowledgement = new LatencySeries(warmUpNanos);
-    classes.forEach(spec -> deliveryByClass.put(spec, new LatencySeries(warmUpNanos)));
+    schedulingDelay = new LatencySeries(warmUpNanos, peak);
+    acknowledgement = new LatencySeries(warmUpNanos, peak);
+    ownDelivery = new LatencySeries(warmUpNanos, peak);
+    classes.forEach(spec -> deliveryByClass.put(spec, new LatencySeries(warmUpNanos, peak)));
   }
 
   public LatencySeries getSchedulingDelay() {
@@ -46,6 +51,11 @@ public final class Timeline {
 
   public LatencySeries getAcknowledgement() {
     return acknowledgement;
+  }
+
+  /** Returns the headline deliveries that a process of a group both sent and received. */
+  public LatencySeries getOwnDelivery() {
+    return ownDelivery;
   }
 
   public LatencySeries getDelivery(ConsumerClass consumerClass) {
@@ -62,6 +72,7 @@ public final class Timeline {
         nowNanos,
         schedulingDelay.takeSample(),
         acknowledgement.takeSample(),
+        ownDelivery.takeSample(),
         deliveryByClass.values().stream().map(LatencySeries::takeSample).toList(),
         replayByClass.values().stream().map(ReplayMeter::takeSample).toList());
   }
@@ -91,6 +102,7 @@ public final class Timeline {
     Histogram acknowledged =
         acknowledgement.addSamples(samples.stream().map(Sample::acknowledgement));
     Histogram delays = schedulingDelay.addSamples(samples.stream().map(Sample::schedulingDelay));
+    ownDelivery.addSamples(samples.stream().map(Sample::ownDelivery));
     long lengthNanos = nowNanos - windowStartNanos;
     windows.add(
         new Window(
@@ -125,9 +137,17 @@ public final class Timeline {
   }
 
   public LatencySummary summarizeHeadline() {
+    return summarizeHeadline(LatencySeries::getTotal);
+  }
+
+  private LatencySummary summarizeHeadline(Function<LatencySeries, Histogram> selector) {
     Histogram headline = LatencySummary.createHistogram();
-    getHeadlineSeries().forEach(series -> headline.add(series.getTotal()));
+    getHeadlineSeries().forEach(series -> headline.add(selector.apply(series)));
     return LatencySummary.summarizeHistogram(headline);
+  }
+
+  public LatencySummary summarizePeakHeadline() {
+    return summarizeHeadline(LatencySeries::getPeakTotal);
   }
 
   /** Returns the time of the last acknowledgement or headline delivery. */

@@ -3,6 +3,7 @@ package io.rangelog.bench.run;
 import io.rangelog.bench.check.Violations;
 import io.rangelog.bench.consume.ConsumerPool;
 import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.measure.StageMeter;
 import io.rangelog.bench.measure.StallMeter;
 import java.util.List;
 import java.util.Map;
@@ -24,5 +25,6 @@ record GeneratorResult(
     Histogram boundaryMicros,
     long lateSealCount,
     StallMeter.@Nullable Sample stalls,
+    StageMeter.Sample stages,
     List<ConsumerPool.ClassCounts> classCounts,
     Violations.Snapshot violations) {}

@@ -50,6 +50,7 @@ public final class ProgressPrinter {
             report.finalRangeCount(),
             formatLatency(report.latency().deliver()),
             formatLatency(report.latency().boundary())));
+    printPeak(report.peak());
     if (!verification.failedSendCountsByCode().isEmpty()) {
       stream.println("Errors:   " + verification.failedSendCountsByCode());
     }
@@ -108,6 +109,13 @@ public final class ProgressPrinter {
               case MEASURED -> "";
               case DRAIN -> "  (drain)";
             }));
+  }
+
+  private void printPeak(Report.Peak peak) {
+    stream.println("Peak:     " + formatLatency(peak.deliver()));
+    if (peak.deliverOwn() != null) {
+      stream.println("          on one clock: " + formatLatency(peak.deliverOwn()));
+    }
   }
 
   private void printEventLatencies(Report report) {

@@ -10,9 +10,12 @@ import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.RangeMonitor;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.RunClock;
+import io.rangelog.bench.measure.StageCounts;
+import io.rangelog.bench.measure.StageMeter;
 import io.rangelog.bench.measure.StallMeter;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.PeakPeriod;
 import io.rangelog.bench.scenario.Scenario;
 import java.io.IOException;
 import java.util.Comparator;
@@ -103,12 +106,44 @@ record ReportBuilder(
             ranges.getMissedSealCount() + findMaximum(GeneratorResult::lateSealCount),
             acknowledge,
             timeline.getSchedulingDelay().summarizeTotal()),
+        summarizePeak(),
         summarizeClasses(),
         describeConditions(),
         generators,
         stalls,
         eventResults,
         timeline.getWindows());
+  }
+
+  private Report.Peak summarizePeak() {
+    PeakPeriod period = PeakPeriod.findPeriod(scenario);
+    LatencySummary own = timeline.getOwnDelivery().summarizePeak();
+    LatencySummary acknowledge = timeline.getAcknowledgement().summarizePeak();
+    StageCounts clients =
+        results.stream()
+            .map(result -> result.stages().clients())
+            .reduce(StageCounts.ZERO, StageCounts::addCounts);
+    StageMeter.Sample first = results.getFirst().stages();
+    return new Report.Peak(
+        Timeline.convertToSeconds(period.startNanos()),
+        Timeline.convertToSeconds(period.endNanos()),
+        timeline.summarizePeakHeadline(),
+        own.count() == 0 ? null : own,
+        acknowledge,
+        timeline.getSchedulingDelay().summarizePeak(),
+        summarizeStages(clients, results.size(), acknowledge.count()),
+        summarizeStages(first.brokers(), first.brokerCount(), acknowledge.count()));
+  }
+
+  private static Report.@Nullable Stages summarizeStages(
+      StageCounts counts, int processCount, long recordCount) {
+    if (counts.socketWriteCount() == 0 || recordCount == 0) {
+      return null;
+    }
+    return new Report.Stages(
+        processCount,
+        Math.round(1e3 * counts.socketWriteCount() / recordCount) / 1e3,
+        counts.summarizeStages());
   }
 
   private long findMaximum(ToLongFunction<GeneratorResult> figure) {

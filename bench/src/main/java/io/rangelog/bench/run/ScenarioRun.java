@@ -18,13 +18,16 @@ import io.rangelog.bench.measure.RangeMonitor;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.Report.Phase;
 import io.rangelog.bench.measure.RunClock;
+import io.rangelog.bench.measure.StageMeter;
 import io.rangelog.bench.measure.StallMeter;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.GeneratorShare;
+import io.rangelog.bench.scenario.PeakPeriod;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +70,7 @@ public final class ScenarioRun {
   private final Histogram ownSchedulingDelay = LatencySummary.createHistogram();
   // Null except in generator 0.
   private final @Nullable WindowMerger merger;
+  private @Nullable StageMeter stages;
   private Phase phase;
   private long windowEndNanos;
   private boolean hasBrokerExited;
@@ -105,7 +109,8 @@ public final class ScenarioRun {
     long warmUpNanos = scenario.warmUp().toNanos();
     initialBrokerCount = driver.getBrokerCount();
     violations = new Violations(description -> progress.printNote("VIOLATION " + description));
-    timeline = new Timeline(scenario.consumers().classes(), warmUpNanos);
+    timeline =
+        new Timeline(scenario.consumers().classes(), warmUpNanos, PeakPeriod.findPeriod(scenario));
     stalls = scenario.stallThreshold().isZero() ? null : new StallMeter(scenario);
     long logBytes = Math.min(MAX_BOUNDARY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 8);
     boundaryLatency = new BoundaryLatency(topics.size(), warmUpNanos, logBytes, stalls);
@@ -138,9 +143,14 @@ public final class ScenarioRun {
     windowEndNanos = scenario.window().toNanos();
   }
 
-  /** Runs the load and the drain in generator 0. It may be called once. */
+  /** Runs without reading the brokers' metrics. */
   public Report run() throws IOException, InterruptedException {
-    ResourceUsage usage = runLoadAndDrain();
+    return run(List.of());
+  }
+
+  /** Runs the load and the drain in generator 0. It may be called once. */
+  public Report run(List<URI> metricsUrls) throws IOException, InterruptedException {
+    ResourceUsage usage = runLoadAndDrain(metricsUrls);
     group.startRound(true);
     waitUntil(group::isRoundComplete, Long.MAX_VALUE);
     long endNanos = clock.getNanos();
@@ -181,14 +191,15 @@ public final class ScenarioRun {
    * Runs in any other generator, sends the result to generator 0, and returns the violation count.
    */
   public long runAsMember() throws IOException, InterruptedException {
-    ResourceUsage usage = runLoadAndDrain();
+    ResourceUsage usage = runLoadAndDrain(List.of());
     submitSample(clock.getNanos());
     group.startRound(collectResult(usage));
     group.leaveGroup(violations.getTotalCount());
     return violations.getTotalCount();
   }
 
-  private ResourceUsage runLoadAndDrain() throws IOException, InterruptedException {
+  private ResourceUsage runLoadAndDrain(List<URI> metricsUrls)
+      throws IOException, InterruptedException {
     HeapLimit.applySoftLimit();
     Thread rangePoller = Thread.ofVirtual().unstarted(this::pollRanges);
     ResourceUsage usage;
@@ -196,6 +207,7 @@ public final class ScenarioRun {
         events) {
       consumers.openWorkers(plans);
       group.startClock();
+      stages = new StageMeter(clock, PeakPeriod.findPeriod(scenario), metricsUrls);
       consumers.start();
       generator.start();
       if (merger != null) {
@@ -395,6 +407,7 @@ public final class ScenarioRun {
         boundaryMicros,
         boundaryLatency.getLateSealCount(),
         stalls == null ? null : stalls.getSample(),
+        Objects.requireNonNull(stages).finishMeasurement(progress::printNote),
         scenario.consumers().classes().stream().map(consumers::countClassMembers).toList(),
         violations.takeSnapshot());
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.bench.driver.Driver.TopicCounts;
 import io.rangelog.bench.scenario.ConsumerClass;
+import io.rangelog.bench.scenario.PeakPeriod;
 import io.rangelog.bench.scenario.Scenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class ReplayMeterTest {
   @Test
   void dividesHeadlineWindowsAtJoinAndAtLastBacklogDelivery() {
     List<ConsumerClass> classes = Scenario.parse(SCENARIO, "test.json").consumers().classes();
-    Timeline timeline = new Timeline(classes, SECOND_NANOS);
+    Timeline timeline =
+        new Timeline(classes, SECOND_NANOS, new PeakPeriod(SECOND_NANOS, Long.MAX_VALUE));
     LatencySeries.Recorder live = timeline.getDelivery(classes.getFirst()).createRecorder();
     ReplayMeter replay = timeline.getReplay(classes.getLast());
 

@@ -3,6 +3,7 @@ package io.rangelog.bench.measure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.bench.driver.Driver.TopicCounts;
+import io.rangelog.bench.scenario.PeakPeriod;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,8 @@ class TimelineTest {
 
   @Test
   void showsWarmUpRecordsInWindowsButNotInTotals() {
-    Timeline timeline = new Timeline(List.of(), SECOND_NANOS);
+    Timeline timeline =
+        new Timeline(List.of(), SECOND_NANOS, new PeakPeriod(SECOND_NANOS, Long.MAX_VALUE));
     LatencySeries.Recorder recorder = timeline.getAcknowledgement().createRecorder();
     recorder.recordLatency(2 * SECOND_NANOS, SECOND_NANOS - 1);
     recorder.recordLatency(2 * SECOND_NANOS, 2 * SECOND_NANOS - 100_000);

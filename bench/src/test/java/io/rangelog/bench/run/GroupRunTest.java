@@ -68,6 +68,8 @@ class GroupRunTest {
     assertThat(report.stalls().otherKeys().count()).isEqualTo(4 * 3000);
     // Without the correction, a quarter of the latencies would be an hour.
     assertThat(report.deliverMaxMillis()).isLessThan(SKEW_NANOS / 2e6);
+    assertThat(report.peak().deliver()).isEqualTo(report.latency().deliver());
+    assertThat(report.peak().deliverOwn().count()).isBetween(5000L, 7000L);
     assertThat(report.generators()).map(Report.Generator::index).containsExactly(0, 1);
   }
 

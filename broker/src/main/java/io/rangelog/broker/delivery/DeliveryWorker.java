@@ -124,7 +124,7 @@ final class DeliveryWorker {
     writtenConnectionCount = 0;
     writtenBytes = 0;
     applyingUpdates = true;
-    viewFeed.applyUpdates();
+    viewFeed.applyUpdates(loop);
     applyingUpdates = false;
     // A stream that asks again waits for the next flush.
     for (int count = waitingStreams.size(); count > 0; count--) {

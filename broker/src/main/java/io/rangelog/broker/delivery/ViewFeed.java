@@ -2,6 +2,7 @@ package io.rangelog.broker.delivery;
 
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LatencyStage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +19,11 @@ import java.util.function.Consumer;
 final class ViewFeed {
   private record Update(StreamSubscribers subscribers, StreamView view) {}
 
+  private record Batch(List<Update> updates, long sendNanos) {}
+
   private final EventLoop dataLoop;
 
-  private final Queue<List<Update>> batches = new ConcurrentLinkedQueue<>();
+  private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
 
   // Only the data loop uses these.
   private final PublishedViews views;
@@ -36,7 +39,7 @@ final class ViewFeed {
         new CoalescedTask(
             dataLoop,
             () -> {
-              batches.add(updates);
+              batches.add(new Batch(updates, dataLoop.getMonotonicNanos()));
               updates = new ArrayList<>();
               onUpdatesSent.run();
             });
@@ -61,10 +64,14 @@ final class ViewFeed {
                 streamId, Objects.requireNonNull(listenersByStreamId.remove(streamId))));
   }
 
-  /** Called on the delivery loop. */
-  void applyUpdates() {
-    for (List<Update> batch = batches.poll(); batch != null; batch = batches.poll()) {
-      batch.forEach(update -> update.subscribers().setView(update.view()));
+  /** Called on {@code deliveryLoop}. */
+  void applyUpdates(EventLoop deliveryLoop) {
+    for (Batch batch = batches.poll(); batch != null; batch = batches.poll()) {
+      deliveryLoop.recordLatency(
+          LatencyStage.DELIVERY,
+          deliveryLoop.getMonotonicNanos() - batch.sendNanos(),
+          batch.updates().size());
+      batch.updates().forEach(update -> update.subscribers().setView(update.view()));
     }
   }
 

@@ -19,6 +19,7 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.LatencyStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ public final class StreamLeader implements ReplicaRole {
           .build();
 
   private record UncommittedBlock(
-      Block block, List<ProducerSummary> summaries, CommitActions actions) {}
+      Block block, List<ProducerSummary> summaries, CommitActions actions, long cutNanos) {}
 
   private final LeaderServices services;
   private final DataContext context;
@@ -61,6 +62,7 @@ public final class StreamLeader implements ReplicaRole {
   private final CoalescedTask reportTask;
   private final long[] durablePositions;
   private CommitActions nextBlockActions = new CommitActions();
+  private long nextBlockStartNanos;
   private long retentionMillis;
   private long sizeBytes;
   private long uncommittedBytes;
@@ -162,6 +164,9 @@ public final class StreamLeader implements ReplicaRole {
         && !pendingSequences.containsProducer(producerId)) {
       sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
     } else if (pendingSequences.add(record.producer, record.sequence)) {
+      if (blockBuilder.getRecordCount() == 0) {
+        nextBlockStartNanos = context.loop().getMonotonicNanos();
+      }
       blockBuilder.addRecord(record.keyHash, record.array, record.offset, record.length);
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.APPENDED, record.serial);
       requestFlush();
@@ -253,7 +258,12 @@ public final class StreamLeader implements ReplicaRole {
     Block block = blockBuilder.buildRecordBlock(context.loop().getWallClockNanos(), summaries);
     loadMeter.addBlock(block);
     services.totals().appendedRecordCount += block.getRecordCount();
-    appendBlock(new UncommittedBlock(block, summaries, nextBlockActions));
+    long nowNanos = context.loop().getMonotonicNanos();
+    context
+        .loop()
+        .recordLatency(
+            LatencyStage.LEADER_QUEUE, nowNanos - nextBlockStartNanos, block.getRecordCount());
+    appendBlock(new UncommittedBlock(block, summaries, nextBlockActions, nowNanos));
     nextBlockActions = new CommitActions();
   }
 
@@ -262,7 +272,8 @@ public final class StreamLeader implements ReplicaRole {
     Block block = blockBuilder.buildMarkerBlock(position, markers);
     CommitActions actions = new CommitActions();
     actions.addCallback(() -> onCommitted.accept(block));
-    appendBlock(new UncommittedBlock(block, List.of(), actions));
+    appendBlock(
+        new UncommittedBlock(block, List.of(), actions, context.loop().getMonotonicNanos()));
   }
 
   /** Commits what any majority has made durable, whether or not the leader is part of it. */
@@ -281,9 +292,16 @@ public final class StreamLeader implements ReplicaRole {
     commitUnsent = true;
     nanosSinceCommit = 0;
     updateStalled();
+    long nowNanos = context.loop().getMonotonicNanos();
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.getFirst().block().getLastPosition() <= position) {
       UncommittedBlock committed = uncommittedBlocks.removeFirst();
+      context
+          .loop()
+          .recordLatency(
+              LatencyStage.COMMIT,
+              nowNanos - committed.cutNanos(),
+              committed.block().getRecordCount());
       addUncommittedBytes(-committed.block().getSizeBytes());
       pendingSequences.release(committed.summaries());
       committed.actions().run();

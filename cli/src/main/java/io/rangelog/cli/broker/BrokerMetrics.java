@@ -1,9 +1,12 @@
 package io.rangelog.cli.broker;
 
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -13,6 +16,8 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.runtime.LatencyStage;
+import io.rangelog.runtime.netty.LoopMetrics;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.util.ArrayList;
@@ -41,6 +46,10 @@ final class BrokerMetrics {
         "Usable space on the data directory's file system.",
         disk.getUsableSpace());
     addGauge("disk_size_bytes", "Size of the data directory's file system.", disk.getTotalSpace());
+    addCounter(
+        "socket_writes",
+        "Writes to the sockets of clients and peers.",
+        LoopMetrics.PROCESS.getSocketWriteCount());
   }
 
   void addDataPlane(DataStatistics data) {
@@ -131,7 +140,27 @@ final class BrokerMetrics {
     List<MetricSnapshot> snapshots = new ArrayList<>(jvmSnapshots.stream().toList());
     gauges.values().forEach(gauge -> snapshots.add(gauge.build()));
     counters.values().forEach(counter -> snapshots.add(counter.build()));
+    snapshots.add(createStageHistograms());
     return new MetricSnapshots(snapshots);
+  }
+
+  private static HistogramSnapshot createStageHistograms() {
+    HistogramSnapshot.Builder histograms =
+        HistogramSnapshot.builder()
+            .name(PREFIX + "stage_latency_seconds")
+            .help("The time spent in each stage of the data path.");
+    for (LatencyStage stage : LatencyStage.values()) {
+      histograms.dataPoint(
+          HistogramDataPointSnapshot.builder()
+              .labels(Labels.of("stage", stage.getLabel()))
+              .classicHistogramBuckets(
+                  ClassicHistogramBuckets.of(
+                      LoopMetrics.getUpperBoundsSeconds(),
+                      LoopMetrics.PROCESS.getBucketCounts(stage)))
+              .sum(LoopMetrics.PROCESS.getSumSeconds(stage))
+              .build());
+    }
+    return histograms.build();
   }
 
   private void addShardSum(

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LatencyStage;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -80,9 +81,19 @@ final class NettyLoop implements EventLoop {
     if (stopping) {
       return () -> {};
     }
-    ScheduledFuture<?> future =
-        executor.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    long dueNanos = System.nanoTime() + Math.max(0, delayNanos);
+    Runnable timedTask =
+        () -> {
+          recordLatency(LatencyStage.LOOP_DELAY, System.nanoTime() - dueNanos, 1);
+          runGuarded(task);
+        };
+    ScheduledFuture<?> future = executor.schedule(timedTask, delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void recordLatency(LatencyStage stage, long latencyNanos, int sampleCount) {
+    LoopMetrics.PROCESS.recordLatency(stage, latencyNanos, sampleCount);
   }
 
   /** Netty would only log an exception, and continue with a broken invariant. */
@@ -160,6 +171,7 @@ final class NettyLoop implements EventLoop {
       NettyConnection connection;
       while ((connection = unflushedConnections.poll()) != null) {
         runGuarded(connection::flush);
+        LoopMetrics.PROCESS.countSocketWrite();
       }
       if (!sharedFrames.isEmpty()) {
         sharedFrames.values().forEach(ByteBuf::release);

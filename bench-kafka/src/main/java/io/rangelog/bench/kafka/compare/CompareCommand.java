@@ -1,8 +1,15 @@
 package io.rangelog.bench.kafka.compare;
 
+import io.rangelog.bench.BenchRunner.GroupOptions;
 import io.rangelog.bench.Cleanup;
+import io.rangelog.bench.SharedClusterRun;
 import io.rangelog.bench.cluster.TemporaryDirectories;
+import io.rangelog.bench.kafka.driver.KafkaDriver;
+import io.rangelog.bench.kafka.driver.KafkaSettings;
+import io.rangelog.bench.measure.Report;
+import io.rangelog.bench.run.ProgressPrinter;
 import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.cli.BenchWorkerOptions;
 import io.rangelog.cli.ErrorReporter;
 import io.rangelog.cli.common.ScenarioOptions;
 import java.io.IOException;
@@ -48,6 +55,14 @@ public final class CompareCommand implements Callable<Integer> {
   @Mixin private ScenarioOptions options = new ScenarioOptions();
 
   @Option(
+      names = "--kafka-bootstrap",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Runs once on this Kafka cluster, instead of on local clusters.")
+  private @Nullable String kafkaBootstrap;
+
+  @Mixin private BenchWorkerOptions workerOptions = new BenchWorkerOptions();
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIRECTORY",
       description = "Receives the reports and the scenarios as run (default: a new one in TMPDIR).")
@@ -82,14 +97,17 @@ public final class CompareCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--runs " + runCount + " must be positive, and --page-cache-gib must not be negative");
     }
+    if (kafkaBootstrap != null) {
+      return runOnExistingKafka(kafkaBootstrap) == 0 ? 0 : 1;
+    }
+    if (workerOptions.getGroupOptions() != null) {
+      throw new IllegalArgumentException("a run with --coordinator requires --kafka-bootstrap");
+    }
     Map<SystemUnderTest, JsonNode> scenarios = new LinkedHashMap<>();
     for (SystemUnderTest system : systems) {
       scenarios.put(system, system.resolveScenario(scenarioFile, options.getOverrides()));
     }
-    Path directory =
-        outputDirectory == null
-            ? TemporaryDirectories.createDirectory("rangelog-compare-")
-            : Files.createDirectories(outputDirectory);
+    Path directory = createOutputDirectory();
     ResultTable table = new ResultTable();
     boolean hasPassed = true;
     try (PageCacheFiller filler = new PageCacheFiller(directory.resolve("page-cache-filler"))) {
@@ -113,6 +131,43 @@ public final class CompareCommand implements Callable<Integer> {
         Scenario.parse(scenarios.values().iterator().next(), scenarioFile.toString());
     System.out.print(describeConditions(scenario) + table.formatTable());
     return hasPassed ? 0 : 1;
+  }
+
+  private Path createOutputDirectory() throws IOException {
+    return outputDirectory == null
+        ? TemporaryDirectories.createDirectory("rangelog-compare-")
+        : Files.createDirectories(outputDirectory);
+  }
+
+  /** Runs this process's share of the load, and returns the violation count. */
+  private long runOnExistingKafka(String bootstrap) throws IOException, InterruptedException {
+    JsonNode json = SystemUnderTest.KAFKA.readKafkaScenario(scenarioFile, options.getOverrides());
+    Scenario scenario = Scenario.parse(json, scenarioFile.toString());
+    KafkaSettings settings = KafkaSettings.parse(json, scenarioFile.toString(), false);
+    if (scenario.schedule().needsLocalCluster()) {
+      throw new IllegalArgumentException(
+          scenarioFile + ": events on brokers cannot run with --kafka-bootstrap");
+    }
+    ProgressPrinter progress = new ProgressPrinter(System.err);
+    SharedClusterRun run =
+        new SharedClusterRun(
+            scenario,
+            json.toString(),
+            (share, suffix) -> new KafkaDriver(bootstrap, scenario, settings, share, suffix),
+            progress);
+    GroupOptions group = workerOptions.getGroupOptions();
+    if (group != null) {
+      SharedClusterRun.requireDivisible(scenario, scenarioFile.toString());
+      if (group.share().index() > 0) {
+        return run.runAsMember(group);
+      }
+    }
+    Path reportFile = createOutputDirectory().resolve("kafka-1.json");
+    Report report = run.runAsCoordinator(group, List.of());
+    progress.printSummary(report);
+    Files.writeString(reportFile, report.formatJson() + "\n");
+    System.err.printf("%nThe report is %s%n", reportFile);
+    return report.violationCount();
   }
 
   /**

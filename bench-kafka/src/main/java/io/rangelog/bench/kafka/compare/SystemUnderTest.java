@@ -20,20 +20,25 @@ enum SystemUnderTest {
 
   /** Returns the validated JSON that this system runs. {@code overrides} win over the file's. */
   JsonNode resolveScenario(Path file, ScenarioOverrides overrides) throws IOException {
-    JsonNode json = overrides.readScenario(file);
     if (this == RANGELOG) {
+      JsonNode json = overrides.readScenario(file);
       Scenario.parse(json, file.toString());
       return json;
     }
+    JsonNode json = readKafkaScenario(file, overrides);
+    KafkaRun.parse(json, file.toString(), this == KAFKA_FSYNC);
+    return json;
+  }
+
+  /** Returns the JSON with the assignments of its {@code kafka.set}, and then {@code overrides}. */
+  JsonNode readKafkaScenario(Path file, ScenarioOverrides overrides) throws IOException {
+    JsonNode json = overrides.readScenario(file);
     List<String> assignments =
         new ArrayList<>(
             KafkaSettings.parse(json, file.toString(), this == KAFKA_FSYNC).assignments());
     assignments.addAll(overrides.assignments());
-    json =
-        new ScenarioOverrides(assignments, overrides.timeScale(), overrides.rateScale())
-            .readScenario(file);
-    KafkaRun.parse(json, file.toString(), this == KAFKA_FSYNC);
-    return json;
+    return new ScenarioOverrides(assignments, overrides.timeScale(), overrides.rateScale())
+        .readScenario(file);
   }
 
   /** Returns the main class and the arguments of one run. */

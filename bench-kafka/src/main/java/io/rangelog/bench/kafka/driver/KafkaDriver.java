@@ -1,6 +1,7 @@
 package io.rangelog.bench.kafka.driver;
 
-import io.rangelog.bench.driver.Driver;
+import io.rangelog.bench.driver.SharedClusterDriver;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.protocol.Hashes;
@@ -10,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -21,14 +24,22 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * Drives Kafka through its Java clients. The producer IDs of one client share a {@link
  * KafkaProducer}, as a Kafka application's would, because each has its own thread and connections.
  */
-public final class KafkaDriver implements Driver {
+public final class KafkaDriver implements SharedClusterDriver {
   private final KafkaSettings settings;
+  private final String topicSuffix;
   private final Admin admin;
   private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
   private final Map<String, Object> consumerProperties;
+  private final List<String> createdTopicNames = new CopyOnWriteArrayList<>();
   private final List<KafkaTopic> topics = new CopyOnWriteArrayList<>();
 
-  public KafkaDriver(String bootstrap, Scenario scenario, KafkaSettings settings) {
+  public KafkaDriver(
+      String bootstrap,
+      Scenario scenario,
+      KafkaSettings settings,
+      GeneratorShare share,
+      String topicSuffix) {
+    this.topicSuffix = topicSuffix;
     this.settings = settings;
     Map<String, Object> common =
         Map.of("bootstrap.servers", bootstrap, "enable.metrics.push", false);
@@ -40,7 +51,7 @@ public final class KafkaDriver implements Driver {
     producerProperties.put("max.block.ms", timeoutMillis);
     producerProperties.put("request.timeout.ms", timeoutMillis / 2);
     producerProperties.putAll(settings.producerProperties());
-    for (int i = 0; i < scenario.load().clientCount(); i++) {
+    for (int i = 0; i < share.divideCount(scenario.load().clientCount()); i++) {
       producers.add(
           new KafkaProducer<>(
               producerProperties, new ByteArraySerializer(), new ByteArraySerializer()));
@@ -54,16 +65,34 @@ public final class KafkaDriver implements Driver {
   @Override
   public Topic createTopic(TopicSpec spec) {
     NewTopic request =
-        new NewTopic(spec.name(), Optional.of(settings.partitionCount()), Optional.empty());
+        new NewTopic(
+            spec.name() + topicSuffix, Optional.of(settings.partitionCount()), Optional.empty());
     if (spec.retention() != null) {
       request.configs(Map.of("retention.ms", Long.toString(spec.retention().toMillis())));
     }
     admin.createTopics(List.of(request)).all().toCompletionStage().toCompletableFuture().join();
+    createdTopicNames.add(request.name());
+    return openTopic(spec);
+  }
+
+  @Override
+  public Topic openTopic(TopicSpec spec) {
+    String name = spec.name() + topicSuffix;
     // The first send would otherwise block on the topic's metadata.
-    producers.forEach(producer -> producer.partitionsFor(spec.name()));
-    KafkaTopic topic = new KafkaTopic(spec.name(), settings, producers, consumerProperties);
+    producers.forEach(producer -> producer.partitionsFor(name));
+    KafkaTopic topic = new KafkaTopic(name, settings, producers, consumerProperties);
     topics.add(topic);
     return topic;
+  }
+
+  @Override
+  public synchronized void deleteTopics(Consumer<String> failureListener) {
+    try {
+      admin.deleteTopics(createdTopicNames).all().toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException e) {
+      failureListener.accept("Not all of " + createdTopicNames + " were deleted: " + e.getCause());
+    }
+    createdTopicNames.clear();
   }
 
   @Override

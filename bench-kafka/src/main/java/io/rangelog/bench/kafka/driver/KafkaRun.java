@@ -8,6 +8,7 @@ import io.rangelog.bench.run.ProgressPrinter;
 import io.rangelog.bench.run.ScenarioRun;
 import io.rangelog.bench.scenario.Effect;
 import io.rangelog.bench.scenario.Event;
+import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.ScenarioOverrides;
 import java.io.IOException;
@@ -52,7 +53,8 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
     progress.printMessage("Starting " + scenario.cluster().brokerCount() + " Kafka brokers");
     KafkaCluster cluster = new KafkaCluster(scenario.cluster(), settings);
     try (Cleanup _ = Cleanup.register(cluster);
-        KafkaDriver driver = new KafkaDriver(cluster.startBrokers(), scenario, settings)) {
+        KafkaDriver driver =
+            new KafkaDriver(cluster.startBrokers(), scenario, settings, GeneratorShare.WHOLE, "")) {
       return new ScenarioRun(scenario, driver, cluster, progress).run();
     }
   }
