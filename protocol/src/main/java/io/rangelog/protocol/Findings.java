@@ -6,13 +6,15 @@ import io.rangelog.protocol.proto.Health.Finding;
 public final class Findings {
   private Findings() {}
 
-  /** Returns false if the data still serves, with fewer copies than it should have. */
+  /** Returns false if the data still serves, with fewer copies or less space than it needs. */
   public static boolean isUnavailable(Finding finding) {
     return switch (finding.getKind()) {
-      case KEYS_UNDER_REPLICATED, HISTORY_UNDER_REPLICATED, METADATA_UNDER_REPLICATED -> false;
+      case KEYS_UNDER_REPLICATED, HISTORY_UNDER_REPLICATED, METADATA_UNDER_REPLICATED, DISK_LOW ->
+          false;
       case KEYS_UNAVAILABLE,
           HISTORY_UNAVAILABLE,
           METADATA_UNAVAILABLE,
+          DISK_FULL,
           KIND_UNSPECIFIED,
           UNRECOGNIZED ->
           true;

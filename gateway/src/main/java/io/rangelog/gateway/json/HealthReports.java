@@ -4,6 +4,7 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.Interval;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -20,10 +21,7 @@ public final class HealthReports {
    */
   public static ObjectNode describeHealth(Health health) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
-    boolean isUnavailable = health.getFindingsList().stream().anyMatch(Findings::isUnavailable);
-    report.put(
-        "health",
-        isUnavailable ? "unavailable" : health.getFindingsCount() > 0 ? "under-replicated" : "ok");
+    report.put("health", summarizeFindings(health.getFindingsList()));
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     for (Finding finding : health.getFindingsList()) {
@@ -33,14 +31,27 @@ public final class HealthReports {
     return report;
   }
 
-  /** Returns what {@code kind} is about: keys, history or metadata. */
+  /** Returns what {@code kind} is about: keys, history, metadata or disk. */
   public static String getSubject(Finding.Kind kind) {
     return switch (kind) {
       case KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> "keys";
       case HISTORY_UNAVAILABLE, HISTORY_UNDER_REPLICATED -> "history";
       case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
+      case DISK_FULL, DISK_LOW -> "disk";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
     };
+  }
+
+  private static String summarizeFindings(List<Finding> findings) {
+    if (findings.isEmpty()) {
+      return "ok";
+    }
+    if (findings.stream().anyMatch(Findings::isUnavailable)) {
+      return "unavailable";
+    }
+    return findings.stream().allMatch(finding -> finding.getKind() == Finding.Kind.DISK_LOW)
+        ? "low-disk-space"
+        : "under-replicated";
   }
 
   /** Returns the share of the hash space that the finding covers, from 0 to 1. */
