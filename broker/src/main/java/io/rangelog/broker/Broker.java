@@ -43,7 +43,7 @@ public final class Broker {
   /** Null if every client may do everything. */
   private final @Nullable AccessControl accessControl;
 
-  // Null until the control plane has confirmed the disk (I8).
+  // Null until the control plane has registered the disk.
   private volatile @Nullable DataNode dataNode;
 
   private Broker(
@@ -132,7 +132,10 @@ public final class Broker {
         });
   }
 
-  /** Returns null until the disk is confirmed. Only the control loop's thread may call this. */
+  /**
+   * Returns null until the broker has joined a cluster. Only the control loop's thread may call
+   * this.
+   */
   public @Nullable MemberStatus getMemberStatus() {
     return clusterNode.getMemberStatus();
   }
@@ -222,20 +225,6 @@ public final class Broker {
           .execute(
               () ->
                   commands.getCommandsList().forEach(Objects.requireNonNull(dataNode)::onCommand));
-    }
-
-    @Override
-    public void discardAcknowledgements(int brokerId, Runnable onDone) {
-      runtime
-          .dataLoop()
-          .execute(
-              () -> {
-                DataNode node = dataNode;
-                if (node != null) {
-                  node.discardAcknowledgements(brokerId);
-                }
-                runtime.controlLoop().execute(onDone);
-              });
     }
 
     @Override

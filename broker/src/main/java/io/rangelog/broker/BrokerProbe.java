@@ -36,14 +36,14 @@ public final class BrokerProbe {
     this.dataNodeSupplier = dataNodeSupplier;
   }
 
-  /** The result is empty until the disk is confirmed. */
+  /** The result is empty until the broker has joined a cluster. */
   public CompletableFuture<Optional<MemberStatus>> readMemberStatus() {
     return runOn(
         runtime.controlLoop(),
         callback -> callback.accept(Optional.ofNullable(clusterNode.getMemberStatus())));
   }
 
-  /** The result is empty until the disk is confirmed and registered. */
+  /** The result is empty until the disk is registered. */
   public CompletableFuture<Optional<DataStatistics>> readDataStatistics() {
     return runOn(
         runtime.dataLoop(),
@@ -52,7 +52,7 @@ public final class BrokerProbe {
                 Optional.ofNullable(dataNodeSupplier.get()).map(DataNode::getStatistics)));
   }
 
-  /** The result is empty until the disk is confirmed. */
+  /** The result is empty until the broker has joined a cluster. */
   public CompletableFuture<ClusterStatus> readClusterStatus() {
     ControlRequest request =
         ControlRequest.newBuilder()
@@ -86,7 +86,7 @@ public final class BrokerProbe {
           .raftStatusesByGroup()
           .forEach(
               (group, raft) -> {
-                if (self.equals(raft.leader())) {
+                if (raft.leader() != null && self.hasSameDisk(raft.leader())) {
                   groups.add(group);
                 }
               });

@@ -123,10 +123,6 @@ final class DataNode {
         .setClusterSketches(loads.stream().map(BrokerLoad::producerIdSketch).toList());
   }
 
-  void discardAcknowledgements(int brokerId) {
-    leaderServices.links().disconnectBroker(brokerId);
-  }
-
   ConnectionHandler acceptConnection(Hello hello, Connection connection, TopicAccess access) {
     return switch (hello.getKind()) {
       case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection, access);

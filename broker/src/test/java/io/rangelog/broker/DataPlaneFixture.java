@@ -151,6 +151,7 @@ abstract class DataPlaneFixture {
         builder.addReplicas(
             Replica.newBuilder()
                 .setEndpoint(node.getEndpoint())
+                .setIncarnation(node.identity.getIncarnation())
                 .setDiskId(node.identity.getDiskId()));
       }
       descriptor = builder.build();

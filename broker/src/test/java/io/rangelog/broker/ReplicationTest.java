@@ -4,6 +4,7 @@ import static io.rangelog.protocol.ProduceOutcome.APPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus.State;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulated.ConnectionInfo;
@@ -180,38 +181,40 @@ class ReplicationTest extends DataPlaneFixture {
   }
 
   @Test
-  void fenceReplyTellsWhetherTheFenceCreatedTheCopy() {
+  void fenceReplyTellsTheLineage() {
     producer.sendAndWait(LOWER_KEY, 0);
-    TestStream unknown = new TestStream(a, b, c);
+    long killedIncarnation = b.identity.getIncarnation();
+    long rebootedIncarnation = c.identity.getIncarnation();
+    b.process.crash();
+    b.start();
+    c.restart();
 
     stream.fence(b);
-    assertThat(stream.getStatuses(b, State.FENCED).getLast().getCreatedFenced()).isFalse();
-    unknown.fence(b);
-    assertThat(unknown.getStatuses(b, State.FENCED).getLast().getCreatedFenced())
-        .as("a new disk has lost nothing")
-        .isFalse();
-    c.restart();
-    unknown.fence(c);
-    assertThat(unknown.getStatuses(c, State.FENCED).getLast().getCreatedFenced()).isTrue();
+    stream.fence(c);
+
+    assertThat(stream.getStatuses(b, State.FENCED).getLast().getLineageId())
+        .isEqualTo(killedIncarnation);
+    assertThat(stream.getStatuses(c, State.FENCED).getLast().getLineageId())
+        .isEqualTo(c.identity.getIncarnation())
+        .isNotEqualTo(rebootedIncarnation);
   }
 
   @Test
-  void delayedAcknowledgementOfARestoredDiskCommitsNothing() {
+  void restoredDiskThatHasForgottenItsFenceAcknowledgesNothing() {
     runForMillis(50);
-    c.losePower();
     SimulatedDisk.Snapshot backup = b.disk.takeSnapshot();
-    holdFrames(FrameType.STREAM_ACKNOWLEDGEMENT, a);
-    producer.send(LOWER_KEY, 0);
-    runForMillis(50);
-    b.losePower();
+    TestStream fenced = new TestStream(a, b, c);
+    fenced.fence(b);
+    fenced.fence(c);
+    b.process.crash();
     b.disk.restoreSnapshot(backup);
+    b.start();
 
-    a.discardAcknowledgements(b);
-    runForMillis(1);
-    releaseFrames();
-    runForMillis(200);
+    Operation open = createOpen(ALL, 0);
+    fenced.assign(open);
+    runForMillis(5_000);
 
-    assertThat(producer.outcomesBySerial).isEmpty();
+    assertThat(fenced.findCompletion(open)).isEmpty();
   }
 
   @Test

@@ -39,7 +39,6 @@ final class TestDataNode implements ControlPlane {
   private final int brokerId;
   private EventLoop loop;
   private DataNode node;
-  private long incarnation;
 
   TestDataNode(DataPlaneFixture fixture, int brokerId) {
     this.fixture = fixture;
@@ -60,7 +59,7 @@ final class TestDataNode implements ControlPlane {
         BrokerIdentity.newBuilder()
             .setBrokerId(brokerId)
             .setDiskId(storage.getDiskId())
-            .setIncarnation(++incarnation)
+            .setIncarnation(storage.getLineage().getIncarnation())
             .build();
     DeliveryService delivery =
         new DeliveryService(config, loop, List.of(process.createLoop("delivery")), storage);
@@ -92,10 +91,6 @@ final class TestDataNode implements ControlPlane {
     return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(host + ":7400").build();
   }
 
-  void discardAcknowledgements(TestDataNode follower) {
-    loop.execute(() -> node.discardAcknowledgements(follower.brokerId));
-  }
-
   void sendCommand(StreamCommand.Builder command) {
     loop.execute(() -> node.onCommand(command.build()));
   }
@@ -105,7 +100,4 @@ final class TestDataNode implements ControlPlane {
     leaderStatuses.addAll(reports.getLeaderStatusesList());
     replicaStatuses.addAll(reports.getReplicaStatusesList());
   }
-
-  @Override
-  public void observeSyncCounter(BrokerIdentity peer, long syncCounter) {}
 }

@@ -2,6 +2,7 @@ package io.rangelog.client;
 
 import static io.rangelog.client.Futures.awaitResult;
 
+import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
@@ -56,6 +57,20 @@ public interface Admin {
    */
   CompletableFuture<Void> decommissionBrokerAsync(
       int brokerId, java.util.function.Consumer<Health> onProgress);
+
+  /**
+   * Retires a broker's disks for good, so that nothing waits for them. It needs no metadata quorum.
+   * If the broker is running, its current disk stays in use.
+   *
+   * @param acceptDataLoss whether to continue from the surviving copies where acknowledged data may
+   *     exist only on lost or damaged disks. Otherwise such a call fails with {@link
+   *     ErrorCode#DATA_LOSS_NOT_ACCEPTED}, without effect.
+   */
+  default BrokerLost declareBrokerLost(int brokerId, boolean acceptDataLoss) {
+    return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss));
+  }
+
+  CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss);
 
   /** Undoes a drain or decommission. */
   default void activateBroker(int brokerId) {

@@ -1,10 +1,26 @@
 package io.rangelog.protocol;
 
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
+import java.util.List;
 
 /** Classifies the findings of a health report. */
 public final class Findings {
   private Findings() {}
+
+  /** Returns the commands that end {@code wait} if its disks do not return. */
+  public static List<String> listCommands(DiskWait wait) {
+    String flag = wait.getNeedsDataLoss() ? " --accept-data-loss" : "";
+    return wait.getBrokerIdsList().stream()
+        .map(id -> "rangelog broker declare-lost " + id + flag)
+        .toList();
+  }
+
+  /** Returns the rest of a sentence about whatever waits. */
+  public static String describeWait(DiskWait wait) {
+    return "wait for the disks of the brokers %s. Start them, or if those disks are gone for good or damaged, run: %s"
+        .formatted(wait.getBrokerIdsList(), String.join("; ", listCommands(wait)));
+  }
 
   /** Returns false if the data still serves, with fewer copies or less space than it needs. */
   public static boolean isUnavailable(Finding finding) {

@@ -76,8 +76,8 @@ public final class Simulation {
     redundancy = new Redundancy(cluster, model, scenario.shardCount());
     lossBudget =
         new LossBudget(
-            scheduler, cluster, model, redundancy, scenario.timeouts().witnessTimeoutNanos());
-    new WitnessWaitSampler(scheduler, cluster, history, scenario.timeouts().witnessTimeoutNanos())
+            scheduler, cluster, model, redundancy, scenario.timeouts().absenceTimeoutNanos());
+    new WitnessWaitSampler(scheduler, cluster, history, scenario.timeouts().absenceTimeoutNanos())
         .start();
     Faults faults =
         new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);

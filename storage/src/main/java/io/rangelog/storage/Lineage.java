@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 public final class Lineage {
   private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
 
+  private static final long MAX_PROCESS_COUNT = 1 << 24;
+
   private static final int ID_SLOT = 0;
   private static final int INCARNATION_SLOT = 1;
   private static final int SYNC_COUNTER_SLOT = 2;
@@ -70,6 +72,11 @@ public final class Lineage {
     memory.setValue(FOUND_SYNC_COUNTER_SLOT, syncCounter);
     memory.setValue(ROLLED_BACK_SLOT, rolledBack ? 1 : 0);
     memory.setValue(ID_SLOT, id);
+  }
+
+  /** Lineage IDs are random, so the incarnations of different lineages are far apart. */
+  public static boolean isSameLineage(long firstIncarnation, long secondIncarnation) {
+    return Math.abs(firstIncarnation - secondIncarnation) < MAX_PROCESS_COUNT;
   }
 
   public long getId() {

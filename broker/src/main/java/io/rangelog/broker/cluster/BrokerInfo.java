@@ -7,9 +7,10 @@ import io.rangelog.protocol.proto.BrokerMode;
  * What this broker currently believes about a registered broker. All of it is a hint.
  *
  * @param incarnation of the latest known process, or 0 if none is known
- * @param alive whether it is believed to run, with a confirmed disk
+ * @param alive whether it is believed to run, with its registered disk
  * @param downNanos how long it has not been alive, or 0; may include what peers observed before
  *     this process started
+ * @param losses the declarations about all brokers. Unlike the other fields, they are no hint.
  */
 public record BrokerInfo(
     BrokerEndpoint endpoint,
@@ -18,7 +19,8 @@ public record BrokerInfo(
     boolean alive,
     long downNanos,
     BrokerLoad load,
-    BrokerMode mode) {
+    BrokerMode mode,
+    DeclaredLosses losses) {
   public int getBrokerId() {
     return endpoint.getBrokerId();
   }

@@ -94,7 +94,10 @@ public final class ClusterNode {
     loop.execute(() -> getState().transferLeaderships(onDone));
   }
 
-  /** Returns null until the disk is confirmed. Only the control loop's thread may call this. */
+  /**
+   * Returns null until the broker has joined a cluster. Only the control loop's thread may call
+   * this.
+   */
   public @Nullable MemberStatus getMemberStatus() {
     return state == null ? null : state.getMemberStatus();
   }

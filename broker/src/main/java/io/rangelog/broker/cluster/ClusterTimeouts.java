@@ -8,19 +8,19 @@ import java.time.Duration;
  * @param peerTimeoutNanos how long a monitored peer may be silent before it counts as down
  * @param diskTimeoutNanos how long a write may wait before the disk counts as hung
  * @param memberReplacementNanos how long a Raft member may be down before it is replaced
- * @param witnessTimeoutNanos how long a restarted broker waits for a silent peer that may know a
- *     higher sync counter, before a majority suffices (I8)
+ * @param absenceTimeoutNanos how long a broker may be down before a new disk at another address may
+ *     take over its ID
  */
 public record ClusterTimeouts(
     long peerTimeoutNanos,
     long diskTimeoutNanos,
     long memberReplacementNanos,
-    long witnessTimeoutNanos) {
+    long absenceTimeoutNanos) {
   public ClusterTimeouts {
     requirePositive("peerTimeoutNanos", peerTimeoutNanos);
     requirePositive("diskTimeoutNanos", diskTimeoutNanos);
     requirePositive("memberReplacementNanos", memberReplacementNanos);
-    requirePositive("witnessTimeoutNanos", witnessTimeoutNanos);
+    requirePositive("absenceTimeoutNanos", absenceTimeoutNanos);
   }
 
   public static ClusterTimeouts createDefault() {

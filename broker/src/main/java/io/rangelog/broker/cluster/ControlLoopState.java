@@ -1,10 +1,12 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.formation.Discovery;
+import io.rangelog.broker.cluster.formation.SeedCheck;
 import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -13,9 +15,6 @@ import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.routing.ClientSession;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.ProduceRelay;
-import io.rangelog.broker.cluster.witness.DiskConfirmation;
-import io.rangelog.broker.cluster.witness.SyncCounterTable;
-import io.rangelog.broker.cluster.witness.Witness;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Hello;
@@ -30,8 +29,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a broker from discovery through disk confirmation to a {@link ConfirmedMember}, and
- * dispatches ticks and peer frames to the parts that exist so far.
+ * Takes a broker from discovery to a {@link ClusterMember}, and dispatches ticks and peer frames to
+ * the parts that exist so far.
  */
 final class ControlLoopState implements PeerLinks.Listener {
   private final LocalBroker local;
@@ -42,11 +41,13 @@ final class ControlLoopState implements PeerLinks.Listener {
   private final MembershipStore store;
   private final BrokerDirectory directory;
   private final StateSync stateSync;
-  private final SyncCounterTable counters;
-  private final Witness witness;
+  private final LossTable lossTable;
   private final Discovery discovery;
-  private @Nullable DiskConfirmation confirmation;
-  private @Nullable ConfirmedMember member;
+
+  /** Null once a peer of this cluster has been heard. */
+  private @Nullable SeedCheck seedCheck;
+
+  private @Nullable ClusterMember member;
 
   ControlLoopState(
       LocalBroker local,
@@ -62,13 +63,13 @@ final class ControlLoopState implements PeerLinks.Listener {
     CoalescedTask changeTask = new CoalescedTask(local.getLoop(), this::onBrokersChanged);
     this.directory = new BrokerDirectory(local, links, changeTask::request);
     this.stateSync = new StateSync(local, links, store, () -> directory.setView(store.getView()));
-    this.counters = new SyncCounterTable(local);
-    this.witness = new Witness(local, links, directory, counters);
+    this.lossTable = new LossTable(local, links, changeTask::request);
     this.discovery = new Discovery(local, links, store, this::onClusterFound);
   }
 
   void start() {
     if (store.hasCluster()) {
+      seedCheck = new SeedCheck(local, links, store.getView());
       onClusterFound(false);
     }
     discovery.tick();
@@ -109,8 +110,11 @@ final class ControlLoopState implements PeerLinks.Listener {
   @Override
   public void onFrame(Sender sender, PeerFrame frame) {
     if (sender.getClusterId() != 0 && !sender.getIdentity().equals(local.getIdentity())) {
-      // Before the body, so that no vote or acknowledgement takes effect unwitnessed.
-      counters.observe(sender.getIdentity().getDiskId(), frame.getSyncCounter());
+      seedCheck = null;
+      lossTable.observeSender(sender);
+      if (isLost(sender)) {
+        return;
+      }
       discovery.observeSender(sender);
       stateSync.observeVersion(sender, frame.getStateVersion());
     }
@@ -126,15 +130,14 @@ final class ControlLoopState implements PeerLinks.Listener {
   public void onLinkChanged(String address, boolean down) {
     List<Integer> brokerIds = directory.onLinkChanged(address, down);
     if (down && member != null) {
-      witness.onPeerDown();
       brokerIds.forEach(member::onPeerDown);
     }
   }
 
   @Override
   public void onForeignCluster(String address, long clusterId) {
-    if (confirmation != null) {
-      confirmation.onForeignCluster(address, clusterId);
+    if (seedCheck != null) {
+      seedCheck.onForeignCluster(address, clusterId);
     }
   }
 
@@ -145,14 +148,9 @@ final class ControlLoopState implements PeerLinks.Listener {
       case RELAYED -> onRelayedFrame(sender, frame.getRelayed());
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
-      case SYNC_COUNTERS -> counters.merge(frame.getSyncCounters());
-      // An acknowledgement must not count after an answer whose sync counter does not cover it.
-      case WITNESS_REQUEST ->
-          dataPlane.discardAcknowledgements(
-              sender.getIdentity().getBrokerId(), () -> witness.onRequest(sender));
-      case WITNESS_RESPONSE -> {
-        if (confirmation != null) {
-          confirmation.onResponse(sender, frame.getStateVersion(), frame.getWitnessResponse());
+      case LOSS_DECLARATIONS -> {
+        if (store.hasCluster()) {
+          lossTable.onDeclarations(frame.getLossDeclarations());
         }
       }
       default -> {
@@ -164,19 +162,23 @@ final class ControlLoopState implements PeerLinks.Listener {
   }
 
   private void onRelayedFrame(Sender sender, RelayedFrame relayed) {
-    if (member != null && sender.getClusterId() != 0 && directory.onRelayedFrame(sender, relayed)) {
-      Sender origin = relayed.getOrigin();
-      counters.observe(origin.getIdentity().getDiskId(), relayed.getFrame().getSyncCounter());
-      member.onFrame(origin, relayed.getFrame());
+    if (member != null
+        && sender.getClusterId() != 0
+        && !isLost(relayed.getOrigin())
+        && directory.onRelayedFrame(sender, relayed)) {
+      member.onFrame(relayed.getOrigin(), relayed.getFrame());
     }
+  }
+
+  private boolean isLost(Sender sender) {
+    return local.getLosses().isLost(sender.getIdentity().getDiskId());
   }
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (member != null) {
       member.routeRequest(request, responder);
     } else {
-      String activity =
-          store.hasCluster() ? "its peers to confirm its disk" : "its seeds to form a cluster";
+      String activity = store.hasCluster() ? "its disk" : "its seeds to form a cluster";
       responder.accept(
           Failures.createResponse(
               StatusCode.UNAVAILABLE,
@@ -186,22 +188,13 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   private void onClusterFound(boolean formedHere) {
     directory.setView(store.getView());
-    // A disk without a membership is confirmed too: it may be a backup from before the formation.
-    if (formedHere || store.isDiskUnused()) {
-      onDiskConfirmed();
-    } else {
-      confirmation = new DiskConfirmation(local, links, store, this::onDiskConfirmed);
-      confirmation.start();
-    }
-  }
-
-  private void onDiskConfirmed() {
-    confirmation = null;
+    // Each peer learns of this process at once, and answers with its registry version.
+    store.getView().getBrokers().forEach(broker -> links.probe(broker.getEndpoint().getAddress()));
     store.startWriting(
         () -> {
           GroupEnvironment environment =
               new GroupEnvironment(local, links, store, stateSync, directory);
-          member = new ConfirmedMember(environment, counters, dataPlane, shardFactory);
+          member = new ClusterMember(environment, lossTable, dataPlane, shardFactory);
           member.start();
         });
   }
@@ -218,12 +211,9 @@ final class ControlLoopState implements PeerLinks.Listener {
     discovery.tick();
     stateSync.tick();
     directory.tick();
-    if (confirmation != null) {
-      confirmation.tick();
-    }
+    lossTable.tick();
     if (member != null) {
       member.tick();
-      witness.tick(store.getView());
     }
   }
 }

@@ -42,11 +42,6 @@ final class Registrar {
   void advance() {
     ClusterView view = store.getView();
     Registration entry = view.findBroker(local.getBrokerId());
-    if (entry != null && view.isRetired(local.getBrokerId(), local.getDiskId())) {
-      throw new MembershipException(
-          "broker ID %d was taken over by another data directory, at %s"
-              .formatted(local.getBrokerId(), entry.getEndpoint().getAddress()));
-    }
     if ((entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint()))
         || local.getUptimeNanos() < nextRequestNanos) {
       return;

@@ -3,8 +3,7 @@
  * groups and reaches their leaders. {@link io.rangelog.broker.cluster.ClusterNode} is the entry
  * point, and everything below it runs on the control loop.
  *
- * <p>A broker starts in this order: it discovers its cluster, has its disk confirmed (I8), makes
- * its membership durable, starts its Raft groups, registers, and starts the data plane. It writes
- * nothing before the confirmation.
+ * <p>A broker starts in this order: it discovers its cluster, makes its membership durable, starts
+ * its Raft groups, registers, and starts the data plane.
  */
 package io.rangelog.broker.cluster;

@@ -58,6 +58,7 @@ final class AdminRequests {
           GET_CLUSTER_STATUS,
           GET_HEALTH,
           SET_BROKER_MODE,
+          DECLARE_BROKER_LOST,
           GROUP_REQUEST,
           BODY_NOT_SET ->
           throw new IllegalStateException(request.getBodyCase() + " is not administrative");

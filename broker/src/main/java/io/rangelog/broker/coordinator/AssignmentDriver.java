@@ -5,12 +5,14 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.proto.DiskWait;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats each open stream's assignment until its leader has acknowledged it and completed all
@@ -118,6 +120,10 @@ final class AssignmentDriver {
     return !recoveries.isRecovering(stream)
         && getStatus(stream).getHasQuorum()
         && cluster.countAlive(stream.getBrokerIds()) >= stream.getMajorityCount();
+  }
+
+  @Nullable DiskWait findWait(OpenStream stream) {
+    return recoveries.findWait(stream);
   }
 
   void onLeaderStatus(OpenStream stream, LeaderStatus status) {

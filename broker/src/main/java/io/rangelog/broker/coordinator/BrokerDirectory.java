@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -135,9 +136,26 @@ final class BrokerDirectory {
     return view;
   }
 
-  /** Returns whether the broker has been dead for so long that its copies count as lost. */
+  /**
+   * Returns whether the broker has been dead for so long, or is declared lost, that repair starts.
+   */
   boolean isLost(int brokerId) {
-    return isDownFor(brokerId, config.maintenance().repairDelayNanos());
+    return isDownFor(brokerId, config.maintenance().repairDelayNanos())
+        || (isDownFor(brokerId, 0) && isDeclaredLost(getReplicaId(brokerId)));
+  }
+
+  DeclaredLosses getLosses() {
+    return entries.isEmpty()
+        ? DeclaredLosses.NONE
+        : entries.firstEntry().getValue().gossip.losses();
+  }
+
+  boolean isDeclaredLost(ReplicaId replica) {
+    return getLosses().isLost(replica.diskId());
+  }
+
+  boolean isLossAccepted(ReplicaId replica) {
+    return getLosses().isLossAccepted(replica.diskId());
   }
 
   boolean isDownFor(int brokerId, long durationNanos) {
@@ -158,14 +176,6 @@ final class BrokerDirectory {
   /** Returns {@code replica} with its broker's present disk, if the broker is alive. */
   ReplicaId getCurrentReplica(ReplicaId replica) {
     return getView().isAlive(replica.brokerId()) ? getReplicaId(replica.brokerId()) : replica;
-  }
-
-  /** Returns whether both the registry and the broker's last message name another disk. */
-  boolean isDiskReplaced(ReplicaId replica) {
-    Entry entry = entries.get(replica.brokerId());
-    return entry != null
-        && entry.diskId != replica.diskId()
-        && entry.gossip.diskId() != replica.diskId();
   }
 
   /** The broker must be registered. */
@@ -219,8 +229,17 @@ final class BrokerDirectory {
     return selector;
   }
 
-  /** Binds a replica set, the leader first, to the brokers' present disks and incarnation. */
-  NewStream createMembers(List<Integer> brokerIds) {
+  /**
+   * Binds a replica set, the leader first, to the brokers' present disks and incarnations. Brokers
+   * that are declared lost are left out if they would be its majority.
+   */
+  NewStream createMembers(List<Integer> selectedIds) {
+    List<Integer> remainingIds =
+        selectedIds.stream()
+            .filter(id -> id.equals(selectedIds.getFirst()) || !isDeclaredLost(getReplicaId(id)))
+            .toList();
+    List<Integer> brokerIds =
+        2 * remainingIds.size() > selectedIds.size() ? selectedIds : remainingIds;
     return NewStream.newBuilder()
         .addAllReplicas(ReplicaId.toProtos(brokerIds.stream().map(this::getReplicaId).toList()))
         .setLeaderIncarnation(getIncarnation(brokerIds.getFirst()))
@@ -228,8 +247,11 @@ final class BrokerDirectory {
         .build();
   }
 
-  private long getIncarnation(int brokerId) {
-    return requireNonNull(entries.get(brokerId)).incarnation;
+  long getIncarnation(int brokerId) {
+    long incarnation = requireNonNull(entries.get(brokerId)).incarnation;
+    return incarnation == 0 || isDeclaredLost(getReplicaId(brokerId))
+        ? OpenStream.NO_INCARNATION
+        : incarnation;
   }
 
   private void setIdentity(Entry entry, long diskId, long incarnation) {

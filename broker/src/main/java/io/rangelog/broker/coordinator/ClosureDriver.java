@@ -186,6 +186,7 @@ final class ClosureDriver {
                 replica ->
                     replica.brokerId() != brokerId
                         && brokers.getView().isAlive(replica.brokerId())
-                        && brokers.getCurrentReplica(replica).equals(replica));
+                        && brokers.getCurrentReplica(replica).equals(replica)
+                        && LineageCheckDriver.areMarksCurrent(services, replica));
   }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
 final class CommandSender {
@@ -82,6 +83,7 @@ final class CommandSender {
             .setLeaderIncarnation(stream.leaderIncarnation())
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
+        _ -> 0,
         StreamCommand.newBuilder().setClose(StreamCommand.Close.newBuilder().setClosure(closure)));
   }
 
@@ -102,6 +104,7 @@ final class CommandSender {
         brokerId,
         StreamDescriptor.newBuilder().setStreamId(streamId),
         List.of(),
+        _ -> 0,
         StreamCommand.newBuilder().setDelete(delete));
   }
 
@@ -111,6 +114,7 @@ final class CommandSender {
         createDescriptor(stream.getStreamId(), stream.getTopic().getTopicId())
             .setLeaderIncarnation(stream.getLeaderIncarnation()),
         stream.getReplicas(),
+        stream::getIncarnation,
         command);
   }
 
@@ -118,6 +122,7 @@ final class CommandSender {
       int brokerId,
       StreamDescriptor.Builder descriptor,
       List<ReplicaId> replicas,
+      IntToLongFunction incarnationByBrokerId,
       StreamCommand.Builder command) {
     List<BrokerEndpoint> endpoints = brokers.getEndpoints(ReplicaId.getBrokerIds(replicas));
     if (endpoints.size() < replicas.size()) {
@@ -126,7 +131,10 @@ final class CommandSender {
     }
     for (int i = 0; i < replicas.size(); i++) {
       descriptor.addReplicas(
-          Replica.newBuilder().setEndpoint(endpoints.get(i)).setDiskId(replicas.get(i).diskId()));
+          Replica.newBuilder()
+              .setEndpoint(endpoints.get(i))
+              .setDiskId(replicas.get(i).diskId())
+              .setIncarnation(incarnationByBrokerId.applyAsLong(replicas.get(i).brokerId())));
     }
     commandsByBroker
         .computeIfAbsent(brokerId, id -> new ArrayList<>())

@@ -60,6 +60,12 @@ final class FailureDetector {
   }
 
   void onLeaderStatus(OpenStream stream, LeaderStatus status) {
+    long lostCount =
+        stream.getReplicas().stream().filter(services.brokers()::isDeclaredLost).count();
+    if (stream.getReplicas().size() - lostCount < stream.getMajorityCount()) {
+      recoveries.startRecovery(stream, Cause.REPLICA_STOPPED);
+      return;
+    }
     // Without a live majority, no fence could succeed, and the leader resumes when one returns.
     ClusterView cluster = services.brokers().getView();
     if (status.getHasQuorum()

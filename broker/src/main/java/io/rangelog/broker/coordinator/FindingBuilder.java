@@ -4,10 +4,12 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sums up the streams of one topic that have the same fault, in bounded size. */
 final class FindingBuilder {
@@ -18,6 +20,8 @@ final class FindingBuilder {
 
   private final SortedSet<Integer> missingBrokerIds = new TreeSet<>();
   private final IntervalMap<Boolean> keys = new IntervalMap<>();
+  private final SortedSet<Integer> awaitedBrokerIds = new TreeSet<>();
+  private boolean needsDataLoss;
   private int addedIntervalCount;
   private int streamCount;
   private long startPosition = Long.MAX_VALUE;
@@ -26,6 +30,14 @@ final class FindingBuilder {
   FindingBuilder addStream(List<Integer> missingIds) {
     streamCount++;
     missingBrokerIds.addAll(missingIds);
+    return this;
+  }
+
+  FindingBuilder addWait(@Nullable DiskWait wait) {
+    if (wait != null) {
+      awaitedBrokerIds.addAll(wait.getBrokerIdsList());
+      needsDataLoss |= wait.getNeedsDataLoss();
+    }
     return this;
   }
 
@@ -53,6 +65,8 @@ final class FindingBuilder {
                       sorted.get(MAX_INTERVAL_COUNT - 1).first(), sorted.getLast().last())));
     }
     return Finding.newBuilder()
+        .setWait(
+            DiskWait.newBuilder().addAllBrokerIds(awaitedBrokerIds).setNeedsDataLoss(needsDataLoss))
         .setStreamCount(streamCount)
         .addAllIntervals(intervals.toProto())
         .setStartPosition(Math.min(startPosition, endPosition))

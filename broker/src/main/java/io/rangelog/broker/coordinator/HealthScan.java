@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.ArrayDeque;
@@ -154,6 +155,7 @@ final class HealthScan {
     int workingCount = stream.getReplicas().size() - missingIds.size();
     if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addWait(assignments.findWait(stream))
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
     } else if (workingCount < cluster.getReplicationFactor()) {
@@ -202,6 +204,13 @@ final class HealthScan {
     }
     if (verdict.kind() != null && !stream.runs().isEmpty()) {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
+      if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
+        finding.addWait(
+            DiskWait.newBuilder()
+                .addAllBrokerIds(verdict.missingIds())
+                .setNeedsDataLoss(true)
+                .build());
+      }
       for (Run run : stream.runs()) {
         finding.addRun(run);
       }

@@ -1,5 +1,8 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.coordinator.RecoveryRule.End;
+import io.rangelog.broker.coordinator.RecoveryRule.Reply;
+import io.rangelog.broker.coordinator.RecoveryRule.Undecided;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.Change;
@@ -8,29 +11,31 @@ import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.DiskWait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fences a stream, has the longest log of a majority copied to a majority, and proposes the
- * closure. A recovery ends only when its stream is closed, since a fence cannot be undone.
+ * Fences a stream, has the log that {@link RecoveryRule} selects copied to a majority, and proposes
+ * the closure. A recovery ends only when its stream is closed, since a fence cannot be undone.
  */
 final class RecoveryDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryDriver.class);
 
   /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
   private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
+
+  private static final long FIRST_WARNING_DELAY_NANOS = 5_000_000_000L;
 
   /** Why a recovery started. */
   enum Cause {
@@ -41,17 +46,11 @@ final class RecoveryDriver {
     LEADER_ISOLATED
   }
 
-  private record Reply(
-      BrokerIdentity sender, long lastPosition, long lastRecordPosition, boolean restarted) {}
-
   private static final class Recovery {
     final OpenStream stream;
     final long startNanos;
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
-    final Set<Integer> unknownBrokerIds = new HashSet<>();
-    // The most replies while one was of a restarted replica, and when the last of them came.
-    int witnessCount;
-    long witnessNanos;
+    long warningDelayNanos = FIRST_WARNING_DELAY_NANOS;
     long sentNanos;
     long copyPosition;
     boolean leadershipConfirmed;
@@ -111,23 +110,35 @@ final class RecoveryDriver {
     if (recovery == null || recovery.proposed) {
       return;
     }
-    // Another disk never saw the blocks that the descriptor's disk acknowledged.
-    if (status.getState() == ReplicaStatus.State.FENCED
-        && recovery.stream.getReplicas().contains(ReplicaId.fromIdentity(sender))) {
-      boolean restarted =
-          status.getRestarted()
-              || (status.getCreatedFenced()
-                  && recovery.stream.hasRestartedSinceCreation(
-                      sender.getBrokerId(), sender.getIncarnation()));
-      recovery.repliesByBrokerId.merge(
-          sender.getBrokerId(),
-          new Reply(sender, status.getLastPosition(), status.getLastRecordPosition(), restarted),
-          (old, next) -> next.lastPosition >= old.lastPosition ? next : old);
-      advance(recovery);
-    } else {
-      recovery.repliesByBrokerId.remove(sender.getBrokerId());
-      recovery.unknownBrokerIds.add(sender.getBrokerId());
+    // Replies may be reordered. Only a restart or damage shortens a log.
+    recovery.repliesByBrokerId.merge(
+        sender.getBrokerId(),
+        new Reply(sender, status),
+        (old, next) ->
+            old.sender().equals(sender)
+                    && old.isIntact()
+                    && next.isIntact()
+                    && old.getLastPosition() > next.getLastPosition()
+                ? old
+                : next);
+    advanceRecovery(recovery);
+  }
+
+  /** Returns the disks for which the stream's recovery has waited longer than a reply takes. */
+  @Nullable DiskWait findWait(OpenStream stream) {
+    Recovery recovery = recoveries.get(stream.getStreamId());
+    if (recovery == null
+        || recovery.proposed
+        || services.getElapsedNanos() - recovery.startNanos < config.responseTimeoutNanos()) {
+      return null;
     }
+    DiskWait wait =
+        switch (decideEnd(recovery)) {
+          case Undecided undecided -> undecided.diskWait();
+          case End _ ->
+              DiskWait.newBuilder().addAllBrokerIds(listSilentBrokerIds(recovery)).build();
+        };
+    return wait.getBrokerIdsCount() > 0 ? wait : null;
   }
 
   void onStreamEnded(long streamId) {
@@ -146,20 +157,27 @@ final class RecoveryDriver {
     }
   }
 
-  private void advance(Recovery recovery) {
-    int majorityCount = recovery.stream.getMajorityCount();
-    List<Reply> replies = new ArrayList<>(recovery.repliesByBrokerId.values());
-    if (replies.size() < majorityCount) {
+  private RecoveryRule.Decision decideEnd(Recovery recovery) {
+    return RecoveryRule.decideEnd(
+        recovery.stream, recovery.repliesByBrokerId.values(), services.brokers().getLosses());
+  }
+
+  private void advanceRecovery(Recovery recovery) {
+    recovery
+        .repliesByBrokerId
+        .values()
+        .removeIf(
+            reply -> services.brokers().isDeclaredLost(ReplicaId.fromIdentity(reply.sender())));
+    if (!(decideEnd(recovery) instanceof End(Reply longest, boolean possibleLoss))) {
       return;
     }
-    replies.sort(Comparator.comparingLong(Reply::lastPosition));
-    Reply longest = selectLongestLog(recovery, replies);
-    if (longest == null) {
-      return;
-    }
+    long endPosition = longest.getLastPosition();
     long holderCount =
-        replies.stream().filter(reply -> reply.lastPosition >= longest.lastPosition).count();
-    if (holderCount >= majorityCount) {
+        recovery.repliesByBrokerId.values().stream()
+            .filter(reply -> reply.getLastPosition() >= endPosition)
+            .count();
+    int remainingCount = recovery.repliesByBrokerId.size() + listSilentBrokerIds(recovery).size();
+    if (holderCount >= Math.min(recovery.stream.getMajorityCount(), remainingCount)) {
       recovery.proposed = true;
       services
           .proposer()
@@ -168,69 +186,43 @@ final class RecoveryDriver {
                   .setRecoverStream(
                       Change.RecoverStream.newBuilder()
                           .setStreamId(recovery.stream.getStreamId())
-                          .setEndPosition(longest.lastPosition)
-                          .setLastRecordPosition(longest.lastRecordPosition)
-                          .setSuccessor(selectSuccessor(recovery, longest.lastPosition))));
-    } else if (recovery.copyPosition != longest.lastPosition) {
-      recovery.copyPosition = longest.lastPosition;
+                          .setEndPosition(endPosition)
+                          .setLastRecordPosition(longest.status().getLastRecordPosition())
+                          .setPossibleLoss(possibleLoss)
+                          .setSuccessor(selectSuccessor(recovery, endPosition))));
+    } else if (recovery.copyPosition != endPosition) {
+      recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
   }
 
-  /**
-   * Returns the reply whose log becomes the stream's, or null to wait for another reply.
-   *
-   * <p>Every majority holds each committed block. The one with the shortest logs needs the least
-   * copying, and lets the recovery finish if the holder of a longer log fails. But a restarted
-   * replica may have lost its last writes unnoticed, if the witnesses of its sync counter lost
-   * power too (I8). A majority that needs such a replica is therefore used only once the other
-   * replicas have been unavailable for the rollback witness timeout.
-   */
-  private @Nullable Reply selectLongestLog(Recovery recovery, List<Reply> sortedReplies) {
-    int majorityCount = recovery.stream.getMajorityCount();
-    Reply ofAnyMajority = sortedReplies.get(majorityCount - 1);
-    if (sortedReplies.stream().noneMatch(Reply::restarted)) {
-      return ofAnyMajority;
-    }
-    long nowNanos = services.getElapsedNanos();
-    // A late reply restarts the timeout, so that its log can still be copied.
-    if (sortedReplies.size() > recovery.witnessCount) {
-      recovery.witnessCount = sortedReplies.size();
-      recovery.witnessNanos = nowNanos;
-    }
-    if (nowNanos - recovery.witnessNanos >= config.rollbackWitnessTimeoutNanos()) {
-      return ofAnyMajority;
-    }
-    List<Reply> continuous = sortedReplies.stream().filter(reply -> !reply.restarted).toList();
-    boolean hasContinuousMajority = continuous.size() >= majorityCount;
-    if (!hasContinuousMajority && isReplyAwaited(recovery)) {
-      return null;
-    }
-    Reply preferred =
-        hasContinuousMajority ? continuous.get(majorityCount - 1) : sortedReplies.getLast();
-    return isAbandoned(preferred.sender.getBrokerId()) ? ofAnyMajority : preferred;
-  }
-
-  private boolean isReplyAwaited(Recovery recovery) {
+  /** Lists the brokers that have not replied, and still can. */
+  private List<Integer> listSilentBrokerIds(Recovery recovery) {
+    BrokerDirectory brokers = services.brokers();
     return recovery.stream.getReplicas().stream()
-        .anyMatch(
-            replica ->
-                !recovery.repliesByBrokerId.containsKey(replica.brokerId())
-                    && !recovery.unknownBrokerIds.contains(replica.brokerId())
-                    && !services.brokers().isDiskReplaced(replica)
-                    && !isAbandoned(replica.brokerId()));
+        .filter(replica -> !recovery.repliesByBrokerId.containsKey(replica.brokerId()))
+        .filter(replica -> !brokers.isDeclaredLost(brokers.getCurrentReplica(replica)))
+        .map(ReplicaId::brokerId)
+        .toList();
   }
 
-  private boolean isAbandoned(int brokerId) {
-    return services.brokers().isDownFor(brokerId, config.rollbackWitnessTimeoutNanos());
+  private void logWait(Recovery recovery) {
+    recovery.warningDelayNanos *= 2;
+    DiskWait wait = findWait(recovery.stream);
+    if (wait != null) {
+      LOG.warn(
+          "The keys of stream {} of topic {} {}",
+          Long.toHexString(recovery.stream.getStreamId()),
+          recovery.stream.getTopic().getName(),
+          Findings.describeWait(wait));
+    }
   }
 
   /** A majority of the successor has just replied, whatever the gossip says about it. */
   private NewStream selectSuccessor(Recovery recovery, long endPosition) {
     OpenStream stream = recovery.stream;
     List<Reply> survivors = rankSurvivors(recovery, endPosition);
-    List<Integer> survivorIds =
-        survivors.stream().map(reply -> reply.sender.getBrokerId()).toList();
+    List<Integer> survivorIds = survivors.stream().map(reply -> reply.getBrokerId()).toList();
     // A missing reply may only be slower than the majority's.
     boolean timedOut =
         services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
@@ -241,9 +233,11 @@ final class RecoveryDriver {
     ReplicaSelector selector = services.brokers().createSelector(stream.getTopic());
     List<Integer> brokerIds =
         selector.selectReplicas(
-            survivorIds.subList(0, stream.getMajorityCount()), stream.getBrokerIds(), failedIds);
+            survivorIds.stream().limit(stream.getMajorityCount()).toList(),
+            stream.getBrokerIds(),
+            failedIds);
     return services.brokers().createMembers(brokerIds).toBuilder()
-        .setLeaderIncarnation(survivors.getFirst().sender.getIncarnation())
+        .setLeaderIncarnation(survivors.getFirst().sender().getIncarnation())
         .build();
   }
 
@@ -259,22 +253,24 @@ final class RecoveryDriver {
     // Ties are broken at random, so that the streams of one failed leader spread.
     Collections.shuffle(survivors, services.loop().getRandom());
     survivors.sort(
-        Comparator.<Reply, Boolean>comparing(
-                reply -> cluster.isDraining(reply.sender.getBrokerId()))
-            .thenComparing(reply -> cluster.isSuspected(reply.sender.getBrokerId()))
-            .thenComparing(reply -> cluster.isSlow(reply.sender.getBrokerId()))
-            .thenComparing(reply -> reply.lastPosition < endPosition)
-            .thenComparing(reply -> reply.sender.getBrokerId() != recovery.stream.getLeaderId())
-            .thenComparingInt(
-                reply -> Collections.frequency(otherLeaderIds, reply.sender.getBrokerId())));
+        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSuspected(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
+            .thenComparing(reply -> reply.getLastPosition() < endPosition)
+            .thenComparing(reply -> reply.getBrokerId() != recovery.stream.getLeaderId())
+            .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
     return survivors;
   }
 
   private boolean poll() {
     long nowNanos = services.getElapsedNanos();
     for (Recovery recovery : recoveries.values()) {
-      if (!recovery.proposed && recovery.witnessCount > 0) {
-        advance(recovery);
+      // A disk may have been declared lost.
+      if (!recovery.proposed) {
+        advanceRecovery(recovery);
+      }
+      if (nowNanos - recovery.startNanos >= recovery.warningDelayNanos) {
+        logWait(recovery);
       }
       long intervalNanos =
           Math.clamp(
@@ -297,7 +293,7 @@ final class RecoveryDriver {
       Reply reply = recovery.repliesByBrokerId.get(brokerId);
       if (reply == null) {
         services.sender().sendFence(brokerId, recovery.stream);
-      } else if (reply.lastPosition < recovery.copyPosition) {
+      } else if (reply.getLastPosition() < recovery.copyPosition) {
         services.sender().sendCopy(brokerId, recovery.stream, recovery.copyPosition);
       }
     }

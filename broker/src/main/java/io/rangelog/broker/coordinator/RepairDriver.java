@@ -24,7 +24,7 @@ final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
 
   private record BrokerCondition(
-      ReplicaId replica, boolean alive, boolean usable, boolean replaced) {}
+      ReplicaId replica, boolean alive, boolean usable, boolean marksCurrent, boolean replaced) {}
 
   /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
   private static final int MAX_STREAMS_PER_TASK = 2048;
@@ -93,6 +93,7 @@ final class RepairDriver {
                     brokers.getReplicaId(id),
                     cluster.isAlive(id),
                     cluster.isUsable(id),
+                    LineageCheckDriver.areMarksCurrent(services, brokers.getReplicaId(id)),
                     needsReplacement(id)))
         .toList();
   }
@@ -160,7 +161,10 @@ final class RepairDriver {
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
     List<ReplicaId> stayingSurvivors =
-        survivors.stream().filter(replica -> !needsReplacement(replica.brokerId())).toList();
+        survivors.stream()
+            .filter(replica -> !needsReplacement(replica.brokerId()))
+            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
+            .toList();
     if (stayingSurvivors.size() >= expectedCount) {
       return planRackSpread(stream, stayingSurvivors, expectedCount);
     }

@@ -42,7 +42,12 @@ final class RequestValidator {
       case LOCATE -> findLocateError(request.getLocate());
       case FORCE_OPERATIONS -> findForceError(request);
       case LIST_TOPICS, DELETE_TOPIC, DESCRIBE_TOPIC, GET_ROUTES, LIST_SEALS -> Optional.empty();
-      case GET_CLUSTER_STATUS, GET_HEALTH, SET_BROKER_MODE, GROUP_REQUEST, BODY_NOT_SET ->
+      case GET_CLUSTER_STATUS,
+          GET_HEALTH,
+          SET_BROKER_MODE,
+          DECLARE_BROKER_LOST,
+          GROUP_REQUEST,
+          BODY_NOT_SET ->
           Optional.of("a coordinator does not answer request body " + request.getBodyCase());
     };
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * The timeouts of the seal protocol. Only the last one bears on safety, after disk damage.
+ * The timeouts of the seal protocol. None of them bears on safety.
  *
  * @param resendIntervalNanos between repetitions of an unanswered stream command
  * @param responseTimeoutNanos after which an unanswered Assign starts a recovery; three times as
@@ -12,23 +12,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param quorumTimeoutNanos how long a leader may lack a quorum while its followers are alive
  * @param prepareTimeoutNanos after which a handoff whose Prepare is incomplete is dropped
  * @param suspicionPenaltyNanos how long a suspected broker receives no new leaderships
- * @param rollbackWitnessTimeoutNanos how long a recovery waits for a replica that may hold what a
- *     restarted one has lost
  */
 public record SealConfig(
     long resendIntervalNanos,
     long responseTimeoutNanos,
     long quorumTimeoutNanos,
     long prepareTimeoutNanos,
-    long suspicionPenaltyNanos,
-    long rollbackWitnessTimeoutNanos) {
+    long suspicionPenaltyNanos) {
   public static SealConfig createDefault() {
     return new SealConfig(
         MILLISECONDS.toNanos(200),
         MILLISECONDS.toNanos(500),
         MILLISECONDS.toNanos(900),
         SECONDS.toNanos(10),
-        SECONDS.toNanos(10),
-        SECONDS.toNanos(20));
+        SECONDS.toNanos(10));
   }
 }

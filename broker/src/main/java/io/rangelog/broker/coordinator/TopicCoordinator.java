@@ -30,6 +30,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
+  private final LineageCheckDriver lineageChecks;
   private final RepairDriver repairs;
   private final RetentionDriver retention;
   private final Planner planner;
@@ -62,6 +63,7 @@ final class TopicCoordinator implements ShardCoordinator {
     assignments = new AssignmentDriver(services, recoveries);
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
+    lineageChecks = new LineageCheckDriver(services);
     repairs = new RepairDriver(services);
     retention = new RetentionDriver(services);
     planner = new Planner(services, assignments);
@@ -147,6 +149,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onEndedStreamReport(BrokerIdentity sender, long streamId, ReplicaStatus status) {
     ClosedStream stream = metadata.findClosedStream(streamId);
     if (stream != null) {
+      lineageChecks.onReplicaStatus(sender, status);
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);
@@ -213,6 +216,7 @@ final class TopicCoordinator implements ShardCoordinator {
       }
     }
     closures.onInterval();
+    lineageChecks.onInterval();
     repairs.onInterval();
     retention.onInterval();
   }

@@ -33,6 +33,15 @@ public record DataContext(
     return stream.getReplicasList().stream().anyMatch(replica -> matches(replica, identity));
   }
 
+  /** Another lineage than the named one may have forgotten a fence of the stream. */
+  public boolean mayAcknowledge(StreamDescriptor stream) {
+    return stream.getReplicasList().stream()
+        .anyMatch(
+            replica ->
+                matches(replica, identity)
+                    && storage.getLineage().containsIncarnation(replica.getIncarnation()));
+  }
+
   /** Returns whether {@code broker} is the one process that may ever append to the stream. */
   public static boolean isLeaderOf(StreamDescriptor stream, BrokerIdentity broker) {
     return stream.getReplicasCount() > 0

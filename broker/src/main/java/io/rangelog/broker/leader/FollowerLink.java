@@ -117,7 +117,7 @@ final class FollowerLink implements ConnectionHandler {
     return unused;
   }
 
-  void disconnect() {
+  private void disconnect() {
     if (connection != null) {
       connection.close();
       connection = null;
@@ -154,20 +154,11 @@ final class FollowerLink implements ConnectionHandler {
   }
 
   private void onAcknowledgements(StreamPositions acknowledgements) {
-    // The streams of one link may name different disks of the follower.
-    long observedDiskId = 0;
     while (acknowledgements.readEntry()) {
       FollowerProgress progress = progressByStreamId.get(acknowledgements.getStreamId());
-      if (progress == null) {
-        continue;
+      if (progress != null) {
+        progress.onAcknowledgement(acknowledgements.getPosition());
       }
-      if (progress.getIdentity().getDiskId() != observedDiskId) {
-        observedDiskId = progress.getIdentity().getDiskId();
-        context
-            .controlPlane()
-            .observeSyncCounter(progress.getIdentity(), acknowledgements.getSyncCounter());
-      }
-      progress.onAcknowledgement(acknowledgements.getPosition());
     }
   }
 

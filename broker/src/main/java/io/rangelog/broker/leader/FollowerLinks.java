@@ -20,16 +20,6 @@ public final class FollowerLinks {
     linksByEndpoint.values().removeIf(FollowerLink::closeIfUnused);
   }
 
-  /** Closes the connection to a broker, with the frames in flight. The next tick dials again. */
-  public void disconnectBroker(int brokerId) {
-    linksByEndpoint.forEach(
-        (endpoint, link) -> {
-          if (endpoint.getBrokerId() == brokerId) {
-            link.disconnect();
-          }
-        });
-  }
-
   FollowerLink getLink(BrokerEndpoint endpoint) {
     return linksByEndpoint.computeIfAbsent(endpoint, _ -> new FollowerLink(context, endpoint));
   }

@@ -9,7 +9,6 @@ import io.rangelog.broker.replica.StreamReplica;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.Connection;
 import java.util.List;
 
@@ -19,7 +18,7 @@ final class FollowerProgress {
   private final StreamLeader leader;
   private final StreamReplica replica;
   private final FollowerLink link;
-  private final BrokerIdentity identity;
+  private final int brokerId;
   private long sentPosition;
   private long acknowledgedPosition;
   private boolean reading;
@@ -39,11 +38,7 @@ final class FollowerProgress {
     this.leader = leader;
     this.replica = replica;
     this.link = link;
-    this.identity =
-        BrokerIdentity.newBuilder()
-            .setBrokerId(follower.getEndpoint().getBrokerId())
-            .setDiskId(follower.getDiskId())
-            .build();
+    this.brokerId = follower.getEndpoint().getBrokerId();
   }
 
   void attach() {
@@ -57,12 +52,8 @@ final class FollowerProgress {
     link.removeStream(replica.getStreamId());
   }
 
-  BrokerIdentity getIdentity() {
-    return identity;
-  }
-
   int getBrokerId() {
-    return identity.getBrokerId();
+    return brokerId;
   }
 
   long getAcknowledgedPosition() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream that may still commit blocks. Its replicas and leader never change. */
 public final class OpenStream {
+  /** Names no process, so that the replica never acknowledges and no recovery waits for it. */
+  public static final long NO_INCARNATION = -1;
+
   private final long streamId;
   private final Topic topic;
   private final List<ReplicaId> replicas;
@@ -64,16 +67,15 @@ public final class OpenStream {
     return members.getLeaderIncarnation();
   }
 
-  /**
-   * Returns whether a replica's process is known to be a later one than at the stream's creation.
-   */
-  public boolean hasRestartedSinceCreation(int brokerId, long incarnation) {
+  /** Returns the replica's last known process at the stream's creation, or 0 if none is stored. */
+  public long getIncarnation(int brokerId) {
     int followerIndex = getBrokerIds().indexOf(brokerId) - 1;
     if (followerIndex < 0) {
-      return incarnation != getLeaderIncarnation();
+      return getLeaderIncarnation();
     }
     return followerIndex < members.getFollowerIncarnationsCount()
-        && incarnation != members.getFollowerIncarnations(followerIndex);
+        ? members.getFollowerIncarnations(followerIndex)
+        : 0;
   }
 
   NewStream getMembers() {

@@ -1,6 +1,7 @@
 package io.rangelog.broker.metadata;
 
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.CheckedLineage;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.protocol.MalformedDataException;
@@ -25,6 +26,7 @@ public final class ShardMetadata {
   final Map<Long, Topic> topicsById = new HashMap<>();
   final Map<Long, Topic> topicsByStreamId = new HashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
+  final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
   long elapsedNanos;
   long lastStreamNumber;
@@ -58,6 +60,9 @@ public final class ShardMetadata {
         case REPLACE_REPLICAS -> history.replaceReplicas(change.getReplaceReplicas());
         case EXPIRE_STREAM -> history.expireStream(change.getExpireStream());
         case ADVANCE_CLOCK -> {}
+        case CHECKED_LINEAGE ->
+            checkedLineagesByDiskId.put(
+                change.getCheckedLineage().getDiskId(), change.getCheckedLineage());
         // Skipping it would let this member diverge from those that know the change.
         case KIND_NOT_SET -> throw new MalformedDataException("unknown metadata change: " + change);
       }
@@ -72,6 +77,13 @@ public final class ShardMetadata {
   /** Returns the monotonic time that the shard's coordinators have accumulated and committed. */
   public long getElapsedNanos() {
     return elapsedNanos;
+  }
+
+  /** Returns a process of the lineage for which the marks of the disk's copies hold, or 0. */
+  public long getCheckedIncarnation(long diskId) {
+    return checkedLineagesByDiskId
+        .getOrDefault(diskId, CheckedLineage.getDefaultInstance())
+        .getIncarnation();
   }
 
   /** Returns the topics in name order. */

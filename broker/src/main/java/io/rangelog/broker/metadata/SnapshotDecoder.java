@@ -41,6 +41,9 @@ public final class SnapshotDecoder {
                 Map.of(Snapshot.TOPICS_FIELD_NUMBER, topics::add)));
     ShardMetadata.checkFormatVersion("snapshot", snapshot.getFormatVersion());
     metadata = new ShardMetadata(shard);
+    snapshot
+        .getCheckedLineagesList()
+        .forEach(lineage -> metadata.checkedLineagesByDiskId.put(lineage.getDiskId(), lineage));
     metadata.elapsedNanos = snapshot.getElapsedNanos();
     metadata.lastStreamNumber = snapshot.getLastStreamNumber();
     metadata.lastOperationId = snapshot.getLastOperationId();

@@ -34,6 +34,7 @@ public final class SnapshotEncoder {
     encoder.writer.writeFields(
         Snapshot.newBuilder()
             .setFormatVersion(ShardMetadata.FORMAT_VERSION)
+            .addAllCheckedLineages(metadata.checkedLineagesByDiskId.values())
             .setElapsedNanos(metadata.elapsedNanos)
             .setLastStreamNumber(metadata.lastStreamNumber)
             .setLastOperationId(metadata.lastOperationId)

@@ -49,6 +49,10 @@ final class BlockRepair {
     return sourceMissing;
   }
 
+  long getIntactPosition() {
+    return boundary.position();
+  }
+
   void addSuspectedDamage(BlockBoundary suspected) {
     if (reportedBoundary == null || suspected.offsetBytes() < reportedBoundary.offsetBytes()) {
       reportedBoundary = suspected;

@@ -134,7 +134,6 @@ public final class LeaderConnection implements ConnectionHandler {
   }
 
   private void onCommits(StreamPositions commits) {
-    context.controlPlane().observeSyncCounter(leader, commits.getSyncCounter());
     while (commits.readEntry()) {
       StreamFollower follower = findFollower(commits.getStreamId());
       if (follower != null) {

@@ -11,15 +11,12 @@ import io.rangelog.runtime.Connection;
 public final class PositionBatch {
   private static final int MAX_PAYLOAD_BYTES = 16 << 10;
 
-  private final DataContext context;
   private final Connection connection;
   private final FrameType type;
   private final WireWriter entries = new WireWriter();
-  private final WireWriter payload = new WireWriter();
   private final CoalescedTask flushTask;
 
   public PositionBatch(DataContext context, Connection connection, FrameType type) {
-    this.context = context;
     this.connection = connection;
     this.type = type;
     this.flushTask = new CoalescedTask(context.loop(), this::flushPositions);
@@ -37,10 +34,7 @@ public final class PositionBatch {
   /** Must precede a notice, which would otherwise overtake the positions of a stream that ends. */
   public void flushPositions() {
     if (entries.getSize() > 0) {
-      // The counter is read last, so that it covers the fsync behind every entry.
-      payload.clear();
-      StreamPositions.writeHeader(payload, context.storage().getSyncCounter());
-      connection.send(type, payload.writeBytes(entries.getArray(), 0, entries.getSize()));
+      connection.send(type, entries);
       entries.clear();
     }
   }

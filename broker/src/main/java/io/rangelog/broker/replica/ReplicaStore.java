@@ -118,7 +118,7 @@ public final class ReplicaStore {
     boolean mayStart =
         find(descriptor.getStreamId()) == null
             && !unidentifiedStreamsById.containsKey(descriptor.getStreamId())
-            && context.isReplicaOf(descriptor)
+            && context.mayAcknowledge(descriptor)
             && deletionFloors.isAboveFloor(descriptor.getStreamId());
     StreamReplica replica = findOrCreateFenced(descriptor);
     if (mayStart) {

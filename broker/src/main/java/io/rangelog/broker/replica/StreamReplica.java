@@ -47,8 +47,6 @@ public final class StreamReplica {
   private @Nullable ReplicaRole role;
   private @Nullable BlockRepair repair;
   private boolean deleted;
-  private boolean restarted;
-  private boolean everActive;
   private boolean syncRequested;
 
   private long lastPosition;
@@ -106,7 +104,6 @@ public final class StreamReplica {
               .formatted(stream.streamId(), metadata.getFormatVersion()));
     }
     StreamReplica replica = new StreamReplica(store, metadata);
-    replica.restarted = true;
     replica.lastPosition = stream.lastPosition();
     replica.durablePosition = stream.lastPosition();
     replica.lastRecordPosition = stream.lastRecordPosition();
@@ -237,10 +234,16 @@ public final class StreamReplica {
       return;
     }
     ReplicaStatus.Builder status = createStatus(getReportedState());
-    if (status.getState() == ReplicaStatus.State.FENCED) {
-      status.setLastPosition(durablePosition).setLastRecordPosition(durableRecordPosition);
-      status.setRestarted(restarted);
-      status.setCreatedFenced(!restarted && !everActive && !context.storage().isNewDisk());
+    if (!isClosed()) {
+      long position = durablePosition;
+      if (repair != null && repair.isSourceMissing()) {
+        position = Math.min(position, repair.getIntactPosition());
+        status.setUnreadablePosition(durablePosition);
+      }
+      status
+          .setLastPosition(position)
+          .setLastRecordPosition(Math.min(position, durableRecordPosition))
+          .setLineageId(context.storage().getLineage().getId());
     }
     if (isClosed()) {
       status.setLastPosition(Math.min(durablePosition, getEndPosition()));
@@ -250,7 +253,6 @@ public final class StreamReplica {
   }
 
   void setRole(ReplicaRole newRole) {
-    everActive = true;
     role = newRole;
   }
 

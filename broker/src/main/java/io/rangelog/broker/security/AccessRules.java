@@ -19,7 +19,7 @@ final class AccessRules {
   static Requirement getRequirement(ControlRequest request) {
     return switch (request.getBodyCase()) {
       case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
-      case SET_BROKER_MODE -> new Requirement.ClusterAdmin();
+      case SET_BROKER_MODE, DECLARE_BROKER_LOST -> new Requirement.ClusterAdmin();
       // With some findings filtered out, a broker could seem safe to stop when it is not.
       case GET_HEALTH ->
           request.getGetHealth().getBrokerIdsCount() > 0
@@ -63,6 +63,7 @@ final class AccessRules {
       // These name no topic, or only the one that the request was checked for.
       case FAILURE,
           BROKER_MODE,
+          BROKER_LOST,
           CLUSTER_STATUS,
           TOPIC_STATE,
           ROUTES,

@@ -82,7 +82,7 @@ class FormationTest {
         }
         broker.startProcess();
       }
-      cluster.waitUntilHealthy(15_000);
+      cluster.waitUntilHealthyWithOperator(List.of(cluster.getBroker(wipedIndex)), 15_000);
     }
   }
 

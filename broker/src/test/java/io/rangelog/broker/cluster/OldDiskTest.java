@@ -1,39 +1,33 @@
 package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.broker.cluster.proto.PeerFrame;
-import io.rangelog.broker.cluster.registry.ClusterView;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.Messages;
-import io.rangelog.simulated.Frame;
-import io.rangelog.simulated.FrameInterceptor;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.SimulatedDisk;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Invariant I8. */
+/** Invariant I8 for metadata. */
 class OldDiskTest {
-  private final TestCluster cluster = TestCluster.startFounders(3);
+  /** Longer than every timeout of the broker. */
+  private static final long OUTAGE_MILLIS = 120_000;
+
+  private TestCluster cluster = TestCluster.startFounders(3);
   private final TestBroker subject = cluster.getBroker(0);
-  private final TestBroker witness = cluster.getBroker(1);
+  private final TestBroker holder = cluster.getBroker(1);
   private final TestBroker bystander = cluster.getBroker(2);
   private final long diskId = subject.identity.getDiskId();
 
-  private static boolean hasBody(Frame frame, PeerFrame.BodyCase bodyCase) {
-    return frame.type() == FrameType.PEER_CONTROL
-        && Messages.parse(PeerFrame.parser(), frame.payload()).getBodyCase() == bodyCase;
-  }
-
-  private static boolean isRootMember(TestBroker broker) {
-    MemberStatus status = Objects.requireNonNull(broker.node.getMemberStatus());
-    return status.raftStatusesByGroup().containsKey(ClusterView.ROOT_GROUP);
-  }
-
-  /** Commits a name on the subject and the witness only, then restores the subject's older disk. */
-  private void restoreSubjectAfterCommitWithWitness() {
+  /** Commits a name on the subject and the holder only, then restores the subject's older disk. */
+  private void restoreSubjectAfterCommitWithHolder() {
     bystander.crash();
     cluster.waitUntilHealthy(3_000);
     SimulatedDisk.Snapshot backup = subject.disk.takeSnapshot();
@@ -42,213 +36,248 @@ class OldDiskTest {
     subject.disk.restoreSnapshot(backup);
   }
 
+  private void assertNoCoordinatorStarts() {
+    cluster.runFor(1_000);
+    boolean hasStarted =
+        cluster.scheduler.runUntil(
+            () ->
+                IntStream.range(0, cluster.shardCount)
+                    .anyMatch(shard -> cluster.findCoordinator(shard) != null),
+            TestCluster.toNanos(OUTAGE_MILLIS));
+    assertThat(hasStarted).isFalse();
+  }
+
+  private void assertAllGroupsWait(
+      TestBroker observer, boolean needsDataLoss, Integer... brokerIds) {
+    Health health =
+        cluster
+            .callBroker(
+                observer, ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()))
+            .getHealth();
+    assertThat(health.getFindingsList())
+        .hasSize(cluster.shardCount + 1)
+        .extracting(Health.Finding::getWait)
+        .containsOnly(
+            DiskWait.newBuilder()
+                .addAllBrokerIds(List.of(brokerIds))
+                .setNeedsDataLoss(needsDataLoss)
+                .build());
+  }
+
   @Test
-  void restartKeepsDiskIdAndNeedsOneRoundTrip() {
+  void restartKeepsDiskIdAndNeedsNoPeer() {
     long incarnation = subject.identity.getIncarnation();
-    subject.restartProcess();
+    cluster.brokers.forEach(TestBroker::crash);
+    subject.startProcess();
     cluster.waitUntil(subject::isServing, 100);
     assertThat(subject.identity.getDiskId()).isEqualTo(diskId);
     assertThat(subject.identity.getIncarnation()).isNotEqualTo(incarnation);
   }
 
   @Test
-  void restartedBrokerNeitherVotesNorWritesNorServesUntilConfirmed() {
-    restoreSubjectAfterCommitWithWitness();
-    cluster.runFor(100);
-    witness.crash();
-    List<Frame> raftFrames = new ArrayList<>();
-    cluster.network.setInterceptor(
-        frame -> {
-          if (frame.getSourceHost().equals(subject.host)
-              && hasBody(frame, PeerFrame.BodyCase.RAFT)) {
-            raftFrames.add(frame);
-          }
-          return FrameInterceptor.Action.DELIVER;
-        });
+  void twoOfThreeKilledBrokersServeAtOnce() {
+    cluster.writeName(subject, "acknowledged");
+    cluster.brokers.forEach(TestBroker::crash);
+    subject.startProcess();
+    holder.startProcess();
+    cluster.waitUntilHealthy(1_500);
+    assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredMemberElectsNobodyUntilTheHolderReturns(boolean reboots) {
+    restoreSubjectAfterCommitWithHolder();
+    holder.crash();
+    if (reboots) {
+      subject.disk.losePower();
+    }
     subject.startProcess();
     bystander.startProcess();
-    long frozenCounter = subject.storage.getSyncCounter();
+    cluster.runFor(3_000);
+    subject.restartProcess();
 
-    // The witness refuses connections. Taking that for silence would elect a leader without it.
-    cluster.runFor(25_000);
-    assertThat(raftFrames).isEmpty();
-    assertThat(subject.storage.getSyncCounter()).isEqualTo(frozenCounter);
-    assertThat(subject.isServing()).isFalse();
+    assertNoCoordinatorStarts();
+    assertAllGroupsWait(bystander, false, holder.getBrokerId());
 
     cluster.startAll();
-    assertThat(subject.identity.getDiskId()).isNotEqualTo(diskId);
     assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
   }
 
   @Test
-  void newDiskIdSurvivesRestartAndVoidsRaftState() {
-    restoreSubjectAfterCommitWithWitness();
+  void restoredMemberVotesOnceItHasCaughtUp() {
+    restoreSubjectAfterCommitWithHolder();
     cluster.startAll();
-    long newDiskId = subject.identity.getDiskId();
     cluster.runFor(2_000);
 
     subject.crash();
     cluster.startAll();
-    assertThat(subject.identity.getDiskId()).isEqualTo(newDiskId).isNotEqualTo(diskId);
-    assertThat(cluster.getBrokerInfo(0).diskId()).isEqualTo(newDiskId);
-    assertThat(subject.storage.getRecoveredStateLogNames())
-        .noneMatch(name -> name.contains(Long.toHexString(diskId)));
-    witness.crash();
+    holder.crash();
     cluster.waitUntilHealthy(3_000);
     assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
   }
 
   @Test
-  void wipedPeerDoesNotCountAgainstTheMajorityOfWitnesses() {
-    TestCluster four = TestCluster.startFounders(4);
-    List.of(0, 1, 3).forEach(id -> four.getBroker(id).crash());
-    four.getBroker(1).disk.wipe();
-
-    four.getBroker(1).startProcess();
-    four.getBroker(0).startProcess();
-
-    four.runFor(25_000);
-    assertThat(four.getBroker(0).isServing()).isFalse();
-    four.waitUntil(four.getBroker(0)::isServing, 10_000);
+  void onlySurvivingCopyWinsAfterAPowerLossOfAllBrokers() {
+    restoreSubjectAfterCommitWithHolder();
+    holder.crash();
+    cluster.brokers.forEach(broker -> broker.disk.losePower());
+    cluster.startAll();
+    assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
   }
 
   @Test
-  void counterFromDataPlaneReachesOthersByGossip() {
-    subject.crash();
-    witness.controlPlane.observeSyncCounter(subject.identity, subject.storage.getSyncCounter() + 1);
-    cluster.runFor(1_500);
-    cluster.isolate(witness);
-
-    // A write without the witness's answer means that the bystander's was enough to decide.
-    subject.startProcess();
-    long frozenCounter = subject.storage.getSyncCounter();
-    cluster.waitUntil(() -> subject.storage.getSyncCounter() > frozenCounter, 1_000);
-    cluster.network.heal();
-    cluster.waitUntilHealthy(10_000);
-    assertThat(subject.identity.getDiskId()).isNotEqualTo(diskId);
-  }
-
-  @Test
-  void backupFromBeforeFormationIsDetected() {
+  void backupFromBeforeFormationDoesNotVote() {
     cluster.brokers.forEach(TestBroker::crash);
-    cluster.brokers.forEach(broker -> broker.disk.wipe());
-    subject.startProcess();
+    cluster = new TestCluster(1, 3, 4, ClusterTimeouts.createDefault());
+    TestBroker restored = cluster.getBroker(2);
+    restored.startProcess();
     cluster.runFor(100);
-    SimulatedDisk.Snapshot backup = subject.disk.takeSnapshot();
+    SimulatedDisk.Snapshot backup = restored.disk.takeSnapshot();
     cluster.startAll();
-    long foundingDiskId = subject.identity.getDiskId();
 
-    subject.crash();
-    subject.disk.restoreSnapshot(backup);
+    cluster.getBroker(1).crash();
+    restored.crash();
+    restored.disk.restoreSnapshot(backup);
+    restored.startProcess();
+
+    assertNoCoordinatorStarts();
     cluster.startAll();
-    assertThat(subject.storage.getDiskId()).isEqualTo(foundingDiskId);
-    assertThat(subject.identity.getDiskId()).isNotEqualTo(foundingDiskId);
   }
 
   @Test
-  void replacedDiskDoesNotReturnUnderItsId() {
+  void backupFromBeforeTheClusterGrewDoesNotLeadAlone() {
+    cluster = TestCluster.startFounders(1);
+    TestBroker founder = cluster.getBroker(0);
+    SimulatedDisk.Snapshot backup = founder.disk.takeSnapshot();
+    List<TestBroker> joiners = List.of(cluster.addBroker(1), cluster.addBroker(2));
+    cluster.startAll().runFor(10_000);
+    cluster.writeName(founder, "acknowledged");
+
+    cluster.brokers.forEach(TestBroker::crash);
+    founder.disk.restoreSnapshot(backup);
+    founder.startProcess();
+    assertNoCoordinatorStarts();
+
+    cluster.startAll();
+    assertThat(cluster.readNames(joiners.getFirst())).containsExactly("acknowledged");
+  }
+
+  @Test
+  void wholeClusterContinuesFromItsBackups() {
+    cluster.writeName(subject, "saved");
+    cluster.brokers.forEach(TestBroker::crash);
+    List<SimulatedDisk.Snapshot> backups =
+        cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    cluster.startAll().brokers.forEach(TestBroker::crash);
+
+    cluster.brokers.forEach(
+        broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+
+    assertThat(cluster.startAll().readNames(subject)).containsExactly("saved");
+  }
+
+  @Test
+  void replacedDiskThatReturnsRejoins() {
     subject.crash();
     SimulatedDisk.Snapshot original = subject.disk.takeSnapshot();
     subject.disk.wipe();
-    cluster.startAll();
+    cluster.startAll().writeName(holder, "acknowledged");
     subject.crash();
     subject.disk.restoreSnapshot(original);
-    cluster.startAll();
-    assertThat(subject.identity.getDiskId()).isNotEqualTo(diskId);
+    cluster.startAll().runFor(2_000);
+
+    holder.crash();
+    cluster.waitUntilHealthy(3_000);
+    assertThat(cluster.getBrokerInfo(0).diskId()).isEqualTo(diskId);
+    assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
   }
 
   @Test
-  void twoRestartedBrokersConfirmEachOtherAtOnce() {
-    subject.crash();
-    witness.crash();
-    cluster.runFor(3_000);
-    subject.startProcess();
-    witness.startProcess();
-    cluster.waitUntil(() -> subject.isServing() && witness.isServing(), 300);
-    cluster.waitUntilHealthy(1_500);
-  }
-
-  @Test
-  void majorityConfirmsOnceTheRestHaveBeenSilentForTheTimeout() {
+  void powerLossWithoutOneBrokerWaitsUntilItIsDeclaredLost() {
+    cluster.writeName(subject, "acknowledged");
     cluster.brokers.forEach(TestBroker::losePower);
     subject.startProcess();
-    witness.startProcess();
-    cluster.runFor(29_000);
-    assertThat(cluster.brokers).noneMatch(TestBroker::isServing);
+    holder.startProcess();
+    assertNoCoordinatorStarts();
+
+    assertThat(cluster.declareLost(subject, 2, false).getBrokerLost().getDiskIdsCount()).isOne();
     cluster.waitUntilHealthy(3_000);
-  }
+    assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
 
-  @Test
-  void rootMajorityConfirmsAfterHalfOfTheBrokersAreDestroyed() {
-    TestCluster four = TestCluster.startFounders(4);
-    List<TestBroker> survivors =
-        four.brokers.stream().filter(OldDiskTest::isRootMember).limit(2).toList();
-    four.brokers.stream()
-        .filter(broker -> !survivors.contains(broker))
-        .forEach(TestBroker::losePower);
-    TestBroker restarted = survivors.getFirst();
-    long restartedDiskId = restarted.identity.getDiskId();
-
-    restarted.restartProcess();
-
-    four.runFor(25_000);
-    assertThat(restarted.isServing()).isFalse();
-    four.waitUntil(restarted::isServing, 10_000);
-    assertThat(restarted.identity.getDiskId()).isEqualTo(restartedDiskId);
-  }
-
-  @Test
-  void minorityNeverConfirms() {
-    cluster.brokers.forEach(TestBroker::crash);
-    subject.startProcess();
-    cluster.runFor(120_000);
-    assertThat(subject.isServing()).isFalse();
-  }
-
-  @Test
-  void silenceThatPeersObservedCountsTowardTheTimeout() {
-    bystander.crash();
-    subject.crash();
-    cluster.runFor(25_000);
-    subject.startProcess();
-    cluster.runFor(4_000);
-    assertThat(subject.isServing()).isFalse();
-    cluster.waitUntil(subject::isServing, 3_000);
-  }
-
-  @Test
-  void absentBrokerDoesNotDelayRestartOfWholeCluster() {
-    bystander.losePower();
-    cluster.runFor(35_000);
-    subject.losePower();
-    witness.losePower();
-    subject.startProcess();
-    witness.startProcess();
+    for (TestBroker broker : List.of(subject, holder)) {
+      broker.losePower();
+      broker.startProcess();
+    }
     cluster.waitUntilHealthy(3_000);
+    bystander.startProcess();
+    assertThatThrownBy(() -> cluster.runFor(1_000)).hasStackTraceContaining("was declared lost");
+  }
 
-    // Once it is back, it is a witness again.
-    cluster.startAll();
+  @Test
+  void lostMajorityContinuesOnlyWithAcceptedDataLoss() {
+    cluster.writeName(subject, "replicated");
     cluster.runFor(1_000);
+    holder.crash();
     bystander.crash();
-    subject.restartProcess();
-    cluster.runFor(10_000);
-    assertThat(subject.isServing()).isFalse();
+    cluster.runFor(5_000);
+    assertAllGroupsWait(subject, true, 1, 2);
+
+    assertThat(cluster.declareLost(subject, 1, false).hasBrokerLost()).isTrue();
+    assertThat(cluster.declareLost(subject, 2, false).getFailure().getCode())
+        .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
+    assertNoCoordinatorStarts();
+
+    cluster.declareLost(subject, 2, true);
+    cluster.waitUntilHealthy(3_000);
+    holder.disk.wipe();
+    bystander.disk.wipe();
+    cluster.startAll().runFor(5_000);
+    subject.crash();
+    cluster.waitUntilHealthy(3_000);
+    assertThat(cluster.readNames(holder)).containsExactly("replicated");
   }
 
   @Test
-  void witnessMissingFromTheCachedRegistryIsAsked() {
-    subject.crash();
-    TestBroker joiner = cluster.addBroker(3);
-    joiner.startProcess();
-    cluster.waitUntilHealthy(5_000);
-    joiner.controlPlane.observeSyncCounter(subject.identity, subject.storage.getSyncCounter() + 1);
-    joiner.process.pause();
+  void declarationAboutAWipedBrokerSparesItsNewDisk() {
+    cluster.writeName(subject, "acknowledged");
+    cluster.brokers.forEach(TestBroker::losePower);
+    bystander.disk.wipe();
+    cluster.brokers.forEach(TestBroker::startProcess);
+    assertNoCoordinatorStarts();
+    assertAllGroupsWait(bystander, false, 2);
 
-    subject.startProcess();
-    cluster.runFor(5_000);
-    assertThat(subject.isServing()).isFalse();
-    joiner.process.resume();
-    cluster.waitUntilHealthy(5_000);
-    assertThat(subject.identity.getDiskId()).isNotEqualTo(diskId);
+    cluster.declareLost(bystander, 2, false);
+    cluster.waitUntilHealthy(3_000);
+    cluster.declareLost(subject, 2, false);
+
+    cluster.runFor(1_000);
+    assertThat(cluster.readNames(bystander)).containsExactly("acknowledged");
+  }
+
+  @Test
+  void runningOrUnknownBrokerCannotBeDeclaredLost() {
+    assertThat(cluster.declareLost(subject, 1, true).getFailure().getMessage())
+        .contains("is running");
+    assertThat(cluster.declareLost(subject, 9, true).getFailure().getMessage())
+        .contains("not registered");
+  }
+
+  @Test
+  void deadBrokerOfALargerClusterDelaysNoReboot() {
+    cluster = TestCluster.startFounders(6);
+    cluster.getBroker(5).losePower();
+    for (TestBroker broker : cluster.brokers.subList(0, 5)) {
+      broker.losePower();
+      broker.startProcess();
+      cluster.waitUntilHealthy(3_000);
+      cluster.runFor(2_000);
+    }
+
+    // Once it is replaced in every group, not even a power loss of all others waits for it.
+    cluster.runFor(OUTAGE_MILLIS);
+    cluster.brokers.subList(0, 5).forEach(TestBroker::losePower);
+    cluster.brokers.subList(0, 5).forEach(TestBroker::startProcess);
+    cluster.waitUntilHealthy(3_000);
   }
 }

@@ -22,6 +22,7 @@ class RandomFaultTest {
   private static final int STEPS_PER_ROUND = 40;
 
   private final Map<String, ControlClient> clientsByName = new LinkedHashMap<>();
+  private final List<TestBroker> wipedBrokers = new ArrayList<>();
   private TestCluster cluster;
   private RandomGenerator random;
 
@@ -58,6 +59,7 @@ class RandomFaultTest {
         diskVictim.crash();
         if (random.nextBoolean()) {
           diskVictim.disk.wipe();
+          wipedBrokers.add(diskVictim);
         } else {
           diskVictim.disk.restoreSnapshot(backup);
         }
@@ -106,7 +108,8 @@ class RandomFaultTest {
         broker.process.resume();
       }
     }
-    cluster.waitUntilHealthy(15_000);
+    cluster.waitUntilHealthyWithOperator(wipedBrokers, 15_000);
+    wipedBrokers.clear();
     cluster.runFor(5_000);
     int memberCount = cluster.brokers.size() < 5 ? 3 : 5;
     cluster.waitForStatus(

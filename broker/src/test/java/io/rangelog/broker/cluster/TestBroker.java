@@ -118,11 +118,6 @@ final class TestBroker implements DataPlane {
   }
 
   @Override
-  public void discardAcknowledgements(int brokerId, Runnable onDone) {
-    onDone.run();
-  }
-
-  @Override
   public void onClusterLoads(List<BrokerLoad> loads) {}
 
   @Override

@@ -7,6 +7,7 @@ import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
+import io.rangelog.protocol.proto.DeclareBrokerLost;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.runtime.EventLoop;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -168,6 +170,41 @@ final class TestCluster {
     client.close();
     assertThat(client.responses.getFirst().getRequestId()).isEqualTo(7);
     return client.responses.getFirst();
+  }
+
+  ControlResponse declareLost(TestBroker recipient, int brokerId, boolean acceptDataLoss) {
+    return callBroker(recipient, createDeclaration(brokerId, acceptDataLoss));
+  }
+
+  private static ControlRequest.Builder createDeclaration(int brokerId, boolean acceptDataLoss) {
+    DeclareBrokerLost.Builder body =
+        DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss);
+    return ControlRequest.newBuilder().setDeclareBrokerLost(body);
+  }
+
+  /**
+   * Like {@link #waitUntilHealthy}, with an operator who declares the earlier disks of a wiped
+   * broker lost as soon as any group waits for that broker. No data loss is accepted.
+   */
+  void waitUntilHealthyWithOperator(List<TestBroker> wipedBrokers, long timeoutMillis) {
+    long deadlineNanos = scheduler.getNowNanos() + toNanos(timeoutMillis);
+    for (long delayMillis = 2_000; delayMillis < timeoutMillis; delayMillis += 1_000) {
+      scheduler.schedule(
+          toNanos(delayMillis), () -> wipedBrokers.forEach(this::declareLostIfAwaited));
+    }
+    waitUntilHealthy(timeoutMillis);
+    scheduler.runFor(Math.max(0, deadlineNanos - scheduler.getNowNanos()));
+  }
+
+  private void declareLostIfAwaited(TestBroker wiped) {
+    int brokerId = wiped.getBrokerId();
+    if (brokers.stream()
+        .map(broker -> broker.node.getMemberStatus())
+        .filter(Objects::nonNull)
+        .flatMap(status -> status.waits().stream())
+        .anyMatch(wait -> wait.getBrokerIdsList().contains(brokerId))) {
+      connectClient(wiped).sendRequest(createDeclaration(brokerId, false));
+    }
   }
 
   ClusterStatus getStatus(TestBroker broker) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.proto.LeaderStatus;
@@ -43,8 +44,7 @@ final class FakeBroker {
     long lastPosition;
     long lastRecordPosition;
     boolean fenced;
-    boolean restarted;
-    boolean createdFenced;
+    boolean damaged;
     StreamClosure closure;
     StreamCommand.Assign assignment;
     long sizeBytes;
@@ -58,6 +58,7 @@ final class FakeBroker {
   final int brokerId;
   final Map<Long, Copy> copies = new TreeMap<>();
   long diskId;
+  long lineageId;
   long incarnation;
   boolean running = true;
   boolean aliveInGossip = true;
@@ -74,7 +75,7 @@ final class FakeBroker {
     this.cluster = cluster;
     this.brokerId = brokerId;
     diskId = cluster.random.nextLong();
-    incarnation = cluster.random.nextLong();
+    startLineage();
     cluster.scheduler.schedule(cluster.random.nextLong(TICK_NANOS), this::onTick);
   }
 
@@ -88,7 +89,14 @@ final class FakeBroker {
     BrokerLoad load =
         new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY);
     return new BrokerInfo(
-        endpoint, diskId, incarnation, aliveInGossip, /* downNanos= */ 0, load, BrokerMode.ACTIVE);
+        endpoint,
+        diskId,
+        incarnation,
+        aliveInGossip,
+        /* downNanos= */ 0,
+        load,
+        BrokerMode.ACTIVE,
+        cluster.losses);
   }
 
   /** Sets whether the process runs, and tells the gossip. */
@@ -98,11 +106,29 @@ final class FakeBroker {
     cluster.publishGossip();
   }
 
+  /** Restarts the machine, so that its copies are not verified. */
   void restart() {
-    incarnation = cluster.random.nextLong();
+    startLineage();
+    restartProcess();
+  }
+
+  void restartProcess() {
+    incarnation++;
     copies.values().forEach(copy -> copy.fenced = true);
-    copies.values().forEach(copy -> copy.restarted = true);
     setAlive(true);
+  }
+
+  void declareLost(boolean acceptDataLoss) {
+    LossDeclarations.Builder added = LossDeclarations.newBuilder().addLostDiskIds(diskId);
+    cluster.losses =
+        cluster.losses.addDeclarations(
+            (acceptDataLoss ? added.addAcceptedDiskIds(diskId) : added).build());
+    cluster.publishGossip();
+  }
+
+  private void startLineage() {
+    lineageId = cluster.random.nextLong() >>> 2;
+    incarnation = lineageId;
   }
 
   void restartWithEmptyDisk() {
@@ -129,7 +155,6 @@ final class FakeBroker {
       deletedStreamIds.add(streamId);
       return;
     }
-    boolean isUnknown = !copies.containsKey(streamId);
     Copy copy = findOrCreateCopy(command.getStream());
     if (command.hasAssign() && isLeading(copy)) {
       if (command.getAssign().getVersion() > getVersion(copy)) {
@@ -139,7 +164,6 @@ final class FakeBroker {
       return;
     }
     copy.fenced = true;
-    copy.createdFenced |= isUnknown;
     if (command.hasClose()) {
       copy.descriptor = command.getStream();
       copy.closure = command.getClose().getClosure();
@@ -313,12 +337,14 @@ final class FakeBroker {
     if (copy.closure != null) {
       state = copy.isComplete() ? ReplicaStatus.State.COMPLETE : ReplicaStatus.State.INCOMPLETE;
     } else {
-      state = isListed(copy) ? ReplicaStatus.State.FENCED : ReplicaStatus.State.UNKNOWN;
+      state =
+          isListed(copy) && !copy.damaged
+              ? ReplicaStatus.State.FENCED
+              : ReplicaStatus.State.UNKNOWN;
     }
     sendStatus(
         createStatus(copy, state)
-            .setRestarted(copy.restarted)
-            .setCreatedFenced(copy.createdFenced)
+            .setLineageId(lineageId)
             .setLastPosition(copy.lastPosition)
             .setLastRecordPosition(copy.lastRecordPosition));
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.metadata.Effects;
@@ -55,6 +56,7 @@ final class FakeCluster {
 
   BiPredicate<Integer, StreamCommand> dropsCommand = (brokerId, command) -> false;
   double lossProbability;
+  DeclaredLosses losses = DeclaredLosses.NONE;
   long commandDelayNanos;
 
   /** The coordinator runs on, but can neither commit nor confirm its leadership. */

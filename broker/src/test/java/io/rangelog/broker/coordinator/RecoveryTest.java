@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.GetHealth;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,8 +17,8 @@ class RecoveryTest {
   /** Shorter than any resend interval, so that only steps driven by events fit into it. */
   private static final double EVENT_DRIVEN_SECONDS = 0.02;
 
-  /** How long a recovery that depends on a restarted replica waits for an unavailable one. */
-  private static final double WITNESS_TIMEOUT_SECONDS = 20;
+  /** Longer than every timeout of the broker. */
+  private static final double OUTAGE_SECONDS = 120;
 
   private final FakeCluster cluster = new FakeCluster(6);
   private OpenStream stream;
@@ -72,7 +75,7 @@ class RecoveryTest {
 
     firstFollower.restart();
     secondFollower.restart();
-    cluster.runForSeconds(18);
+    cluster.runForSeconds(OUTAGE_SECONDS);
     leader.restart();
     cluster.waitUntilReplaced(stream, 1);
 
@@ -113,13 +116,13 @@ class RecoveryTest {
   }
 
   @Test
-  void holderThatReturnsJustBeforeTheTimeoutIsStillCopied() {
+  void holderThatReturnsLateIsStillCopied() {
     leader.getCopy(stream).lastPosition += 100;
     long acknowledgedPosition = leader.getCopy(stream).lastPosition;
     cluster.dropsCommand = (brokerId, command) -> command.hasCopy();
     leader.setAlive(false);
     firstFollower.restart();
-    cluster.runForSeconds(19);
+    cluster.runForSeconds(OUTAGE_SECONDS);
     leader.restart();
     cluster.runForSeconds(5);
 
@@ -133,7 +136,7 @@ class RecoveryTest {
   void recoveryDoesNotWaitForAReplacedDisk() {
     cluster.dropsCommand = (brokerId, command) -> brokerId == leader.brokerId;
     leader.restartWithEmptyDisk();
-    firstFollower.restart();
+    firstFollower.restartProcess();
 
     cluster.waitUntilReplaced(stream, 1);
 
@@ -151,26 +154,63 @@ class RecoveryTest {
   }
 
   @Test
-  void waitForAThirdReplicaThatHasJustFailedEndsAtTheWitnessTimeout() {
+  void recoveryAfterKillsDoesNotWaitForTheThirdReplica() {
     List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
+    firstFollower.restartProcess();
+    secondFollower.restartProcess();
 
-    firstFollower.restart();
-    secondFollower.restart();
-    cluster.waitUntilReplaced(stream, WITNESS_TIMEOUT_SECONDS + 1);
+    cluster.waitUntilReplaced(stream, 1);
 
     assertThat(getClosedEnd()).isEqualTo(firstFollower.getCopy(stream).lastPosition);
   }
 
   @Test
-  void recoveryAfterPowerLossFinishesWithoutTheThirdReplica() {
+  void recoveryAfterPowerLossFinishesOnceTheThirdReplicaIsDeclaredLost() {
     List.of(leader, firstFollower, secondFollower).forEach(broker -> broker.setAlive(false));
-    cluster.runForSeconds(WITNESS_TIMEOUT_SECONDS);
-
+    firstFollower.getCopy(stream).lastPosition += 100;
     firstFollower.restart();
     secondFollower.restart();
-    cluster.waitUntilReplaced(stream, 1);
+    secondFollower.restartProcess();
+    assertRecoveryWaits(false, leader);
 
+    leader.declareLost(false);
+
+    cluster.waitUntilReplaced(stream, 1);
     assertThat(getClosedEnd()).isEqualTo(firstFollower.getCopy(stream).lastPosition);
+    assertThat(cluster.getTopic().getLossEpoch()).isZero();
+  }
+
+  @Test
+  void emptyDiskIsNoEvidenceAboutTheDiskThatItReplaced() {
+    leader.restartWithEmptyDisk();
+    firstFollower.restart();
+
+    assertRecoveryWaits(false, leader);
+  }
+
+  @Test
+  void runningLeaderAloneProvesTheEnd() {
+    firstFollower.restartWithEmptyDisk();
+    secondFollower.restartWithEmptyDisk();
+
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(getClosedEnd()).isEqualTo(leader.getCopy(stream).lastPosition);
+    assertThat(cluster.getTopic().getLossEpoch()).isZero();
+  }
+
+  @Test
+  void lostCommitQuorumNeedsAcceptedDataLoss() {
+    leader.setAlive(false);
+    firstFollower.getCopy(stream).damaged = true;
+    leader.declareLost(false);
+    assertRecoveryWaits(true, leader, firstFollower);
+
+    leader.declareLost(true);
+
+    cluster.waitUntilReplaced(stream, 1);
+    assertThat(getClosedEnd()).isEqualTo(secondFollower.getCopy(stream).lastPosition);
+    assertThat(cluster.getTopic().getLossEpoch()).isPositive();
   }
 
   @Test
@@ -195,8 +235,7 @@ class RecoveryTest {
     cluster.runForSeconds(1);
 
     secondFollower.setAlive(false);
-    cluster.runForSeconds(WITNESS_TIMEOUT_SECONDS);
-    leader.restart();
+    leader.restartProcess();
     cluster.waitUntilReplaced(stream, 1);
 
     assertThat(getClosedEnd()).isEqualTo(committedPosition);
@@ -214,7 +253,7 @@ class RecoveryTest {
     cluster.runForSeconds(3);
     assertThat(cluster.isOpen(stream)).isTrue();
 
-    leader.restart();
+    leader.restartProcess();
     cluster.waitUntilReplaced(stream, 1);
   }
 
@@ -338,6 +377,18 @@ class RecoveryTest {
     secondFollower.running = false;
 
     cluster.waitUntil(() -> leader.getCopy(stream).fenced, 3);
+  }
+
+  private void assertRecoveryWaits(boolean needsDataLoss, FakeBroker... awaitedBrokers) {
+    cluster.runForSeconds(OUTAGE_SECONDS);
+    assertThat(cluster.isOpen(stream)).isTrue();
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance());
+    DiskWait wait = cluster.executeRequest(request).getHealth().getFindings(0).getWait();
+    assertThat(wait.getNeedsDataLoss()).isEqualTo(needsDataLoss);
+    assertThat(wait.getBrokerIdsList())
+        .map(cluster.brokers::get)
+        .containsExactlyInAnyOrder(awaitedBrokers);
   }
 
   private void startTraffic() {

@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.runtime.Durations;
 import java.io.IOException;
@@ -88,6 +89,32 @@ public final class BrokerCommand {
             "Broker "
                 + brokerId
                 + " is decommissioned. Its process can be stopped and its data deleted.");
+  }
+
+  @Command(
+      name = "declare-lost",
+      description =
+          "Retires a disk that will not return, so that nothing waits for it. This cannot be undone. For a running broker, it retires the disks that it had before. Works without a metadata quorum.")
+  void declareBrokerLost(
+      @Parameters(paramLabel = "ID") int brokerId,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Continue from the surviving copies even where they may lack acknowledged records or metadata.")
+          boolean acceptDataLoss,
+      @Mixin ClientOptions clientOptions) {
+    try (RangelogClient client = clientOptions.connectClient()) {
+      BrokerLost result = client.getAdmin().declareBrokerLost(brokerId, acceptDataLoss);
+      streams
+          .error()
+          .printf(
+              "Disks of broker %d that are declared lost: %s. %s%n",
+              brokerId,
+              result.getDiskIdsList().stream().map(Long::toHexString).toList(),
+              result.getRunning()
+                  ? "It keeps running on its current disk."
+                  : "It can rejoin with an empty data directory.");
+    }
   }
 
   @Command(name = "activate", description = "Undoes a drain or decommission.")

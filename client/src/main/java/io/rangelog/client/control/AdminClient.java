@@ -7,11 +7,13 @@ import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.protocol.proto.AlterTopic;
+import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
+import io.rangelog.protocol.proto.DeclareBrokerLost;
 import io.rangelog.protocol.proto.DeleteTopic;
 import io.rangelog.protocol.proto.DescribeTopic;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -77,6 +79,15 @@ public final class AdminClient implements Admin {
         future ->
             new ModeChange(context.loop(), control, brokerId, onProgress, future)
                 .decommissionBroker());
+  }
+
+  @Override
+  public CompletableFuture<BrokerLost> declareBrokerLostAsync(
+      int brokerId, boolean acceptDataLoss) {
+    DeclareBrokerLost.Builder body =
+        DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss);
+    return submitRequest(
+        ControlRequest.newBuilder().setDeclareBrokerLost(body), ControlResponse::getBrokerLost);
   }
 
   @Override

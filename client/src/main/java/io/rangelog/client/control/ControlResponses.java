@@ -31,6 +31,7 @@ final class ControlResponses {
           case FORCE_OPERATIONS -> response.hasForcedProgress();
           case LIST_SEALS -> response.hasSealList();
           case SET_BROKER_MODE -> response.hasBrokerMode();
+          case DECLARE_BROKER_LOST -> response.hasBrokerLost();
           case GET_HEALTH -> response.hasHealth();
           case GROUP_REQUEST -> response.hasGroupResponse();
           default -> false;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * at a time, and carries everything that has changed since the previous one.
  */
 final class DurableState {
-  private static final int FORMAT_VERSION = 1;
+  /** Format 1 differs only in that its members have no lineage. */
+  private static final int FORMAT_VERSION = 2;
 
   private final RaftConfig config;
   private final PauseTolerantClock clock;
@@ -187,9 +188,9 @@ final class DurableState {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("malformed Raft record of " + bytes.length + " bytes", e);
     }
-    if (record.getFormatVersion() != FORMAT_VERSION) {
+    if (record.getFormatVersion() < 1 || record.getFormatVersion() > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "Raft record has format version %d, expected %d"
+          "Raft record has format version %d, expected 1 to %d"
               .formatted(record.getFormatVersion(), FORMAT_VERSION));
     }
     return record;

@@ -1,31 +1,20 @@
 package io.rangelog.consensus.raft;
 
+import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.VoteRequest;
 import io.rangelog.consensus.proto.VoteResponse;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The election timer, this member's own candidacy, and its answers to other candidates. */
 final class Election {
-  /** One round of asking for votes or pre-votes. Requests are repeated with backoff. */
-  private static final class Ballot {
-    final VoteRequest request;
-    final Set<MemberId> grantors = new HashSet<>();
-    long retryIntervalNanos;
-    long nextRequestNanos;
+  /** Elections by a majority count in the bits of the term below this one. */
+  static final int TERM_JUMP_SHIFT = 24;
 
-    Ballot(VoteRequest request) {
-      this.request = request;
-    }
-
-    boolean hasSentRequests() {
-      return retryIntervalNanos > 0;
-    }
-  }
+  private static final long MAX_TERM_JUMP = 1 << 16;
 
   private final MemberContext context;
   private final RaftLog log;
@@ -44,6 +33,11 @@ final class Election {
 
   /** Whether the vote of this term is to be sent as soon as it is durable. */
   private boolean grantPending;
+
+  /** Whether {@code voteBallot} has a term that is safe for a unanimous win. */
+  private boolean termJumped;
+
+  private @Nullable ElectionWait lastWait;
 
   Election(MemberContext context, RandomGenerator random) {
     this.context = context;
@@ -79,21 +73,30 @@ final class Election {
     return context.getNanos() >= deadlineNanos || (soleVoter && voteBallot == null);
   }
 
-  /**
-   * Returns whether this member may campaign. One whose own removal is uncommitted may hold the
-   * only log that can win, so it campaigns too, without counting its own vote.
-   */
+  /** Any member with a log may campaign, since it may hold the only one that can win. */
   boolean isEligible() {
-    boolean voter =
-        log.getMembership().isVoter(context.self())
-            || (log.isChangeInProgress()
-                && log.getMembershipAt(log.getMembershipIndex() - 1).isVoter(context.self()));
-    return voter && durableState.isVoteDurable() && !durableState.isWriteStalled();
+    return log.getLastIndex() > 0 && durableState.isVoteDurable() && !durableState.isWriteStalled();
+  }
+
+  /**
+   * Returns whether a majority may elect this member. One whose own removal is uncommitted may hold
+   * the only log that can win, so it qualifies too, without counting its own vote.
+   */
+  boolean isVoter() {
+    return log.getMembership().isVoter(context.self())
+        || (log.isChangeInProgress()
+            && log.getMembershipAt(log.getMembershipIndex() - 1).isVoter(context.self()));
+  }
+
+  /** Returns what the last pre-vote lacked when it timed out. */
+  @Nullable ElectionWait getLastWait() {
+    return lastWait;
   }
 
   void cancelCandidacy() {
     preVoteBallot = null;
     voteBallot = null;
+    lastWait = null;
   }
 
   void onTermChanged() {
@@ -102,7 +105,21 @@ final class Election {
   }
 
   void startPreVote() {
+    if (preVoteBallot != null) {
+      lastWait = preVoteBallot.findWait();
+    }
     preVoteBallot = createBallot(VoteRequest.newBuilder().setPreVote(true));
+  }
+
+  /**
+   * Returns the term in which to ask for votes. Restored logs may all have forgotten a term that
+   * had a leader, so a unanimous ballot skips a random count of terms instead of reusing that one.
+   */
+  long selectNextTerm() {
+    termJumped =
+        preVoteBallot != null && !preVoteBallot.hasMajority() && preVoteBallot.isUnanimous();
+    long jump = termJumped ? random.nextLong(1, MAX_TERM_JUMP) << TERM_JUMP_SHIFT : 0;
+    return context.getTerm() + 1 + jump;
   }
 
   /** Starts collecting votes. This member has just entered a new term and voted for itself. */
@@ -111,11 +128,18 @@ final class Election {
   }
 
   boolean hasWonPreVote() {
-    return hasWon(preVoteBallot);
+    return preVoteBallot != null && (preVoteBallot.hasMajority() || preVoteBallot.isUnanimous());
   }
 
   boolean hasWonVote() {
-    return durableState.isVoteDurable() && hasWon(voteBallot);
+    return durableState.isVoteDurable()
+        && voteBallot != null
+        && (voteBallot.hasMajority() || (termJumped && voteBallot.isUnanimous()));
+  }
+
+  /** Returns the first entry of the term that this member has won. */
+  LogEntry.Builder createFirstEntry() {
+    return Objects.requireNonNull(voteBallot).createFirstEntry();
   }
 
   void onPreVoteRequest(MemberId candidate, long term, VoteRequest request, boolean leaderAlive) {
@@ -123,10 +147,12 @@ final class Election {
     // A vote that is still being written belongs to an election that has not had its chance yet.
     boolean granted =
         !leaderAlive && term >= context.getTerm() && logOrder >= 0 && durableState.isVoteDurable();
-    if (granted && expedited) {
+    // A candidate that needs every vote may never win, so a voter does not defer to it.
+    boolean defers = granted && !(request.getNeedsUnanimity() && isVoter());
+    if (defers && expedited) {
       resetTimer();
     }
-    if (granted && (logOrder > 0 || candidate.compareTo(context.self()) < 0)) {
+    if (defers && (logOrder > 0 || candidate.compareTo(context.self()) < 0)) {
       // Of two simultaneous pre-candidates only one proceeds.
       preVoteBallot = null;
     }
@@ -145,8 +171,8 @@ final class Election {
   void onVoteResponse(MemberId voter, long term, VoteResponse response) {
     Ballot ballot = response.getPreVote() ? preVoteBallot : voteBallot;
     boolean current = response.getPreVote() || term == context.getTerm();
-    if (ballot != null && current && response.getGranted()) {
-      ballot.grantors.add(voter);
+    if (ballot != null && current) {
+      ballot.onResponse(voter, response);
     }
   }
 
@@ -166,51 +192,38 @@ final class Election {
   }
 
   private void sendRequests(@Nullable Ballot ballot) {
-    if (ballot == null || context.getNanos() < ballot.nextRequestNanos) {
+    if (ballot == null) {
       return;
     }
-    if (!ballot.hasSentRequests() && !ballot.request.getPreVote()) {
+    if (!ballot.hasSentRequests() && !ballot.getRequest().getPreVote()) {
       resetTimer();
       // Rivals hear of a candidate only after its write. Unless their timeouts are spread over
       // several such writes, every term ends in a split vote.
       deadlineNanos += random.nextLong(4 * durableState.getLastWriteNanos() + 1);
     }
-    ballot.retryIntervalNanos =
-        Math.clamp(
-            2 * ballot.retryIntervalNanos,
-            context.config().tickIntervalNanos() / 2 + 1,
-            context.config().minElectionTimeoutNanos());
-    ballot.nextRequestNanos = context.getNanos() + ballot.retryIntervalNanos;
-    for (MemberId voter : log.getMembership().voters()) {
-      if (!ballot.grantors.contains(voter)) {
-        context.send(voter, RaftMessage.newBuilder().setVoteRequest(ballot.request));
-      }
-    }
+    ballot.sendDueRequests(context);
   }
 
   private Ballot createBallot(VoteRequest.Builder request) {
-    Ballot ballot =
-        new Ballot(request.setLastIndex(log.getLastIndex()).setLastTerm(log.getLastTerm()).build());
-    ballot.grantors.add(context.self());
+    request
+        .setLastIndex(log.getLastIndex())
+        .setLastTerm(log.getLastTerm())
+        .setNeedsUnanimity(!isVoter());
     resetTimer();
-    return ballot;
-  }
-
-  private boolean hasWon(@Nullable Ballot ballot) {
-    return ballot != null && log.getMembership().hasMajority(ballot.grantors::contains);
+    return new Ballot(request.build(), context.self(), log.getMembership(), context.host());
   }
 
   /** Returns a positive value if the candidate's log is more up to date than this member's. */
-  private int compareWithOwnLog(VoteRequest request) {
+  int compareWithOwnLog(VoteRequest request) {
     return request.getLastTerm() != log.getLastTerm()
         ? Long.compare(request.getLastTerm(), log.getLastTerm())
         : Long.compare(request.getLastIndex(), log.getLastIndex());
   }
 
   private void sendResponse(MemberId candidate, boolean preVote, boolean granted) {
-    context.send(
-        candidate,
-        RaftMessage.newBuilder()
-            .setVoteResponse(VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted)));
+    VoteResponse.Builder response =
+        VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted);
+    context.host().listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
+    context.send(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 }

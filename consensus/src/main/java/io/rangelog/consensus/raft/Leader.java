@@ -48,12 +48,12 @@ final class Leader<R> {
   private long transferDeadlineNanos;
   private long nextTimeoutNowNanos;
 
-  Leader(MemberContext context, RaftStateMachine<R> stateMachine) {
+  Leader(MemberContext context, RaftStateMachine<R> stateMachine, LogEntry.Builder firstEntry) {
     this.context = context;
     this.log = context.log();
     this.stateMachine = stateMachine;
     this.term = context.getTerm();
-    this.termStartIndex = log.append(LogEntry.newBuilder().setTerm(term).build());
+    this.termStartIndex = log.append(firstEntry.setTerm(term).build());
     updateReplicators();
   }
 
@@ -110,6 +110,19 @@ final class Leader<R> {
       removedMember = member;
     }
     return accepted;
+  }
+
+  /** The successor starts as a learner, because its log may lack what the predecessor held. */
+  void replaceMember(MemberId predecessor, MemberId successor) {
+    Membership remaining = log.getMembership().withoutMember(predecessor);
+    if (log.getMembership().contains(predecessor)
+        && !remaining.contains(successor)
+        && hasMajority(
+            log.getMembership(),
+            replicator ->
+                replicator.isResponsive() && !replicator.equals(replicators.get(predecessor)))) {
+      changeMembership(remaining.withLearner(successor));
+    }
   }
 
   boolean startTransfer(MemberId target) {

@@ -3,17 +3,40 @@ package io.rangelog.consensus.raft;
 import io.rangelog.consensus.proto.RaftMember;
 import java.util.Comparator;
 
-/** A broker on one disk. With a wiped disk it is another member, which has never voted. */
-public record MemberId(int brokerId, long diskId) implements Comparable<MemberId> {
+/**
+ * One lineage of processes of a broker on one disk, which provably remembers all its votes and
+ * acknowledgements. After a reboot, a restore or a wipe, the broker is another member, which has
+ * never voted.
+ */
+public record MemberId(int brokerId, long diskId, long lineageId) implements Comparable<MemberId> {
   private static final Comparator<MemberId> ORDER =
-      Comparator.comparingInt(MemberId::brokerId).thenComparingLong(MemberId::diskId);
+      Comparator.comparingInt(MemberId::brokerId)
+          .thenComparingLong(MemberId::diskId)
+          .thenComparingLong(MemberId::lineageId);
+
+  /** Names a disk whose lineage is unknown. A leader replaces such a member once it answers. */
+  public MemberId(int brokerId, long diskId) {
+    this(brokerId, diskId, 0);
+  }
 
   public static MemberId fromProto(RaftMember member) {
-    return new MemberId(member.getBrokerId(), member.getDiskId());
+    return new MemberId(member.getBrokerId(), member.getDiskId(), member.getLineageId());
   }
 
   public RaftMember toProto() {
-    return RaftMember.newBuilder().setBrokerId(brokerId).setDiskId(diskId).build();
+    return RaftMember.newBuilder()
+        .setBrokerId(brokerId)
+        .setDiskId(diskId)
+        .setLineageId(lineageId)
+        .build();
+  }
+
+  public MemberId withoutLineage() {
+    return new MemberId(brokerId, diskId);
+  }
+
+  public boolean hasSameDisk(MemberId other) {
+    return brokerId == other.brokerId && diskId == other.diskId;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.RaftMembership;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -22,6 +23,11 @@ public record Membership(List<MemberId> voters, List<MemberId> learners) {
 
   public boolean contains(MemberId member) {
     return voters.contains(member) || learners.contains(member);
+  }
+
+  /** Returns the member of any lineage on the disk of {@code member}. */
+  public Optional<MemberId> findMemberOnDisk(MemberId member) {
+    return getMembers().stream().filter(member::hasSameDisk).findFirst();
   }
 
   /** Returns the voters, then the learners. */

@@ -7,7 +7,7 @@ import io.rangelog.consensus.proto.RaftMessage;
  * the node. The other methods are called from {@link RaftNode#flush}, and may call anything on the
  * node except flush, tick and receive.
  */
-public interface RaftHost {
+public interface RaftHost extends DiskRegistry {
   /** Sends to the recipient's broker. The message may be lost, duplicated or reordered. */
   void send(MemberId recipient, RaftMessage message);
 

@@ -5,6 +5,7 @@ import io.rangelog.consensus.proto.AppendResponse;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.RemovalNotice;
+import io.rangelog.consensus.proto.SuccessionNotice;
 import io.rangelog.consensus.proto.VoteRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -210,6 +211,16 @@ public final class RaftNode<R> {
         log.getLastIndex());
   }
 
+  /** Returns null unless this member's last pre-vote timed out for lack of a disk's answer. */
+  public @Nullable ElectionWait findElectionWait() {
+    return election.getLastWait();
+  }
+
+  /** Returns how many elections a group has held on the way to {@code term}. */
+  public static long countElections(long term) {
+    return term % (1L << Election.TERM_JUMP_SHIFT);
+  }
+
   /** Returns the other members in ID order, or an empty list if this member does not lead. */
   public List<FollowerStatus> getFollowerStatuses() {
     return leader == null ? List.of() : leader.getFollowerStatuses();
@@ -217,12 +228,22 @@ public final class RaftNode<R> {
 
   /** Handles a message of this group. One that is addressed to another disk ID is ignored. */
   public void receive(RaftMessage message) {
-    if (!MemberId.fromProto(message.getRecipient()).equals(self)) {
+    MemberId recipient = MemberId.fromProto(message.getRecipient());
+    MemberId sender = MemberId.fromProto(message.getSender());
+    if (!recipient.hasSameDisk(self)) {
+      return;
+    }
+    // A vote is cast in this member's own name, so it cannot count as its predecessor's.
+    if (!recipient.equals(self) && !message.hasVoteRequest()) {
+      if (message.hasAppendRequest()) {
+        SuccessionNotice.Builder notice =
+            SuccessionNotice.newBuilder().setPredecessor(message.getRecipient());
+        context.send(sender, RaftMessage.newBuilder().setSuccessionNotice(notice));
+      }
       return;
     }
     clock.advance();
     host.requestFlush();
-    MemberId sender = MemberId.fromProto(message.getSender());
     long term = message.getTerm();
     switch (message.getBodyCase()) {
       case VOTE_REQUEST -> onVoteRequest(sender, term, message.getVoteRequest());
@@ -237,12 +258,18 @@ public final class RaftNode<R> {
         }
       }
       case TIMEOUT_NOW -> {
-        if (observeTerm(term) && canCampaign()) {
+        if (observeTerm(term) && canCampaign() && election.isVoter()) {
           startVote(true);
         }
       }
       case REMOVAL_NOTICE ->
           removalIndex = Math.max(removalIndex, message.getRemovalNotice().getCommitIndex());
+      case SUCCESSION_NOTICE -> {
+        if (leader != null) {
+          leader.replaceMember(
+              MemberId.fromProto(message.getSuccessionNotice().getPredecessor()), sender);
+        }
+      }
       case BODY_NOT_SET -> LOGGER.debug("{}: unknown message type from {}", groupName, sender);
     }
   }
@@ -290,8 +317,8 @@ public final class RaftNode<R> {
     }
     if (election.hasWonVote()) {
       LOGGER.info("{}: {} leads in term {}", groupName, self, durableState.getTerm());
+      leader = new Leader<>(context, stateMachine, election.createFirstEntry());
       election.cancelCandidacy();
-      leader = new Leader<>(context, stateMachine);
     }
     election.sendMessages();
   }
@@ -325,7 +352,11 @@ public final class RaftNode<R> {
     }
     while (appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getEntry(++appliedIndex);
-      if (entry.hasCommand()) {
+      if (entry.getEntriesLost()) {
+        LOGGER.warn(
+            "{}: entries before index {} may be lost, as accepted", groupName, appliedIndex);
+        stateMachine.onEntriesLost(entry.getTerm());
+      } else if (entry.hasCommand()) {
         R result = stateMachine.apply(entry.getCommand().toByteArray());
         if (leader != null) {
           leader.onCommandApplied(appliedIndex, result);
@@ -336,12 +367,19 @@ public final class RaftNode<R> {
 
   private void onVoteRequest(MemberId candidate, long term, VoteRequest request) {
     long commitIndex = log.getCommitIndex();
-    if (commitIndex > 0 && !log.getMembershipAt(commitIndex).contains(candidate)) {
+    boolean leaderAlive = leader != null || (follower != null && follower.isLeaderAlive());
+    // A leader that removed itself may hold the only log that can win a unanimous ballot.
+    int logOrder = election.compareWithOwnLog(request);
+    if (logOrder < 0 && log.getMembership().findMemberOnDisk(candidate).isPresent()) {
+      removalIndex = 0;
+    }
+    if ((leaderAlive || logOrder <= 0)
+        && commitIndex > 0
+        && log.getMembershipAt(commitIndex).findMemberOnDisk(candidate).isEmpty()) {
       RemovalNotice.Builder notice = RemovalNotice.newBuilder().setCommitIndex(commitIndex);
       context.send(candidate, RaftMessage.newBuilder().setRemovalNotice(notice));
     }
     // Membership does not limit voting: this member's view of it may be the outdated one.
-    boolean leaderAlive = leader != null || (follower != null && follower.isLeaderAlive());
     if (request.getPreVote()) {
       election.onPreVoteRequest(candidate, term, request, leaderAlive);
     } else if ((!leaderAlive || request.getTransfer()) && observeTerm(term)) {
@@ -396,7 +434,7 @@ public final class RaftNode<R> {
   }
 
   private void startVote(boolean transfer) {
-    enterTerm(durableState.getTerm() + 1, self);
+    enterTerm(election.selectNextTerm(), self);
     election.startVote(transfer);
   }
 

@@ -9,6 +9,12 @@ public interface RaftStateMachine<R> {
   /** Applies a committed command. The outcome depends only on the state and the command. */
   R apply(byte[] command);
 
+  /**
+   * Applied in log order: commands that were committed after the previous one may be lost, as an
+   * operator has accepted. {@code term} is the term that continued without them.
+   */
+  void onEntriesLost(long term);
+
   /** Serializes the whole state into a new array. */
   byte[] createSnapshot();
 

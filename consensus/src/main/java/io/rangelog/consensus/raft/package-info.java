@@ -12,6 +12,9 @@
  *       majority of its voters; a leader or candidate outside them does not count itself.
  *   <li>A leader changes the membership by one voter at a time, and only after the previous change
  *       and an entry of its own term have committed.
+ *   <li>A member never forgets. A store that may have lost writes belongs to a new member, which
+ *       stands in for its predecessor only in a unanimous {@link
+ *       io.rangelog.consensus.raft.Ballot}.
  *   <li>Safety never depends on time.
  * </ul>
  */

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.rangelog.consensus.proto.StoredRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** A store whose writes take virtual time, and are lost if the member crashes first. */
@@ -17,6 +18,8 @@ final class FakeStore implements RaftStore {
   final List<byte[]> durableEntries = new ArrayList<>();
   private final TreeMap<Long, Long> durableTerms = new TreeMap<>();
   private Write pendingWrite;
+  private List<byte[]> backupEntries = List.of();
+  private Map<Long, Long> backupTerms = Map.of();
 
   /** While set, no write completes. */
   boolean blocked;
@@ -51,6 +54,28 @@ final class FakeStore implements RaftStore {
       cluster.countEvent("unsynced write lost");
     }
     pendingWrite = null;
+  }
+
+  void takeBackup() {
+    backupEntries = List.copyOf(durableEntries);
+    backupTerms = new TreeMap<>(durableTerms);
+  }
+
+  void restoreBackup() {
+    durableEntries.clear();
+    durableEntries.addAll(backupEntries);
+    durableTerms.clear();
+    durableTerms.putAll(backupTerms);
+  }
+
+  /** Returns whether this store's log is at least as up to date as that of {@code other}. */
+  boolean coversStore(FakeStore other) {
+    return other.durableTerms.isEmpty()
+        || (!durableTerms.isEmpty()
+            && Map.Entry.<Long, Long>comparingByValue()
+                    .thenComparing(Map.Entry::getKey)
+                    .compare(durableTerms.lastEntry(), other.durableTerms.lastEntry())
+                >= 0);
   }
 
   private void startWrite(Write write) {

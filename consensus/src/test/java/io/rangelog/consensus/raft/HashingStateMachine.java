@@ -28,6 +28,11 @@ final class HashingStateMachine implements RaftStateMachine<Long> {
     return commandId;
   }
 
+  @Override
+  public void onEntriesLost(long term) {
+    check(false, "entries lost without an accepted data loss", member, term);
+  }
+
   /** The padding differs between snapshots of one state, which exposes mixed chunks. */
   @Override
   public byte[] createSnapshot() {

@@ -35,6 +35,7 @@ final class RaftCluster {
   LongSupplier writeDelayNanos = () -> 2 * NANOS_PER_MILLI;
   LongSupplier flushDelayNanos = () -> 0;
   BiConsumer<SimulatedMember, RaftStatus> statusListener = (member, status) -> {};
+  List<MemberId> witnesses = List.of();
   int snapshotPaddingBytes;
   long lastCommandId;
 

@@ -33,6 +33,9 @@ final class RaftSimulation {
   private final int faultIntervalMillis;
   private boolean faultsEnabled = true;
 
+  /** How often a crash starts a new lineage, half of the time with a restored store. */
+  private double rebootProbability;
+
   RaftSimulation(long seed) {
     random = new SplittableRandom(seed);
     RaftConfig defaults = RaftConfig.createDefault();
@@ -72,6 +75,12 @@ final class RaftSimulation {
     cluster.statusListener = this::onStatusChanged;
   }
 
+  RaftSimulation enableReboots() {
+    rebootProbability = choose(0.1, 0.5, 1.0);
+    cluster.witnesses = cluster.members.stream().map(member -> member.id).toList();
+    return this;
+  }
+
   /** Returns how often rare events happened. */
   Map<String, Long> run() {
     for (long elapsedMillis = 0; elapsedMillis < FAULT_PHASE_MILLIS; elapsedMillis += 20) {
@@ -109,6 +118,7 @@ final class RaftSimulation {
     // Removals get likelier as the group grows, which keeps it around three or four voters.
     boolean removal = random.nextInt(1, 9) <= leader.getStatus().membership().voters().size();
     MemberId member = chooseMember().id;
+    member = leader.getStatus().membership().findMemberOnDisk(member).orElse(member);
     if (removal ? leader.node.removeMember(member) : leader.node.addLearner(member)) {
       cluster.countEvent(removal ? "removal" : "addition");
       if (removal && member.equals(leader.id)) {
@@ -121,6 +131,9 @@ final class RaftSimulation {
     boolean leader = member.id.equals(status.leader());
     if (leader) {
       leadersByTerm.put(status.term(), member.id);
+      if (status.term() != RaftNode.countElections(status.term())) {
+        cluster.countEvent("leader after a unanimous ballot");
+      }
     }
     if (faultsEnabled && drawBoolean(targetedFaultProbability / (leader ? 1 : 10))) {
       member.schedule(drawNanos(choose(1, 30)), () -> injectFault(member));
@@ -162,10 +175,25 @@ final class RaftSimulation {
       return;
     }
     member.crash(drawBoolean(0.3));
+    if (rebootProbability > 0 && drawBoolean(rebootProbability)) {
+      rebootMember(member);
+    }
     if (drawBoolean(0.6)) {
       reportDown(member.id.brokerId());
     }
     cluster.scheduler.schedule(drawNanos(choose(5, 300, 2000)), member::start);
+  }
+
+  /** A restore is limited only in that it never destroys the last copy of an entry. */
+  private void rebootMember(SimulatedMember member) {
+    member.id = new MemberId(member.id.brokerId(), member.id.diskId(), random.nextLong());
+    if (drawBoolean(0.5)) {
+      member.store.takeBackup();
+    } else if (cluster.members.stream()
+        .anyMatch(other -> !other.equals(member) && other.store.coversStore(member.store))) {
+      member.store.restoreBackup();
+      cluster.countEvent("store restored");
+    }
   }
 
   private void reportDown(int brokerId) {
@@ -238,7 +266,9 @@ final class RaftSimulation {
    */
   private void waitForBacklog() {
     long term = getMaxTerm();
-    long maxIndex = getLastIndexes().getMax() + cluster.members.size();
+    // A member with a new lineage is first replaced, and then promoted.
+    int entriesPerMember = rebootProbability > 0 ? 2 : 1;
+    long maxIndex = getLastIndexes().getMax() + (long) entriesPerMember * cluster.members.size();
     MemberId leaderId = leadersByTerm.lastEntry().getValue();
     long previousCount;
     do {

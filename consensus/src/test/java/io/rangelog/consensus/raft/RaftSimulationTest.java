@@ -2,8 +2,10 @@ package io.rangelog.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +13,18 @@ import org.junit.jupiter.api.Test;
 class RaftSimulationTest {
   @Test
   void keepsSafetyAndConvergesUnderFaultsAndMembershipChurn() {
+    runSeeds(RaftSimulation::new);
+  }
+
+  @Test
+  void keepsEverySurvivingEntryThroughRebootsAndRestores() {
+    runSeeds(
+        seed -> new RaftSimulation(seed).enableReboots(),
+        "store restored",
+        "leader after a unanimous ballot");
+  }
+
+  private static void runSeeds(LongFunction<RaftSimulation> factory, String... expectedEvents) {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
     long seedCount = Long.getLong("raft.seedCount", 300);
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
@@ -21,7 +35,8 @@ class RaftSimulationTest {
         .forEach(
             seed -> {
               try {
-                new RaftSimulation(seed)
+                factory
+                    .apply(seed)
                     .run()
                     .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
               } catch (AssertionError | RuntimeException e) {
@@ -43,6 +58,7 @@ class RaftSimulationTest {
           first.getValue());
     }
     if (seedCount >= 100) {
+      assertThat(eventCounts.keySet()).containsAll(List.of(expectedEvents));
       assertThat(eventCounts)
           .containsKeys(
               "durable entries truncated",

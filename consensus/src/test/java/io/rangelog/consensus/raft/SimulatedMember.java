@@ -5,10 +5,11 @@ import static io.rangelog.consensus.raft.RaftChecker.check;
 import io.rangelog.consensus.proto.RaftMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** Hosts one RaftNode across crashes and pauses, and checks the contract of its callbacks. */
 final class SimulatedMember implements RaftHost {
-  final MemberId id;
+  MemberId id;
   final FakeStore store;
   private final RaftCluster cluster;
   private final ArrayDeque<Long> proposedIds = new ArrayDeque<>();
@@ -43,7 +44,7 @@ final class SimulatedMember implements RaftHost {
             store,
             stateMachine,
             this);
-    if (cluster.founders.contains(id)) {
+    if (cluster.founders.stream().anyMatch(id::hasSameDisk)) {
       node.bootstrap(cluster.founders);
     }
     schedule(cluster.random.nextLong(cluster.config.tickIntervalNanos()), this::tick);
@@ -124,6 +125,21 @@ final class SimulatedMember implements RaftHost {
   @Override
   public void send(MemberId recipient, RaftMessage message) {
     cluster.send(this, recipient, message);
+  }
+
+  @Override
+  public boolean isDeclaredLost(MemberId member) {
+    return false;
+  }
+
+  @Override
+  public boolean isLossAccepted(MemberId member) {
+    return false;
+  }
+
+  @Override
+  public List<MemberId> listWitnesses() {
+    return cluster.witnesses;
   }
 
   @Override

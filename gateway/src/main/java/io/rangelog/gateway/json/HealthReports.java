@@ -74,6 +74,8 @@ public final class HealthReports {
             .put("streamCount", finding.getStreamCount())
             .put("keyPercent", Math.ceil(computeKeyShare(finding) * 1e4) / 100);
     finding.getMissingBrokerIdsList().forEach(row.putArray("missingBrokers")::add);
+    finding.getWait().getBrokerIdsList().forEach(row.putArray("awaitedBrokers")::add);
+    Findings.listCommands(finding.getWait()).forEach(row.putArray("commandsIfLost")::add);
     row.put("start", formatBound(finding.getStartPosition()))
         .put("end", formatBound(finding.getEndPosition()))
         .put("error", finding.getError().isEmpty() ? null : finding.getError());

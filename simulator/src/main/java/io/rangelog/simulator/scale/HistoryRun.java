@@ -3,6 +3,7 @@ package io.rangelog.simulator.scale;
 import com.sun.management.ThreadMXBean;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
@@ -147,7 +148,8 @@ final class HistoryRun {
           /* alive= */ !rackLost || rack != 0,
           /* downNanos= */ 0,
           BrokerLoad.NONE,
-          BrokerMode.ACTIVE);
+          BrokerMode.ACTIVE,
+          DeclaredLosses.NONE);
     }
   }
 }

@@ -36,7 +36,7 @@ final class ConfigDraws {
         defaults.peerTimeoutNanos(),
         defaults.diskTimeoutNanos(),
         /* memberReplacementNanos= */ Draws.drawNanos(random, 1_000, 30_000),
-        /* witnessTimeoutNanos= */ Draws.drawNanos(random, 2_000, 30_000));
+        /* absenceTimeoutNanos= */ Draws.drawNanos(random, 2_000, 30_000));
   }
 
   static RaftConfig drawRaft(RandomGenerator random) {

@@ -125,7 +125,7 @@ final class FrameFormatter {
   }
 
   private static String formatPositions(StreamPositions positions) {
-    StringBuilder text = new StringBuilder("syncCounter=").append(positions.getSyncCounter());
+    StringBuilder text = new StringBuilder();
     while (positions.readEntry()) {
       text.append(" streamId=")
           .append(positions.getStreamId())

@@ -127,7 +127,7 @@ final class RunBuilder {
                 timeouts.peerTimeoutNanos(),
                 timeouts.diskTimeoutNanos(),
                 memberReplacementDelay.toNanos(),
-                timeouts.witnessTimeoutNanos()),
+                timeouts.absenceTimeoutNanos()),
             raft,
             createCoordinatorConfig(),
             storage,

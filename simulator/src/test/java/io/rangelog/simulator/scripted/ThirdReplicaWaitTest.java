@@ -2,7 +2,6 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.ProtocolStep;
 import java.time.Duration;
@@ -13,8 +12,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** A recovery that depends on a restarted replica waits for the third one. */
 @Execution(ExecutionMode.CONCURRENT)
 class ThirdReplicaWaitTest {
-  private static final Duration WAIT_DURATION =
-      Duration.ofNanos(SealConfig.createDefault().rollbackWitnessTimeoutNanos());
+  private static final Duration WAIT_DURATION = Duration.ofSeconds(20);
 
   @SeededTest
   void coordinatorOnANewProcessNeitherRestartsNorShortensTheWait(long seed) {

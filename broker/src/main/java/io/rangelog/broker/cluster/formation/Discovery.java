@@ -121,6 +121,7 @@ public final class Discovery {
           .setSeedsHash(seedsHash)
           .getRegistrationBuilder()
           .setEndpoint(local.getEndpoint())
+          .setFounderLineageId(local.getMemberId().lineageId())
           .setDiskId(local.getDiskId());
     }
     links.send(sender.getAddress(), PeerFrame.newBuilder().setDiscoveryResponse(response));

@@ -37,9 +37,13 @@ final class GroupReconciler {
 
   void reconcile() {
     ClusterView view = store.getView();
-    List<MemberId> targets =
-        view.getPlacement(group).stream().map(id -> new MemberId(id, view.getDiskId(id))).toList();
     Membership membership = node.getStatus().membership();
+    // Raft itself finds the current lineage of a disk.
+    List<MemberId> targets =
+        view.getPlacement(group).stream()
+            .map(id -> new MemberId(id, view.getDiskId(id)))
+            .map(disk -> membership.findMemberOnDisk(disk).orElse(disk))
+            .toList();
     if (!changeMembership(view, membership, targets)) {
       transferToPreferredLeader(targets.getFirst());
     }

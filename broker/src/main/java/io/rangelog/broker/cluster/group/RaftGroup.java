@@ -7,12 +7,14 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.raft.ElectionWait;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.consensus.raft.RaftHost;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.consensus.raft.RaftStore;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.StateLog;
 import java.util.List;
@@ -66,7 +68,7 @@ final class RaftGroup<R> implements RaftHost {
         new RaftNode<>(
             config,
             RaftGroups.getGroupName(group),
-            new MemberId(local.getBrokerId(), local.getDiskId()),
+            local.getMemberId(),
             local.getLoop()::getMonotonicNanos,
             local.getLoop().getRandom(),
             new StateLogStore(local.getStorage().openStateLog(logName, local.getLoop())),
@@ -117,6 +119,33 @@ final class RaftGroup<R> implements RaftHost {
     GroupMessage.Builder envelope =
         GroupMessage.newBuilder().setGroup(group).setPayload(message.toByteString());
     environment.directory().send(recipient.brokerId(), PeerFrame.newBuilder().setRaft(envelope));
+  }
+
+  /** Returns null unless the group has no leader, because it waits for disks. */
+  @Nullable DiskWait findWait() {
+    ElectionWait wait = node.findElectionWait();
+    // A former member with an outdated log may campaign in vain while the group has a leader.
+    return wait == null || leaders.findLeader(group) != null
+        ? null
+        : DiskWait.newBuilder()
+            .addAllBrokerIds(wait.brokerIds())
+            .setNeedsDataLoss(wait.needsDataLoss())
+            .build();
+  }
+
+  @Override
+  public boolean isDeclaredLost(MemberId member) {
+    return environment.local().getLosses().isLost(member.diskId());
+  }
+
+  @Override
+  public boolean isLossAccepted(MemberId member) {
+    return environment.local().getLosses().isLossAccepted(member.diskId());
+  }
+
+  @Override
+  public List<MemberId> listWitnesses() {
+    return GroupWitnesses.listWitnesses(environment, group, node.getStatus().membership());
   }
 
   @Override

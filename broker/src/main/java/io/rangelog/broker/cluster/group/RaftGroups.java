@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster.group;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
+import io.rangelog.broker.cluster.proto.GroupWait;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -13,17 +14,24 @@ import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.storage.Storage;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** All Raft members of this broker. It may exist only once the broker's disk is confirmed (I8). */
+/** All Raft members of this broker. */
 public final class RaftGroups {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroups.class);
   private static final String LOG_NAME_PREFIX = "raft-";
 
   private final RaftConfig config;
@@ -66,13 +74,19 @@ public final class RaftGroups {
       }
     }
     ClusterView initialView = environment.store().getInitialView();
-    MemberId self = new MemberId(local.getBrokerId(), local.getDiskId());
+    MemberId self = local.getMemberId();
     for (int group = ClusterView.ROOT_GROUP; initialView.hasGroup(group); group++) {
       List<MemberId> founders =
           initialView.getPlacement(group).stream()
-              .map(id -> new MemberId(id, initialView.getDiskId(id)))
+              .map(id -> Objects.requireNonNull(initialView.findBroker(id)))
+              .map(
+                  founder ->
+                      new MemberId(
+                          founder.getEndpoint().getBrokerId(),
+                          founder.getDiskId(),
+                          founder.getFounderLineageId()))
               .toList();
-      if (founders.contains(self)) {
+      if (founders.stream().anyMatch(self::hasSameDisk)) {
         openGroup(group).getNode().bootstrap(founders);
       } else if (logNames.contains(getLogName(group, local.getDiskId()))) {
         openGroup(group);
@@ -128,6 +142,36 @@ public final class RaftGroups {
     SortedMap<Integer, RaftStatus> statuses = new TreeMap<>();
     groups.forEach((group, member) -> statuses.put(group, member.getNode().getStatus()));
     return statuses;
+  }
+
+  public List<DiskWait> listWaits() {
+    return groups.values().stream().map(RaftGroup::findWait).filter(Objects::nonNull).toList();
+  }
+
+  public void logWaits() {
+    List<DiskWait> waits = listWaits();
+    waits.stream()
+        .distinct()
+        .forEach(
+            wait ->
+                LOG.warn(
+                    "{} metadata shards have no leader, and {}",
+                    Collections.frequency(waits, wait),
+                    Findings.describeWait(wait)));
+  }
+
+  /** Tells a broker that looks for the leader of {@code group} why there is none. */
+  public void sendWait(Sender recipient, int group) {
+    RaftGroup<?> member = groups.get(group);
+    DiskWait wait = member == null ? null : member.findWait();
+    if (wait != null) {
+      environment
+          .links()
+          .send(
+              recipient.getAddress(),
+              PeerFrame.newBuilder()
+                  .setGroupWait(GroupWait.newBuilder().setGroup(group).setWait(wait)));
+    }
   }
 
   public void reconcile() {

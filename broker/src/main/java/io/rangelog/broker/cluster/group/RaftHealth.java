@@ -39,7 +39,7 @@ final class RaftHealth {
         .setRaftMember(isMember || status.changeInProgress())
         .setMovableRaftLeader(stoppedIds.contains(leaderId) && hasOtherLeader);
 
-    workingVoters.add(new MemberId(leaderId, environment.local().getDiskId()));
+    workingVoters.add(environment.local().getMemberId());
     List<MemberId> voters = status.membership().voters();
     List<Integer> missingIds =
         voters.stream()

@@ -177,7 +177,12 @@ final class RegistryLeader implements GroupService.Role {
       if (!mayReplaceDisk(previous, request)) {
         return;
       }
-      next.addRetiredDiskIds(previous.getDiskId());
+      next.clearRetiredDiskIds()
+          .addAllRetiredDiskIds(
+              previous.getRetiredDiskIdsList().stream()
+                  .filter(id -> id != request.getDiskId())
+                  .toList())
+          .addRetiredDiskIds(previous.getDiskId());
     }
     next.setEndpoint(request.getEndpoint()).setDiskId(request.getDiskId()).setAbsent(false);
     if (previous == null || !next.build().equals(previous)) {
@@ -194,7 +199,7 @@ final class RegistryLeader implements GroupService.Role {
 
   private boolean mayReplaceDisk(Registration previous, RegistrationRequest request) {
     if (request.getReplacedDiskId() != previous.getDiskId()
-        || previous.getRetiredDiskIdsList().contains(request.getDiskId())) {
+        || local.getLosses().isLost(request.getDiskId())) {
       return false;
     }
     // A process that holds the registered address proves that the previous one has ended.
@@ -231,7 +236,7 @@ final class RegistryLeader implements GroupService.Role {
     if (proposing) {
       return;
     }
-    long timeoutNanos = local.getTimeouts().witnessTimeoutNanos();
+    long timeoutNanos = local.getTimeouts().absenceTimeoutNanos();
     brokersById.replaceAll(
         (brokerId, broker) -> {
           boolean absent =

@@ -28,6 +28,12 @@ final class RootService implements GroupService<ClusterState> {
     return state;
   }
 
+  /** Brokers may have cached the lost versions, so the next one must exceed them. */
+  @Override
+  public void onEntriesLost(long term) {
+    restoreSnapshot(state.toBuilder().setVersion(state.getVersion() + term).build().toByteArray());
+  }
+
   @Override
   public byte[] createSnapshot() {
     return state.toByteArray();

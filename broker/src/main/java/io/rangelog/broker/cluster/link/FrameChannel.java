@@ -44,9 +44,7 @@ final class FrameChannel {
   }
 
   static PeerFrame.Builder stamp(LocalBroker local, PeerFrame body) {
-    return body.toBuilder()
-        .setSyncCounter(local.getStorage().getSyncCounter())
-        .setStateVersion(local.getStateVersion());
+    return body.toBuilder().setStateVersion(local.getStateVersion());
   }
 
   PeerFrame parseFrame(FrameType type, byte[] payload) {

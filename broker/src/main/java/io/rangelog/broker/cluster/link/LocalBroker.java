@@ -2,7 +2,10 @@ package io.rangelog.broker.cluster.link;
 
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.ClusterTimeouts;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
@@ -17,6 +20,7 @@ public final class LocalBroker {
   private final Storage storage;
   private final PeerTrafficMeter trafficMeter;
   private Sender sender;
+  private DeclaredLosses losses = DeclaredLosses.NONE;
   private long stateVersion;
   private long uptimeNanos;
 
@@ -38,7 +42,7 @@ public final class LocalBroker {
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())
                     .setDiskId(storage.getDiskId())
-                    .setIncarnation(createRandomId(loop)))
+                    .setIncarnation(storage.getLineage().getIncarnation()))
             .build();
   }
 
@@ -82,6 +86,20 @@ public final class LocalBroker {
 
   public long getDiskId() {
     return getIdentity().getDiskId();
+  }
+
+  public MemberId getMemberId() {
+    return new MemberId(getBrokerId(), getDiskId(), storage.getLineage().getId());
+  }
+
+  public DeclaredLosses getLosses() {
+    return losses;
+  }
+
+  public void setLosses(DeclaredLosses newLosses) {
+    losses = newLosses;
+    long hash = Hashes.hashKey(losses.declarations().toByteArray());
+    sender = sender.toBuilder().setLossDeclarationsHash(hash).build();
   }
 
   public BrokerEndpoint getEndpoint() {

@@ -2,6 +2,6 @@
  * PEER_CONTROL connections. A broker sends messages only on connections that it dialled, and the
  * accepting end only acknowledges them. The accepting end never closes a connection that is in use,
  * so a reset, a refusal or a missing acknowledgement is evidence about the peer. Delivery is best
- * effort, and every frame carries its sender's sync counter (I8).
+ * effort.
  */
 package io.rangelog.broker.cluster.link;

@@ -124,16 +124,18 @@ public final class BrokerDirectory {
     return entries.keySet().stream().filter(this::isAlive).toList();
   }
 
-  /** Returns the brokers that this process has found down for at least {@code durationNanos}. */
+  /** Returns the brokers for which {@link #isDownFor} holds. */
   public List<Integer> findBrokersDownFor(long durationNanos) {
     return entries.keySet().stream().filter(id -> isDownFor(id, durationNanos)).toList();
   }
 
+  /** Returns whether this process has found the broker down that long, or it is declared lost. */
   public boolean isDownFor(int brokerId, long durationNanos) {
     Entry entry = entries.get(brokerId);
     return entry != null
         && !entry.alive
-        && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
+        && (local.getUptimeNanos() - entry.changedNanos >= durationNanos
+            || local.getLosses().isLost(entry.registration.getDiskId()));
   }
 
   /** Returns how long this process has found the broker down, or 0 if it is alive or unknown. */
@@ -347,7 +349,8 @@ public final class BrokerDirectory {
         reachable,
         reachable ? 0 : local.getUptimeNanos() - entry.unreachableSinceNanos,
         entry.load,
-        entry.registration.getMode());
+        entry.registration.getMode(),
+        local.getLosses());
   }
 
   private void reviewWriteDelays() {

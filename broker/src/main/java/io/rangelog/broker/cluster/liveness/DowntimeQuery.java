@@ -15,8 +15,8 @@ import java.util.Map;
 
 /**
  * Asks peers for the downtime of brokers that were already unreachable when this process started. A
- * coordinator on a new process would otherwise restart the repair delay and the wait for a third
- * replica. A lost response can only prolong those waits.
+ * coordinator on a new process would otherwise restart the repair delay. A lost response can only
+ * prolong it.
  */
 public final class DowntimeQuery {
   private final LocalBroker local;

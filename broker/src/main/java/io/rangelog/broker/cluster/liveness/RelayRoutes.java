@@ -159,7 +159,7 @@ final class RelayRoutes {
             .setKind(kind)
             .setOrigin(local.getSender())
             .setDestinationBrokerId(destinationId)
-            .setFrame(frame.setSyncCounter(local.getStorage().getSyncCounter()));
+            .setFrame(frame);
     directory.send(relayId, PeerFrame.newBuilder().setRelayed(relayed));
   }
 }

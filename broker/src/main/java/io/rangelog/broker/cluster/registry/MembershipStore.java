@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * The broker's durable membership: its IDs and its cache of the cluster state. Changes stay in
- * memory until {@link #startWriting}, so that the sync counter is frozen until then (I8).
+ * memory until {@link #startWriting}.
  */
 public final class MembershipStore {
   private static final String LOG_NAME = "cluster-membership";
@@ -22,7 +22,6 @@ public final class MembershipStore {
   private ClusterView initialView = ClusterView.EMPTY;
   private ClusterView view = ClusterView.EMPTY;
   private boolean durable;
-  private boolean diskUnused;
   private boolean writable;
   private boolean writing;
   private long writtenVersion;
@@ -35,7 +34,6 @@ public final class MembershipStore {
   public MembershipStore(LocalBroker local) {
     this.local = local;
     this.log = local.getStorage().openStateLog(LOG_NAME, local.getLoop());
-    this.diskUnused = local.getStorage().isNewDisk();
     List<byte[]> entries = log.takeRecoveredEntries();
     if (!entries.isEmpty()) {
       recover(Messages.parse(LocalMembership.parser(), entries.getLast()));
@@ -78,11 +76,6 @@ public final class MembershipStore {
     return durable;
   }
 
-  /** Returns whether this process created the disk ID, so that no peer can know its counter. */
-  public boolean isDiskUnused() {
-    return diskUnused;
-  }
-
   public FormedCluster getCluster() {
     return FormedCluster.newBuilder()
         .setInitialState(initialView.getState())
@@ -110,15 +103,6 @@ public final class MembershipStore {
     return true;
   }
 
-  /** Makes this broker a new member. Nothing may have been written by this process. */
-  public void replaceDiskId() {
-    if (writable) {
-      throw new IllegalStateException("disk ID " + local.getDiskId() + " is already in use");
-    }
-    local.setDiskId(LocalBroker.createRandomId(local.getLoop()));
-    diskUnused = true;
-  }
-
   /** Writes the membership, and from then on each newer state. */
   public void startWriting(Runnable onDurable) {
     writable = true;
@@ -127,6 +111,7 @@ public final class MembershipStore {
 
   private void setState(ClusterState state) {
     view = new ClusterView(state);
+    local.getStorage().getLineage().raiseBrokerCount(state.getBrokersCount());
     local.setCluster(state.getClusterId(), state.getVersion());
   }
 

@@ -4,12 +4,15 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.GroupWait;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LeaderRequest;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.protocol.proto.DiskWait;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ public final class LeaderTable {
   private final Runnable onChange;
   private final Map<Integer, GroupLeader> leadersByGroup = new TreeMap<>();
   private final Map<Integer, Search> searchesByGroup = new HashMap<>();
+  private final Map<Integer, DiskWait> waitsByGroup = new HashMap<>();
   private long lastRevision;
 
   public LeaderTable(
@@ -98,9 +102,22 @@ public final class LeaderTable {
     return hint != null ? hint.getVoterBrokerIdsList() : store.getView().getPlacement(group);
   }
 
-  /** Returns the sum of the latest known terms of all groups. */
+  /** Returns what a member last reported as the reason why the group has no leader. */
+  public @Nullable DiskWait findWait(int group) {
+    return findLeader(group) == null ? waitsByGroup.get(group) : null;
+  }
+
+  public void offerWait(GroupWait wait) {
+    if (store.getView().hasGroup(wait.getGroup())) {
+      waitsByGroup.put(wait.getGroup(), wait.getWait());
+    }
+  }
+
+  /** Returns the sum over the latest known terms of all groups. */
   public long countElections() {
-    return leadersByGroup.values().stream().mapToLong(GroupLeader::getTerm).sum();
+    return leadersByGroup.values().stream()
+        .mapToLong(hint -> RaftNode.countElections(hint.getTerm()))
+        .sum();
   }
 
   /** Returns the hints about this process that no later leader has superseded. */
@@ -116,6 +133,7 @@ public final class LeaderTable {
         && (known == null || AGE_ORDER.compare(hint, known) > 0)) {
       leadersByGroup.put(hint.getGroup(), hint);
       searchesByGroup.remove(hint.getGroup());
+      waitsByGroup.remove(hint.getGroup());
       onChange.run();
     }
   }

@@ -12,7 +12,9 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,7 +130,11 @@ public final class RequestRouter {
     } else if (request.getTargetCase() == ControlRequest.TargetCase.TARGET_NOT_SET) {
       List<Integer> groups =
           IntStream.range(ClusterView.ROOT_GROUP, view.getShardCount()).boxed().toList();
-      HealthCollector.collectHealth(request.getGetHealth(), groups, this::routeRequest, responder);
+      HealthCollector.collectHealth(
+          request.getGetHealth(),
+          groups,
+          this::routeRequest,
+          response -> responder.accept(addGroupWaits(response)));
     } else if (request.hasShard() && view.hasGroup(request.getShard())) {
       admitCall(request.getShard(), request, responder);
     } else {
@@ -136,6 +142,20 @@ public final class RequestRouter {
           createInvalid(
               "the target must be absent, or a shard from -1 to " + (view.getShardCount() - 1)));
     }
+  }
+
+  private ControlResponse addGroupWaits(ControlResponse response) {
+    if (!response.hasHealth()) {
+      return response;
+    }
+    ControlResponse.Builder builder = response.toBuilder();
+    for (Finding.Builder finding : builder.getHealthBuilder().getFindingsBuilderList()) {
+      DiskWait wait = finding.getError().isEmpty() ? null : leaders.findWait(finding.getShard());
+      if (wait != null) {
+        finding.setWait(wait).addAllMissingBrokerIds(wait.getBrokerIdsList());
+      }
+    }
+    return builder.build();
   }
 
   private void admitCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {

@@ -4,6 +4,8 @@ import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.group.RaftGroups;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.SwimDriver;
+import io.rangelog.broker.cluster.loss.DeclareLostHandler;
+import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -11,9 +13,7 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.cluster.routing.ReportRouter;
 import io.rangelog.broker.cluster.routing.RequestRouter;
-import io.rangelog.broker.cluster.witness.SyncCounterTable;
 import io.rangelog.broker.proto.StreamReports;
-import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -28,18 +28,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The part of the control plane that votes, writes and serves. It exists only once the broker's
- * disk is confirmed and its membership is durable, which is how I8 is enforced.
+ * membership is durable.
  */
-final class ConfirmedMember implements ControlPlane {
-  private static final Logger LOG = LoggerFactory.getLogger(ConfirmedMember.class);
+final class ClusterMember implements ControlPlane {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
   private static final long LOAD_INTERVAL_NANOS = 500_000_000;
   private static final long RECONCILE_INTERVAL_NANOS = 100_000_000;
   private static final long FOUNDER_PROBE_INTERVAL_NANOS = 250_000_000;
+  private static final long WAIT_LOG_INTERVAL_NANOS = 5_000_000_000L;
   private static final long HANDOVER_TIMEOUT_NANOS = 3_000_000_000L;
 
   private final GroupEnvironment environment;
   private final LocalBroker local;
-  private final SyncCounterTable counters;
+  private final DiskProbe diskProbe;
+  private final DeclareLostHandler declareLostHandler;
   private final DataPlane dataPlane;
   private final CoalescedTask leaderChangeTask;
   private final LeaderTable leaders;
@@ -57,14 +59,14 @@ final class ConfirmedMember implements ControlPlane {
   private boolean draining;
   private long handoverDeadlineNanos;
 
-  ConfirmedMember(
+  ClusterMember(
       GroupEnvironment environment,
-      SyncCounterTable counters,
+      LossTable lossTable,
       DataPlane dataPlane,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.environment = environment;
     this.local = environment.local();
-    this.counters = counters;
+    this.diskProbe = new DiskProbe(local);
     this.dataPlane = dataPlane;
     this.leaderChangeTask = new CoalescedTask(local.getLoop(), this::onLeadersChanged);
     this.leaders =
@@ -76,6 +78,7 @@ final class ConfirmedMember implements ControlPlane {
             leaderChangeTask::request);
     this.groups = new RaftGroups(environment, leaders, shardFactory);
     this.requests = new RequestRouter(local, environment.store(), environment.directory(), leaders);
+    this.declareLostHandler = new DeclareLostHandler(environment, lossTable, requests);
     this.reports = new ReportRouter(local, leaders);
     this.registrar = new Registrar(local, environment.store(), leaders);
   }
@@ -97,29 +100,33 @@ final class ConfirmedMember implements ControlPlane {
             });
   }
 
-  @Override
-  public void observeSyncCounter(BrokerIdentity peer, long syncCounter) {
-    counters.observe(peer.getDiskId(), syncCounter);
-  }
-
   MemberStatus getStatus() {
     return new MemberStatus(
         local.getDiskId(),
         local.getSender().getServing(),
         groups.getStatuses(),
+        groups.listWaits(),
         getView().getMode(local.getBrokerId()),
         draining);
   }
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
-    requests.routeRequest(request, responder);
+    if (request.hasDeclareBrokerLost()) {
+      declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder);
+    } else {
+      requests.routeRequest(request, responder);
+    }
   }
 
   void onFrame(Sender sender, PeerFrame frame) {
     switch (frame.getBodyCase()) {
       case RAFT -> groups.onRaftMessage(frame.getRaft());
       case LEADER_MESSAGE -> groups.onLeaderMessage(sender, frame.getLeaderMessage());
-      case LEADER_REQUEST -> leaders.sendHint(sender, frame.getLeaderRequest().getGroup());
+      case LEADER_REQUEST -> {
+        leaders.sendHint(sender, frame.getLeaderRequest().getGroup());
+        groups.sendWait(sender, frame.getLeaderRequest().getGroup());
+      }
+      case GROUP_WAIT -> leaders.offerWait(frame.getGroupWait());
       case GROUP_LEADER -> leaders.offerHint(frame.getGroupLeader());
       case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());
       case REGISTRATION_REFUSAL -> registrar.onRefusal(frame.getRegistrationRefusal());
@@ -170,6 +177,10 @@ final class ConfirmedMember implements ControlPlane {
   }
 
   void tick() {
+    diskProbe.tick();
+    if (local.isIntervalDue(WAIT_LOG_INTERVAL_NANOS)) {
+      groups.logWaits();
+    }
     registrar.tick();
     reports.advance();
     requests.advance();

@@ -1,0 +1,43 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.broker.cluster.proto.LossDeclarations;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What operators have declared with {@code broker declare-lost}. Each list is sorted. */
+public record DeclaredLosses(LossDeclarations declarations) {
+  public static final DeclaredLosses NONE =
+      new DeclaredLosses(LossDeclarations.getDefaultInstance());
+
+  public boolean isLost(long diskId) {
+    return declarations.getLostDiskIdsList().contains(diskId);
+  }
+
+  /** Returns whether the disk is lost, and data that only it held may be given up. */
+  public boolean isLossAccepted(long diskId) {
+    return declarations.getAcceptedDiskIdsList().contains(diskId);
+  }
+
+  /** Returns whether data that a process has lost to damage may be given up. */
+  public boolean isDamageAccepted(long incarnation) {
+    return declarations.getAcceptedIncarnationsList().contains(incarnation);
+  }
+
+  public DeclaredLosses addDeclarations(LossDeclarations added) {
+    return new DeclaredLosses(
+        LossDeclarations.newBuilder()
+            .addAllLostDiskIds(
+                mergeIds(declarations.getLostDiskIdsList(), added.getLostDiskIdsList()))
+            .addAllAcceptedDiskIds(
+                mergeIds(declarations.getAcceptedDiskIdsList(), added.getAcceptedDiskIdsList()))
+            .addAllAcceptedIncarnations(
+                mergeIds(
+                    declarations.getAcceptedIncarnationsList(),
+                    added.getAcceptedIncarnationsList()))
+            .build());
+  }
+
+  private static List<Long> mergeIds(List<Long> first, List<Long> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
+  }
+}

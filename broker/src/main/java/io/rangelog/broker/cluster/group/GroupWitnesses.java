@@ -1,0 +1,48 @@
+package io.rangelog.broker.cluster.group;
+
+import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.consensus.raft.DiskRegistry;
+import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.Membership;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.storage.Lineage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Selects the disks that may have joined a Raft group without the local log showing it. */
+final class GroupWitnesses {
+  private GroupWitnesses() {}
+
+  /**
+   * Returns the brokers of the group's placement, from which a leader takes new members. A log that
+   * is known to be outdated says nothing about the placement either, so any broker may be a member.
+   */
+  static List<MemberId> listWitnesses(
+      GroupEnvironment environment, int group, Membership membership) {
+    LocalBroker local = environment.local();
+    ClusterView view = environment.store().getView();
+    DeclaredLosses losses = local.getLosses();
+    Lineage lineage = local.getStorage().getLineage();
+    List<MemberId> witnesses = new ArrayList<>();
+    Set<Integer> brokerIds = new TreeSet<>(view.getPlacement(group));
+    if (membership.voters().stream().anyMatch(voter -> losses.isLossAccepted(voter.diskId()))) {
+      brokerIds.addAll(environment.directory().getAliveBrokerIds());
+    }
+    if (lineage.isRolledBack() && !membership.contains(local.getMemberId())) {
+      view.getBrokers().stream()
+          .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)
+          .forEach(broker -> brokerIds.add(broker.getEndpoint().getBrokerId()));
+      int brokerCount = view.getBrokers().size();
+      if (lineage.raiseBrokerCount(brokerCount) > brokerCount
+          && !losses.isDamageAccepted(lineage.getIncarnation())) {
+        witnesses.add(new MemberId(local.getBrokerId(), DiskRegistry.UNKNOWN_DISK_ID));
+      }
+    }
+    brokerIds.forEach(brokerId -> witnesses.add(new MemberId(brokerId, view.getDiskId(brokerId))));
+    return witnesses;
+  }
+}

@@ -1,0 +1,161 @@
+package io.rangelog.consensus.raft;
+
+import io.rangelog.consensus.proto.LogEntry;
+import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.VoteRequest;
+import io.rangelog.consensus.proto.VoteResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of asking for votes or pre-votes. It can be won in two ways.
+ *
+ * <p>A <i>majority</i> counts only the voters themselves, which provably remember everything that
+ * they acknowledged.
+ *
+ * <p>A <i>unanimous</i> ballot also counts a voter's successor: the member of a later lineage on
+ * the same disk, whose log is only a lower bound. It needs every disk that is not declared lost, so
+ * the winner's log includes each committed entry that survives on any of them. Besides the voters,
+ * these are the learners and the responders' witnesses, since a restored log can hide their
+ * promotion. The winner's first entry makes the responders the voters.
+ */
+final class Ballot {
+  private final VoteRequest request;
+  private final MemberId self;
+  private final Membership membership;
+  private final DiskRegistry disks;
+
+  // All three are keyed by MemberId.withoutLineage().
+  private final Map<MemberId, MemberId> recipientsByDisk = new TreeMap<>();
+  private final Map<MemberId, MemberId> grantorsByDisk = new TreeMap<>();
+  private final Set<MemberId> respondingDisks = new TreeSet<>();
+
+  private long retryIntervalNanos;
+  private long nextRequestNanos;
+
+  Ballot(VoteRequest request, MemberId self, Membership membership, DiskRegistry disks) {
+    this.request = request;
+    this.self = self;
+    this.membership = membership;
+    this.disks = disks;
+    membership.getMembers().forEach(this::addRecipient);
+    disks.listWitnesses().forEach(this::addRecipient);
+    grantorsByDisk.put(self.withoutLineage(), self);
+    respondingDisks.add(self.withoutLineage());
+  }
+
+  VoteRequest getRequest() {
+    return request;
+  }
+
+  boolean hasSentRequests() {
+    return retryIntervalNanos > 0;
+  }
+
+  void onResponse(MemberId responder, VoteResponse response) {
+    respondingDisks.add(responder.withoutLineage());
+    if (response.getGranted()) {
+      grantorsByDisk.put(responder.withoutLineage(), responder);
+      response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
+    }
+  }
+
+  boolean hasMajority() {
+    return !request.getNeedsUnanimity() && membership.hasMajority(grantorsByDisk::containsValue);
+  }
+
+  boolean isUnanimous() {
+    return mayNeedUnanimity()
+        && listRequiredMembers().allMatch(this::hasGranted)
+        && listUnacceptedLosses().findAny().isEmpty();
+  }
+
+  /** Returns the winner's first entry, without its term. */
+  LogEntry.Builder createFirstEntry() {
+    if (hasMajority()) {
+      return LogEntry.newBuilder();
+    }
+    List<MemberId> voters =
+        membership.voters().stream()
+            .filter(voter -> !disks.isDeclaredLost(voter))
+            .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutLineage())))
+            .toList();
+    return LogEntry.newBuilder()
+        .setMembership(
+            new Membership(voters.isEmpty() ? List.of(self) : voters, List.of()).toProto())
+        .setEntriesLost(membership.hasMajority(disks::isDeclaredLost));
+  }
+
+  /** Returns null if the ballot lacks no response and no decision of an operator. */
+  @Nullable ElectionWait findWait() {
+    List<MemberId> silent =
+        listRequiredMembers()
+            .filter(member -> !respondingDisks.contains(member.withoutLineage()))
+            .toList();
+    List<Integer> brokerIds =
+        Stream.concat(silent.stream(), listUnacceptedLosses())
+            .map(MemberId::brokerId)
+            .distinct()
+            .sorted()
+            .toList();
+    boolean needsDataLoss =
+        membership.hasMajority(voter -> disks.isDeclaredLost(voter) || silent.contains(voter))
+            || silent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
+    return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
+  }
+
+  /** Repeats the request, with backoff, to the members that have not granted it. */
+  void sendDueRequests(MemberContext context) {
+    if (context.getNanos() < nextRequestNanos) {
+      return;
+    }
+    retryIntervalNanos =
+        Math.clamp(
+            2 * retryIntervalNanos,
+            context.config().tickIntervalNanos() / 2 + 1,
+            context.config().minElectionTimeoutNanos());
+    nextRequestNanos = context.getNanos() + retryIntervalNanos;
+    (mayNeedUnanimity() ? listRequiredMembers() : membership.voters().stream())
+        .filter(member -> !hasGranted(member))
+        .forEach(member -> context.send(member, RaftMessage.newBuilder().setVoteRequest(request)));
+  }
+
+  /**
+   * Returns whether some voter will never answer again, or the candidate is a former member, whose
+   * log may be the longest. Otherwise the voters can elect a leader by themselves.
+   */
+  private boolean mayNeedUnanimity() {
+    return !membership.contains(self)
+        || membership.voters().stream()
+            .anyMatch(
+                voter ->
+                    disks.isDeclaredLost(voter)
+                        || !voter.equals(
+                            grantorsByDisk.getOrDefault(voter.withoutLineage(), voter)));
+  }
+
+  private Stream<MemberId> listRequiredMembers() {
+    return recipientsByDisk.values().stream().filter(member -> !disks.isDeclaredLost(member));
+  }
+
+  private Stream<MemberId> listUnacceptedLosses() {
+    return membership.hasMajority(disks::isDeclaredLost)
+        ? membership.voters().stream()
+            .filter(voter -> disks.isDeclaredLost(voter) && !disks.isLossAccepted(voter))
+        : Stream.empty();
+  }
+
+  private boolean hasGranted(MemberId member) {
+    return grantorsByDisk.containsKey(member.withoutLineage());
+  }
+
+  private void addRecipient(MemberId member) {
+    recipientsByDisk.putIfAbsent(member.withoutLineage(), member);
+  }
+}

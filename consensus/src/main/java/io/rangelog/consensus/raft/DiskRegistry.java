@@ -1,0 +1,18 @@
+package io.rangelog.consensus.raft;
+
+import java.util.List;
+
+/** What the host of a member knows about disks. Only a unanimous {@link Ballot} depends on it. */
+public interface DiskRegistry {
+  /** As a witness's disk ID, it stands for disks that exist but cannot be named. */
+  long UNKNOWN_DISK_ID = 0;
+
+  /** Returns whether an operator has declared that the member's disk will never answer again. */
+  boolean isDeclaredLost(MemberId member);
+
+  /** Returns whether the operator has also accepted the loss of entries that only it held. */
+  boolean isLossAccepted(MemberId member);
+
+  /** Returns the disks that may have become members without this member's log showing it. */
+  List<MemberId> listWitnesses();
+}

@@ -1,0 +1,11 @@
+package io.rangelog.consensus.raft;
+
+import java.util.List;
+
+/**
+ * Why a group has no leader.
+ *
+ * @param brokerIds the brokers whose disks did not answer the last ballot, in ID order
+ * @param needsDataLoss whether committed entries may exist only on those disks and on lost ones
+ */
+public record ElectionWait(List<Integer> brokerIds, boolean needsDataLoss) {}
