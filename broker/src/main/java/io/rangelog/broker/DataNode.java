@@ -92,7 +92,8 @@ final class DataNode {
         replicas.getReplicaCount(),
         producerStates.getBudget().getProducerCount(),
         producerStates.getBudget().getAdmission() == ProducerAdmission.ALL,
-        getLoad().writeDelayNanos());
+        getLoad().writeDelayNanos(),
+        context.storage().getDiskSpace());
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */

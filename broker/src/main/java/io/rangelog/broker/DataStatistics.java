@@ -1,5 +1,7 @@
 package io.rangelog.broker;
 
+import io.rangelog.protocol.proto.DiskSpace;
+
 /**
  * The counters of one broker's data plane since its start, and its present state.
  *
@@ -21,4 +23,5 @@ public record DataStatistics(
     int storedStreamCount,
     long producerIdCount,
     boolean admitsProducerIds,
-    long writeDelayNanos) {}
+    long writeDelayNanos,
+    DiskSpace diskSpace) {}

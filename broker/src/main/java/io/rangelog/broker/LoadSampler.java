@@ -67,7 +67,8 @@ final class LoadSampler {
             totals.getLeaderCount(),
             writeDelaySumNanos / tickCount,
             /* draining= */ false,
-            producerBudget.encodeSketch());
+            producerBudget.encodeSketch(),
+            context.storage().getDiskSpace());
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

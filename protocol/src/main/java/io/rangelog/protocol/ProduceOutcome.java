@@ -11,6 +11,8 @@ public enum ProduceOutcome {
   DUPLICATE(2),
   /** Not appended now, and too old to tell whether it was appended before. */
   STALE_SEQUENCE(3),
+  /** Not appended now: too few replicas of the stream have disk space. */
+  DISK_FULL(10),
   /** Not appended now: the producer ID is new, and the broker holds its limit of IDs. */
   TOO_MANY_PRODUCERS(4);
 

@@ -22,6 +22,12 @@ public interface Disk {
     EXISTING_DIRECT
   }
 
+  /** Frees disk space on demand. */
+  interface SpaceReleaser {
+    /** Returns whether it freed any space, in which case the work runs again at once. */
+    boolean releaseSpace() throws IOException;
+  }
+
   /** Opens a file for reading and writing. */
   DiskFile open(String name, OpenMode mode) throws IOException;
 
@@ -34,7 +40,13 @@ public interface Disk {
   /** Deletes the file if it exists. A large file's space may become free a little later. */
   void delete(String name) throws IOException;
 
-  /** Makes the contents and sizes of {@code files} durable, with concurrent fsyncs. */
+  /** Returns whether the file exists and has another hard link, as after {@code cp -al}. */
+  boolean isShared(String name) throws IOException;
+
+  /**
+   * Makes the contents and sizes of {@code files} durable, with concurrent fsyncs. That includes
+   * the writes through descriptors that have been closed since.
+   */
   void syncFiles(List<DiskFile> files) throws IOException;
 
   /** Makes earlier creations, renames and deletions durable. */
@@ -47,6 +59,12 @@ public interface Disk {
   ByteBuffer allocateBuffer(int capacityBytes);
 
   DiskQueue createQueue(String name);
+
+  /** Returns the bytes that this process may still allocate, or {@link Long#MAX_VALUE}. */
+  long getFreeBytes() throws IOException;
+
+  /** Sets what runs, on the same thread, each time that queued work has found the disk full. */
+  void setSpaceReleaser(SpaceReleaser releaser);
 
   /** Returns this machine's values for {@code diskId}. Called once, during start-up. */
   BootMemory openBootMemory(long diskId);

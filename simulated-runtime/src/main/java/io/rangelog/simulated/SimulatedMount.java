@@ -40,6 +40,7 @@ final class SimulatedMount implements Disk {
       new PriorityQueue<>(
           Comparator.comparingLong(Effect::dueNanos).thenComparingLong(Effect::sequence));
   private final List<Runnable> hungSteps = new ArrayList<>();
+  private SpaceReleaser spaceReleaser = () -> false;
   private long effectCount;
   private boolean stopped;
 
@@ -102,6 +103,11 @@ final class SimulatedMount implements Disk {
   }
 
   @Override
+  public boolean isShared(String name) {
+    return false;
+  }
+
+  @Override
   public void syncFiles(List<DiskFile> files) throws IOException {
     disk.recordSync(files.stream().map(handle -> ((Handle) handle).name).toList());
     long startNanos = workLatencyNanos;
@@ -140,6 +146,17 @@ final class SimulatedMount implements Disk {
   @Override
   public DiskQueue createQueue(String name) {
     return new Queue();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    long freeBytes = disk.getFreeBytes();
+    return freeBytes >= Integer.MAX_VALUE ? Long.MAX_VALUE : freeBytes;
+  }
+
+  @Override
+  public void setSpaceReleaser(SpaceReleaser releaser) {
+    spaceReleaser = releaser;
   }
 
   @Override
@@ -251,8 +268,16 @@ final class SimulatedMount implements Disk {
       insideWork = true;
       workLatencyNanos = 0;
       try {
-        work.run();
-        return null;
+        while (true) {
+          try {
+            work.run();
+            return null;
+          } catch (DiskFullException e) {
+            if (!spaceReleaser.releaseSpace()) {
+              return e;
+            }
+          }
+        }
       } catch (IOException e) {
         return e;
       } finally {

@@ -109,7 +109,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
                 : config.checkpointBytes(),
             config.maxLogBytes() / 2);
     return requested
-        || log.getFilledBytes() >= thresholdBytes
+        || log.getFilledBytes() >= Math.min(thresholdBytes, log.getSpaceLimitBytes())
         || state.getExtentBytes() >= config.maxLogBytes() / EXTENT_THRESHOLD_DIVISOR
         || state.getStateFiles().getUnwrittenBytes()
             >= config.checkpointBytes() / STATE_THRESHOLD_DIVISOR;

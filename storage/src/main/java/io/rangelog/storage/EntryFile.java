@@ -37,6 +37,9 @@ final class EntryFile {
 
     /** Writes the entries without syncing them. */
     void write(Disk disk) throws IOException {
+      if (disk.isShared(fileName)) {
+        replaceWithCopy(disk, fileName, offset);
+      }
       try (DiskFile file = disk.open(fileName, Disk.OpenMode.CREATE)) {
         WireWriter writer = new WireWriter();
         long writtenOffset = offset;
@@ -108,6 +111,23 @@ final class EntryFile {
       }
     }
     return new Contents(entries, intact && !reader.hasRemaining());
+  }
+
+  /** Two data directories that appended to one shared file would overwrite each other's entries. */
+  private static void replaceWithCopy(Disk disk, String fileName, long sizeBytes)
+      throws IOException {
+    String copyName = fileName + FileNames.COPY_SUFFIX;
+    disk.delete(copyName);
+    try (DiskFile source = disk.open(fileName, Disk.OpenMode.EXISTING);
+        DiskFile copy = disk.open(copyName, Disk.OpenMode.CREATE)) {
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, MAX_TRANSFER_BYTES));
+      for (long offset = 0; offset < sizeBytes; offset += buffer.capacity()) {
+        source.read(buffer.clear(), offset);
+        copy.write(buffer.flip(), offset);
+      }
+      disk.syncFiles(List.of(copy));
+    }
+    disk.rename(copyName, fileName);
   }
 
   private static void encodeEntry(ByteString entry, WireWriter writer) {

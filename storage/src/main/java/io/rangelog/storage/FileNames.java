@@ -8,13 +8,14 @@ import java.util.regex.Pattern;
 final class FileNames {
   static final String MANIFEST = "manifest";
   static final String NEXT_MANIFEST = "manifest.next";
+  static final String COPY_SUFFIX = ".copy";
   static final Pattern CATALOG = Pattern.compile("catalog-(\\d{1,18})");
   static final Pattern STREAM_DATA = Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.data");
 
   /** Matches the catalog, state and stream files, and captures the file number. */
   private static final Pattern NUMBERED =
       Pattern.compile(
-          "(?:catalog|state-[a-z0-9-]+|stream-[0-9a-f]{16})-(\\d{1,18})(?:\\.data|\\.index)?");
+          "(?:catalog|state-[a-z0-9-]+|stream-[0-9a-f]{16})-(\\d{1,18})(?:\\.data|\\.index|\\.copy)?");
 
   private final AtomicLong nextNumber = new AtomicLong(1);
 

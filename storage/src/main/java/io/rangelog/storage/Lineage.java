@@ -47,8 +47,8 @@ public final class Lineage {
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
                 && syncCounter == memory.getValue(FOUND_SYNC_COUNTER_SLOT));
-    boolean isSameBoot = memory.getValue(ID_SLOT) != 0;
-    if (isSameBoot && isLatestCopy && syncCounter >= expectedSyncCounter) {
+    boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0;
+    if (memory.getValue(ID_SLOT) != 0 && isLatestCopy && syncCounter >= expectedSyncCounter) {
       id = memory.getValue(ID_SLOT);
       incarnation = memory.getValue(INCARNATION_SLOT) + 1;
       rolledBack = memory.getValue(ROLLED_BACK_SLOT) != 0;

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
@@ -41,11 +43,17 @@ public final class LogStorage implements Storage {
   private final WriteAheadLog log;
   private final StateLogs stateLogs;
   private final StreamScrubber scrubber;
+  private final SpaceMonitor spaceMonitor;
   private final List<RecoveredStream> recoveredStreams;
   private final List<String> recoveredStateLogNames;
   private final List<StoredStream> deletedStreams = new ArrayList<>();
 
-  private LogStorage(StorageConfig config, Disk disk, EventLoop dataLoop, Recovery.Result result) {
+  private LogStorage(
+      StorageConfig config,
+      Disk disk,
+      EventLoop dataLoop,
+      ReserveFiles reserve,
+      Recovery.Result result) {
     this.dataLoop = dataLoop;
     this.diskId = result.manifest().getDiskId();
     this.newDisk = result.newDisk();
@@ -74,6 +82,7 @@ public final class LogStorage implements Storage {
     this.stateLogs =
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
     this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
+    this.spaceMonitor = new SpaceMonitor(config, disk, reserve, streams, log);
     this.recoveredStreams = streams.listStreams().stream().map(LogStorage::describeStream).toList();
     this.recoveredStateLogNames = List.copyOf(result.stateEntriesByName().keySet());
   }
@@ -94,8 +103,10 @@ public final class LogStorage implements Storage {
     }
     LogStorage storage;
     try {
-      Recovery.Result result = Recovery.recover(config, disk, dataLoop.getRandom());
-      storage = new LogStorage(config, disk, dataLoop, result);
+      ReserveFiles reserve = new ReserveFiles(config, disk);
+      Recovery.Result result = recoverState(config, disk, dataLoop, reserve);
+      storage = new LogStorage(config, disk, dataLoop, reserve, result);
+      storage.spaceMonitor.start();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
     }
@@ -141,6 +152,16 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public DiskSpace getDiskSpace() {
+    return spaceMonitor.getLevel();
+  }
+
+  @Override
+  public boolean hasRecoverySpace() {
+    return spaceMonitor.hasRecoverySpace();
+  }
+
+  @Override
   public List<RecoveredStream> getRecoveredStreams() {
     return recoveredStreams;
   }
@@ -166,6 +187,7 @@ public final class LogStorage implements Storage {
                   block.getPreviousPosition(), block.getStreamId(), stream.getLastPosition()));
     }
     log.append(mutations.appendBlock(stream, block));
+    spaceMonitor.onBlockAppended(block.getSizeBytes());
   }
 
   @Override
@@ -241,6 +263,20 @@ public final class LogStorage implements Storage {
     return stateLogs.open(name, loop);
   }
 
+  /** A damaged directory needs a checkpoint, and so free space, before it opens. */
+  private static Recovery.Result recoverState(
+      StorageConfig config, Disk disk, EventLoop dataLoop, ReserveFiles reserve)
+      throws IOException {
+    try {
+      return Recovery.recover(config, disk, dataLoop.getRandom());
+    } catch (DiskFullException e) {
+      if (!reserve.releaseAllFiles()) {
+        throw e;
+      }
+      return Recovery.recover(config, disk, dataLoop.getRandom());
+    }
+  }
+
   /** Needs no commit of its own, because it is the first record of this process's first group. */
   private void appendIncarnation() {
     byte[] entry = new WireWriter().writeLong(lineage.getIncarnation()).toByteArray();
@@ -284,6 +320,7 @@ public final class LogStorage implements Storage {
   private void runMaintenance() {
     log.requestCommit();
     log.decaySegmentDemand();
+    spaceMonitor.runMaintenance();
     streams.releaseEvictedStreams();
     deletedStreams.removeIf(StoredStream::isDiscarded);
     // On a full disk the deletion cannot become durable until its own space is free. If a crash

@@ -1,6 +1,7 @@
 package io.rangelog.storage;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,12 @@ public interface Storage {
 
   /** Returns the bytes that were accepted and are not yet durable. Any thread may call this. */
   long getUnsyncedBytes();
+
+  /** Returns which writes the free disk space admits. Any thread may call this. */
+  DiskSpace getDiskSpace();
+
+  /** Returns whether a recovery may copy blocks here, which may take most of the reserved space. */
+  boolean hasRecoverySpace();
 
   /** Returns the streams that were on disk at start-up, all durable, in stream ID order. */
   List<RecoveredStream> getRecoveredStreams();

@@ -43,6 +43,19 @@ final class CrashConsistencyTest {
         seed -> runBitFlip(seed, /* writesThrough= */ true, CrashConsistencyTest::flipRecentBit));
   }
 
+  @Test
+  void lineageSurvivesFlippedBitOnlyWithEveryDurableGroup() {
+    runSeeds(
+        seed ->
+            runBitFlip(
+                seed,
+                /* writesThrough= */ true,
+                (fixture, _) -> {
+                  fixture.disk.crashProcess();
+                  return fixture.disk.flipRandomBit();
+                }));
+  }
+
   private static void runSeeds(LongConsumer scenario) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       try {
@@ -62,10 +75,15 @@ final class CrashConsistencyTest {
       fixture.disk.setSyncDelayNanos(fixture.random.nextInt(3) * 2L * MILLISECOND_NANOS);
       runOperations(fixture, model);
       injectFault(fixture, model);
-      if (fixture.random.nextInt(3) > 0) {
+      long incarnation = fixture.storage.getLineage().getIncarnation();
+      boolean rebooted = fixture.random.nextInt(3) > 0;
+      if (rebooted) {
         fixture.disk.losePower();
       }
-      restartThroughFailures(fixture);
+      rebooted |= restartThroughFailures(fixture);
+      assertThat(fixture.storage.getLineage().containsIncarnation(incarnation))
+          .isEqualTo(!rebooted);
+      assertThat(fixture.storage.getLineage().isRolledBack()).isFalse();
       assertThat(fixture.storage.getDiskId()).isEqualTo(diskId);
       assertThat(fixture.storage.isNewDisk()).isFalse();
       model.checkRecoveredState();
@@ -81,7 +99,8 @@ final class CrashConsistencyTest {
     model.getStreams().keySet().forEach(fixture.storage::deleteStream);
     fixture.waitForCheckpoint();
     assertThat(fixture.listFiles("stream-.*")).isEmpty();
-    assertThat(fixture.listFiles("(state|catalog)-.*")).hasSizeLessThanOrEqualTo(4);
+    assertThat(fixture.listFiles("state-incarnation-.*")).hasSize(1);
+    assertThat(fixture.listFiles("(state|catalog)-(?!incarnation).*")).hasSizeLessThanOrEqualTo(4);
   }
 
   private static void runOperations(StorageFixture fixture, StorageModel model) {
@@ -116,8 +135,13 @@ final class CrashConsistencyTest {
     fixture.disk.setHung(false);
   }
 
-  /** Restarts with a random configuration. Recovery itself may fail and lose power. */
-  private static void restartThroughFailures(StorageFixture fixture) {
+  /**
+   * Restarts with a random configuration. Recovery itself may fail and lose power.
+   *
+   * @return whether power was lost
+   */
+  private static boolean restartThroughFailures(StorageFixture fixture) {
+    boolean rebooted = false;
     RandomGenerator random = fixture.random;
     while (true) {
       fixture.config =
@@ -131,12 +155,13 @@ final class CrashConsistencyTest {
         fixture.restart();
         fixture.disk.failWriteAfter(-1);
         fixture.disk.failSyncAfter(-1);
-        return;
+        return rebooted;
       } catch (UncheckedIOException e) {
         assertThat(e.getMessage()).containsAnyOf("injected", "no space");
         fixture.disk.setCapacityBytes(Long.MAX_VALUE);
         if (random.nextBoolean()) {
           fixture.disk.losePower();
+          rebooted = true;
         }
       }
     }
@@ -153,18 +178,21 @@ final class CrashConsistencyTest {
     runOperations(fixture, model);
     runOperations(fixture, model);
     model.waitUntilDurable();
+    long incarnation = fixture.storage.getLineage().getIncarnation();
     String flippedName = flipBit.apply(fixture, model);
     restartThroughFailures(fixture);
     Storage storage = fixture.storage;
     if (storage.getDiskId() != diskId) {
       assertThat(flippedName).doesNotStartWith("stream-");
+      assertThat(storage.getLineage().containsIncarnation(incarnation)).isFalse();
       checkSalvagedState(fixture, model);
     } else if (storage.getSyncCounter() < model.getObservedSyncCounter()) {
-      // Indistinguishable from a torn write, so the peers' copy of the counter has to catch it.
+      // Indistinguishable from a torn write, so only the new lineage reveals it.
       assertThat(flippedName).matches(writesThrough ? "wal-.*|.*\\.data" : "wal-.*");
       // At most the two groups that were in flight together lack a later frame's proof.
       assertThat(storage.getSyncCounter())
           .isGreaterThanOrEqualTo(model.getObservedSyncCounter() - 2);
+      assertThat(storage.getLineage().containsIncarnation(incarnation)).isFalse();
       model.allowRollback();
       model.checkRecoveredState();
       model.checkAllBlocks();

@@ -8,6 +8,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.netty.NettyRuntime;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The storage on real files and threads. */
@@ -83,6 +86,80 @@ final class FileStorageTest {
     restart(config);
     readAndCompare(blocks);
     readAndCompare(otherBlocks);
+  }
+
+  @Test
+  void hardLinkedCopyOfRunningStorageIsIndependent(@TempDir Path copyDirectory) throws IOException {
+    checkHardLinkedCopy(copyDirectory, /* restartsOriginal= */ false);
+  }
+
+  @Test
+  void hardLinkedCopyIsIndependentAfterRestart(@TempDir Path copyDirectory) throws IOException {
+    checkHardLinkedCopy(copyDirectory, /* restartsOriginal= */ true);
+  }
+
+  private void checkHardLinkedCopy(Path copyDirectory, boolean restartsOriginal)
+      throws IOException {
+    StorageConfig config = StorageConfig.createForSimulation(32);
+    restart(config);
+    long diskId = storage.getDiskId();
+    List<Block> checkpointedBlocks = writeThroughCheckpoints(1);
+    // The default configuration starts no checkpoint, so the next blocks stay in the log.
+    restart(StorageConfig.createDefault());
+    List<Block> loggedBlocks = createBlocks(2, 5, 1, 100);
+    appendBlocks(loggedBlocks);
+    for (String name : disk.listFiles()) {
+      Files.createLink(copyDirectory.resolve(name), directory.resolve(name));
+    }
+    if (restartsOriginal) {
+      restart(config);
+    }
+    loop.execute(() -> List.of(1L, 2L).forEach(storage::deleteStream));
+    List<Block> laterBlocks = writeThroughCheckpoints(3);
+
+    Path originalDirectory = directory;
+    directory = copyDirectory;
+    restart(config);
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertThat(storage.getLineage().isRolledBack()).isEqualTo(OS.LINUX.isCurrentOs());
+    assertIntactStreams(1L, 2L);
+    readAndCompare(checkpointedBlocks);
+    readAndCompare(loggedBlocks);
+    writeThroughCheckpoints(4);
+
+    directory = originalDirectory;
+    restart(config);
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertIntactStreams(3L);
+    readAndCompare(laterBlocks);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void restartKeepsLineage() throws IOException {
+    restart(StorageConfig.createDefault());
+    long incarnation = storage.getLineage().getIncarnation();
+    appendBlocks(createBlocks(1, 2, 1, 100));
+    restart(StorageConfig.createDefault());
+    assertThat(storage.getLineage().containsIncarnation(incarnation)).isTrue();
+  }
+
+  private void assertIntactStreams(Long... streamIds) {
+    assertThat(storage.getRecoveredStreams())
+        .noneMatch(RecoveredStream::damaged)
+        .extracting(RecoveredStream::streamId)
+        .containsExactly(streamIds);
+  }
+
+  /** Writes more than the largest log of the small configuration, which forces checkpoints. */
+  private List<Block> writeThroughCheckpoints(long streamId) {
+    List<Block> blocks = createBlocks(streamId, 40, 1000, 2000);
+    StateLog log = storage.openStateLog("raft-1", loop);
+    for (Block block : blocks) {
+      appendBlocks(List.of(block));
+      runAndWait(onDurable -> log.append(TestBlocks.createBytes(128 << 10, random), onDurable));
+    }
+    return blocks;
   }
 
   private static void startThread(Runnable task) {

@@ -40,15 +40,16 @@ final class LogStorageTest {
   }
 
   @Test
-  void syncCounterChangesOnlyWithWrites() {
+  void syncCounterChangesOnlyWithWritesAndOncePerProcess() {
     assertThat(storage.isNewDisk()).isTrue();
     fixture.writeStream(1, 3, 10);
     for (int i = 0; i < 3; i++) {
       storage = fixture.restartAfterPowerLoss();
+      assertThat(storage.getSyncCounter()).isEqualTo(3 + i);
       storage.openStateLog("raft-1", fixture.controlLoop);
       fixture.syncWrites();
       fixture.waitForCheckpoint();
-      assertThat(storage.getSyncCounter()).isEqualTo(3);
+      assertThat(storage.getSyncCounter()).isEqualTo(4 + i);
       assertThat(storage.getRecoveredStateLogNames()).isEmpty();
     }
   }

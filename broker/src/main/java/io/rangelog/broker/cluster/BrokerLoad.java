@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
 
 /**
@@ -17,13 +18,34 @@ public record BrokerLoad(
     int ledStreamCount,
     long writeDelayNanos,
     boolean draining,
-    ByteString producerIdSketch) {
+    ByteString producerIdSketch,
+    DiskSpace diskSpace) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
   public static final long MIN_SLOW_WRITE_DELAY_NANOS = 40_000_000;
 
   private static final int OUTLIER_FACTOR = 4;
+
+  /** Creates the load of a broker with sufficient disk space. */
+  public BrokerLoad(
+      long ledRecordsPerSecond,
+      long replicatedBytesPerSecond,
+      long deliveredBytesPerSecond,
+      int ledStreamCount,
+      long writeDelayNanos,
+      boolean draining,
+      ByteString producerIdSketch) {
+    this(
+        ledRecordsPerSecond,
+        replicatedBytesPerSecond,
+        deliveredBytesPerSecond,
+        ledStreamCount,
+        writeDelayNanos,
+        draining,
+        producerIdSketch,
+        DiskSpace.SUFFICIENT);
+  }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
   public static long computeSlowWriteDelayNanos(List<BrokerLoad> loads, long minDelayNanos) {
@@ -46,6 +68,7 @@ public record BrokerLoad(
         ledStreamCount,
         writeDelayNanos,
         true,
-        producerIdSketch);
+        producerIdSketch,
+        diskSpace);
   }
 }

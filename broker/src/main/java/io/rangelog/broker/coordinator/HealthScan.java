@@ -8,8 +8,10 @@ import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
@@ -135,6 +137,10 @@ final class HealthScan {
   }
 
   Health createHealth(BrokerMode mode) {
+    // One shard reports what concerns the whole cluster.
+    if (stoppedIds.isEmpty() && services.metadata().getShard() == 0) {
+      addLowDisks();
+    }
     return health
         .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
         .build();
@@ -152,6 +158,7 @@ final class HealthScan {
             .filter(replica -> !isRunning(replica) || failedIds.contains(replica.brokerId()))
             .map(ReplicaId::brokerId)
             .toList();
+    addFullDisks(scan, stream);
     int workingCount = stream.getReplicas().size() - missingIds.size();
     if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
@@ -161,6 +168,36 @@ final class HealthScan {
     } else if (workingCount < cluster.getReplicationFactor()) {
       scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
           .addStream(missingIds)
+          .addIntervals(stream.getOwnedIntervals());
+    }
+  }
+
+  private void addLowDisks() {
+    List<Integer> lowIds =
+        cluster.getBrokerIds().stream()
+            .filter(
+                id ->
+                    cluster.isAlive(id) && cluster.getLoad(id).diskSpace() != DiskSpace.SUFFICIENT)
+            .toList();
+    if (!lowIds.isEmpty()) {
+      health
+          .addFindingsBuilder()
+          .setKind(Finding.Kind.DISK_LOW)
+          .addAllMissingBrokerIds(lowIds)
+          .setError("low disk space: repair onto these brokers is paused");
+    }
+  }
+
+  private void addFullDisks(TopicScan scan, OpenStream stream) {
+    List<Integer> runningIds =
+        stream.getReplicas().stream().filter(this::isRunning).map(ReplicaId::brokerId).toList();
+    List<Integer> fullIds =
+        runningIds.stream()
+            .filter(id -> DiskSpaces.isFull(cluster.getLoad(id).diskSpace()))
+            .toList();
+    if (!fullIds.isEmpty() && runningIds.size() - fullIds.size() < stream.getMajorityCount()) {
+      scan.getFinding(Finding.Kind.DISK_FULL)
+          .addStream(fullIds)
           .addIntervals(stream.getOwnedIntervals());
     }
   }

@@ -5,6 +5,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +25,12 @@ final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
 
   private record BrokerCondition(
-      ReplicaId replica, boolean alive, boolean usable, boolean marksCurrent, boolean replaced) {}
+      ReplicaId replica,
+      boolean alive,
+      boolean usable,
+      boolean marksCurrent,
+      boolean hasSpace,
+      boolean replaced) {}
 
   /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
   private static final int MAX_STREAMS_PER_TASK = 2048;
@@ -94,6 +100,7 @@ final class RepairDriver {
                     cluster.isAlive(id),
                     cluster.isUsable(id),
                     LineageCheckDriver.areMarksCurrent(services, brokers.getReplicaId(id)),
+                    hasSpace(id),
                     needsReplacement(id)))
         .toList();
   }
@@ -104,6 +111,7 @@ final class RepairDriver {
     for (ReplicaId replica : stream.replicas()) {
       isDegraded |=
           needsReplacement(replica.brokerId())
+              || (!hasSpace(replica.brokerId()) && !stream.completeReplicas().contains(replica))
               || !services.brokers().getCurrentReplica(replica).equals(replica);
     }
     if (isDegraded) {
@@ -171,11 +179,22 @@ final class RepairDriver {
     List<ReplicaId> replicas =
         new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
     List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
-    List<Integer> retainedIds = listedIds.stream().filter(id -> !needsReplacement(id)).toList();
+    // A copy that has stopped for lack of space stays listed, but another broker may replace it.
+    List<Integer> retainedIds =
+        replicas.stream()
+            .filter(
+                replica ->
+                    hasSpace(replica.brokerId()) || stream.completeReplicas().contains(replica))
+            .map(ReplicaId::brokerId)
+            .filter(id -> !needsReplacement(id))
+            .toList();
     if (!survivors.isEmpty() && retainedIds.size() < expectedCount) {
       brokers
           .createSelector()
-          .selectUsableBroker(retainedIds.isEmpty() ? listedIds : retainedIds, List.of(), listedIds)
+          .selectUsableBroker(
+              retainedIds.isEmpty() ? listedIds : retainedIds,
+              List.of(),
+              addBrokersWithoutSpace(listedIds))
           .ifPresent(
               brokerId -> {
                 // Marks lag, so an unmarked replica may be one of the majority that holds the end.
@@ -212,7 +231,15 @@ final class RepairDriver {
           .selectUsableBroker(
               ReplicaId.getBrokerIds(replicas),
               ReplicaId.getBrokerIds(stream.replicas()),
-              List.of())
+              addBrokersWithoutSpace(List.of()))
+          .filter(
+              brokerId ->
+                  replicas.stream()
+                      .noneMatch(
+                          replica ->
+                              cluster
+                                  .getRack(replica.brokerId())
+                                  .equals(cluster.getRack(brokerId))))
           .ifPresent(brokerId -> replicas.add(services.brokers().getReplicaId(brokerId)));
     }
     return replicas;
@@ -230,6 +257,16 @@ final class RepairDriver {
     return Math.max(
         services.brokers().getView().getReplicationFactor(),
         Math.min(ClusterView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+  }
+
+  private boolean hasSpace(int brokerId) {
+    return services.brokers().getView().getLoad(brokerId).diskSpace() == DiskSpace.SUFFICIENT;
+  }
+
+  private List<Integer> addBrokersWithoutSpace(List<Integer> brokerIds) {
+    return services.brokers().getView().getBrokerIds().stream()
+        .filter(id -> brokerIds.contains(id) || !hasSpace(id))
+        .toList();
   }
 
   private boolean needsReplacement(int brokerId) {

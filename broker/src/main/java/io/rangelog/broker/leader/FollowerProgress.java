@@ -23,6 +23,7 @@ final class FollowerProgress {
   private long acknowledgedPosition;
   private boolean reading;
   private boolean detached;
+  private boolean diskFull;
 
   // The follower has been behind lagPosition, once the last position, for lagNanos.
   private long lagPosition;
@@ -70,6 +71,10 @@ final class FollowerProgress {
 
   boolean isReachable() {
     return !detached && !link.isSilent();
+  }
+
+  boolean isDiskFull() {
+    return diskFull;
   }
 
   boolean isFailed() {
@@ -151,6 +156,7 @@ final class FollowerProgress {
         detach();
         leader.onFollowerRefused();
       }
+      case DISK_FULL -> diskFull = notice.getDiskFull();
       case COVERED_OPERATION_ID ->
           leader.getOperations().onCovered(notice.getCoveredOperationId(), getBrokerId());
       default ->

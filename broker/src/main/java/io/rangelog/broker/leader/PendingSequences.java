@@ -54,6 +54,11 @@ final class PendingSequences {
     return producers.containsKey(producerId);
   }
 
+  boolean contains(ProducerId producerId, long sequence) {
+    Producer producer = producers.get(producerId);
+    return producer != null && producer.contains(sequence);
+  }
+
   /** Adds {@code sequence} to the next block, or returns false if it is pending already. */
   @SuppressWarnings("ReferenceEquality") // The cache is per section, not per equal summary.
   boolean add(ProducerSummary section, long sequence) {

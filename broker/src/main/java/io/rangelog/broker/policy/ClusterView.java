@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ public final class ClusterView {
   private final TreeMap<Integer, BrokerState> brokers = new TreeMap<>();
   private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
   private final List<Integer> leaderCandidateIds = new ArrayList<>();
+  private final Set<Integer> shortOfSpaceIds;
   private final long slowWriteDelayNanos;
 
   public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
@@ -32,6 +34,7 @@ public final class ClusterView {
         BrokerLoad.computeSlowWriteDelayNanos(
             brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
             config.slowWriteDelayNanos());
+    shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
     for (BrokerState broker : brokers.values()) {
       if (isUsable(broker.brokerId())) {
         usableIdsByRack
@@ -82,9 +85,17 @@ public final class ClusterView {
     return getLoad(brokerId).writeDelayNanos() > slowWriteDelayNanos;
   }
 
+  /** Returns whether the broker's disk is filling, and others can take its open streams. */
+  public boolean isShortOfSpace(int brokerId) {
+    return shortOfSpaceIds.contains(brokerId);
+  }
+
   /** Returns whether the broker should hold replicas of open streams. */
   public boolean isUsable(int brokerId) {
-    return isAlive(brokerId) && !isDraining(brokerId) && !isSlow(brokerId);
+    return isAlive(brokerId)
+        && !isDraining(brokerId)
+        && !isSlow(brokerId)
+        && !isShortOfSpace(brokerId);
   }
 
   public boolean isLeaderCandidate(int brokerId) {

@@ -5,6 +5,8 @@ import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.DiskSpace;
+import io.rangelog.storage.Storage;
 import java.util.List;
 
 /**
@@ -56,12 +58,20 @@ final class BlockFetcher {
     sourceIndex++;
   }
 
+  /** Keys wait for a recovery, so it is not paced, and may use the disk space that is reserved. */
+  private boolean hasBudget() {
+    Storage storage = store.getContext().storage();
+    return replica.isClosed()
+        ? store.hasRepairBudget() && storage.getDiskSpace() == DiskSpace.SUFFICIENT
+        : storage.hasRecoverySpace();
+  }
+
   private void sendRequest() {
     long afterPosition = replica.getLastPosition();
     if (awaitingProgress
         || afterPosition >= targetPosition
         || replica.getDurablePosition() < afterPosition
-        || (replica.isClosed() && !store.hasRepairBudget())) {
+        || !hasBudget()) {
       return;
     }
     List<String> sources = replica.listSourceAddresses();

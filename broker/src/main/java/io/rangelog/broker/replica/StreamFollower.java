@@ -5,7 +5,9 @@ import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.DiskSpace;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -21,6 +23,10 @@ final class StreamFollower implements ReplicaRole {
   private long leaderCommittedPosition;
   private long nanosUntilSuspicionReport;
   private boolean stopped;
+  private boolean reportedDiskFull;
+
+  /** Set once a block found no disk space. No later block can follow the copy's last one. */
+  private boolean droppingBlocks;
 
   StreamFollower(StreamReplica replica, ReplicaStore store, LeaderConnection connection) {
     this.replica = replica;
@@ -39,11 +45,18 @@ final class StreamFollower implements ReplicaRole {
       previousConnection.close();
     }
     replica.getProducerState().extendRetention(retentionMillis);
+    sendDiskState();
     onDurable(replica.getDurablePosition());
   }
 
   void onBlock(Block block) {
     if (block.getLastPosition() <= replica.getLastPosition()) {
+      return;
+    }
+    reportDiskChange();
+    droppingBlocks |= block.getRecordCount() > 0 && getDiskSpace() == DiskSpace.EXHAUSTED;
+    if (droppingBlocks) {
+      replica.setAdvancing(false);
       return;
     }
     if (block.getPreviousPosition() != replica.getLastPosition()) {
@@ -84,7 +97,7 @@ final class StreamFollower implements ReplicaRole {
   /** Reports a leader that is silent or whose connection was reset. */
   void checkLeader() {
     boolean suspected = connection.isSilent();
-    replica.setAdvancing(!suspected);
+    replica.setAdvancing(!suspected && !droppingBlocks);
     if (!suspected) {
       nanosUntilSuspicionReport = 0;
     } else if (nanosUntilSuspicionReport <= 0) {
@@ -110,10 +123,31 @@ final class StreamFollower implements ReplicaRole {
   public void onTick() {
     nanosUntilSuspicionReport -= DataPlaneConfig.TICK_NANOS;
     checkLeader();
+    if (droppingBlocks && !DiskSpaces.isFull(getDiskSpace())) {
+      // The recovery opens a stream in which this broker takes part, and repair fills this copy.
+      replica.fence();
+    } else {
+      reportDiskChange();
+    }
   }
 
   boolean isStopped() {
     return stopped;
+  }
+
+  private DiskSpace getDiskSpace() {
+    return store.getContext().storage().getDiskSpace();
+  }
+
+  private void reportDiskChange() {
+    if (reportedDiskFull != DiskSpaces.isFull(getDiskSpace())) {
+      sendDiskState();
+    }
+  }
+
+  private void sendDiskState() {
+    reportedDiskFull = DiskSpaces.isFull(getDiskSpace());
+    sendNotice(StreamNotice.newBuilder().setDiskFull(reportedDiskFull));
   }
 
   private void sendNotice(StreamNotice.Builder notice) {

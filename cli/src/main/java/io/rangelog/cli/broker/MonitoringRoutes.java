@@ -66,9 +66,20 @@ final class MonitoringRoutes {
   }
 
   private Response checkReadiness() throws InterruptedException {
-    return findObstacle(readValue(probe.readMemberStatus()), readValue(probe.readDataStatistics()))
+    Optional<DataStatistics> data = readValue(probe.readDataStatistics());
+    return findObstacle(readValue(probe.readMemberStatus()), data)
         .map(obstacle -> Response.createText(503, TEXT_TYPE, obstacle + "\n"))
-        .orElseGet(() -> Response.createText(200, TEXT_TYPE, "ready\n"));
+        .orElseGet(
+            () -> Response.createText(200, TEXT_TYPE, describeReadiness(data.orElseThrow())));
+  }
+
+  /** A full broker is ready, because it serves reads and the commands that free space. */
+  private static String describeReadiness(DataStatistics data) {
+    return switch (data.diskSpace()) {
+      case SUFFICIENT, UNRECOGNIZED -> "ready\n";
+      case LOW -> "ready, disk space low\n";
+      case FULL, EXHAUSTED -> "ready, disk full\n";
+    };
   }
 
   /**

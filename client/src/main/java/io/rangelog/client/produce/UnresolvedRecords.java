@@ -73,6 +73,14 @@ final class UnresolvedRecords {
       case DUPLICATE ->
           completeRecord(
               record, record.producer.automatic ? SendResult.APPENDED : SendResult.DUPLICATE);
+      case DISK_FULL ->
+          failRecord(
+              record,
+              new SendException(
+                  ErrorCode.RESOURCE_EXHAUSTED,
+                  record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
+                  "the disks of this key's brokers are full: lower a topic's retention, delete a"
+                      + " topic or add space"));
       case STALE_SEQUENCE ->
           failRecord(
               record,

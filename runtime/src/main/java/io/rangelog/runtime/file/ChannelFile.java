@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +15,21 @@ final class ChannelFile implements DiskFile {
   private final FileChannel channel;
   private final IntConsumer beforeWrite;
   private final @Nullable ReadLimiter readLimiter;
-  private final Consumer<ChannelFile> onClose;
+  private final CloseHandler onClose;
+  private volatile boolean unsynced;
+  private volatile boolean deleted;
+
+  /** Takes over a file that its user has closed, and calls {@link #closeChannel} now or later. */
+  interface CloseHandler {
+    void handleClose(ChannelFile file) throws IOException;
+  }
 
   ChannelFile(
       Path path,
       FileChannel channel,
       IntConsumer beforeWrite,
       @Nullable ReadLimiter readLimiter,
-      Consumer<ChannelFile> onClose) {
+      CloseHandler onClose) {
     this.path = path;
     this.channel = channel;
     this.beforeWrite = beforeWrite;
@@ -56,6 +62,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
     beforeWrite.accept(source.remaining());
+    unsynced = true;
     try {
       while (source.hasRemaining()) {
         offset += channel.write(source, offset);
@@ -81,12 +88,33 @@ final class ChannelFile implements DiskFile {
   }
 
   void syncData() throws IOException {
+    unsynced = false;
     channel.force(false);
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Returns whether a write through this descriptor still needs an fsync. */
+  boolean isUnsynced() {
+    return unsynced && !deleted;
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  void markDeleted() {
+    deleted = true;
+  }
+
+  void closeChannel() throws IOException {
+    channel.close();
   }
 
   @Override
   public void close() throws IOException {
-    onClose.accept(this);
-    channel.close();
+    onClose.handleClose(this);
   }
 }

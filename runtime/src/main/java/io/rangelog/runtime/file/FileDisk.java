@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
@@ -12,9 +13,11 @@ import io.rangelog.runtime.DiskQueue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -31,7 +34,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -52,13 +54,10 @@ public final class FileDisk implements Disk, Closeable {
   /** Smaller buffers, such as the tail cache's, are allocated on loops that must not stall. */
   private static final int MIN_HUGE_PAGE_BUFFER_BYTES = 512 << 10;
 
-  private static final int RECLAIM_STEP_BYTES = 8 << 20;
+  /** Unsynced files get this part of the process's descriptor limit, up to the maximum below. */
+  private static final int UNSYNCED_DESCRIPTOR_DIVISOR = 4;
 
-  /** After each step, divided by the count of waiting files, so that the rate follows demand. */
-  private static final long RECLAIM_PAUSE_NANOS = 16_000_000;
-
-  /** Bounds the descriptors of deleted files. Further files are freed at once. */
-  private static final int MAX_RECLAIMED_FILE_COUNT = 256;
+  private static final int MAX_UNSYNCED_FILE_COUNT = 16_384;
 
   private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
@@ -68,6 +67,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Path directory;
   private final Consumer<Throwable> fatalErrorHandler;
   private final FileChannel lockChannel;
+  private final FileStore fileStore;
   private final OpenOption[] directOptions;
   private final OpenOption[] existingDirectOptions;
   private final ExecutorService syncExecutor =
@@ -77,11 +77,12 @@ public final class FileDisk implements Disk, Closeable {
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final HugePageAllocator hugePages = new HugePageAllocator();
   private final ReadLimiter readLimiter = new ReadLimiter();
-  private final DiskQueue reclaimQueue = createQueue("reclaim");
-  private final Semaphore reclaimPermits = new Semaphore(MAX_RECLAIMED_FILE_COUNT);
+  private final UnsyncedFiles unsyncedFiles;
+  private final SpaceReclaimer reclaimer;
   private volatile long fsyncDelayNanos;
   private volatile long writeDelayNanosPerMebibyte;
   private volatile boolean syncFailed;
+  private volatile SpaceReleaser spaceReleaser = () -> false;
   private volatile @Nullable MappedBootMemory bootMemory;
 
   /**
@@ -93,10 +94,22 @@ public final class FileDisk implements Disk, Closeable {
    */
   public FileDisk(Path dataDirectory, Duration fsyncDelay, Consumer<Throwable> fatalErrorHandler)
       throws IOException {
+    this(dataDirectory, fsyncDelay, computeMaxUnsyncedFileCount(), fatalErrorHandler);
+  }
+
+  FileDisk(
+      Path dataDirectory,
+      Duration fsyncDelay,
+      int maxUnsyncedFileCount,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
     this.directory = dataDirectory.toAbsolutePath();
+    this.unsyncedFiles = new UnsyncedFiles(maxUnsyncedFileCount);
+    this.reclaimer = new SpaceReclaimer(directory, createQueue("reclaim"), stopped::get);
     this.fatalErrorHandler = fatalErrorHandler;
     this.fsyncDelayNanos = fsyncDelay.toNanos();
     createDurableDirectory(directory);
+    this.fileStore = Files.getFileStore(directory);
     Path lockPath = directory.resolve(LOCK_FILE_NAME);
     // Closing any descriptor of a file releases its POSIX lock, so the probe comes first.
     this.directOptions = probeDirectOptions(lockPath);
@@ -107,6 +120,7 @@ public final class FileDisk implements Disk, Closeable {
       lockChannel.close();
       throw new IOException("data directory " + directory + " is in use by another broker");
     }
+    reclaimer.deleteLeftoverFiles();
   }
 
   /** Changes the delay of later fsyncs. Any thread may call this. */
@@ -143,7 +157,7 @@ public final class FileDisk implements Disk, Closeable {
               FileChannel.open(path, options),
               this::delayWrite,
               mode == OpenMode.EXISTING_DIRECT ? readLimiter : null,
-              openFiles::remove);
+              this::releaseFile);
       openFiles.add(file);
       return file;
     } catch (NoSuchFileException e) {
@@ -158,7 +172,8 @@ public final class FileDisk implements Disk, Closeable {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
-          .filter(name -> !name.equals(LOCK_FILE_NAME))
+          .filter(
+              name -> !name.equals(LOCK_FILE_NAME) && !name.endsWith(SpaceReclaimer.DELETED_SUFFIX))
           .sorted()
           .toList();
     }
@@ -167,27 +182,25 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void rename(String sourceName, String targetName) throws IOException {
     Path target = directory.resolve(targetName);
+    syncRetainedFile(directory.resolve(sourceName));
     try {
       Files.move(directory.resolve(sourceName), target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw ChannelFile.classifyFailure(target, e);
     }
+    forgetFile(target);
   }
 
   @Override
   public void delete(String name) throws IOException {
     Path path = directory.resolve(name);
-    if (path.toFile().length() <= RECLAIM_STEP_BYTES || !reclaimPermits.tryAcquire()) {
-      Files.deleteIfExists(path);
-      return;
-    }
-    try {
-      ChannelFile file = (ChannelFile) open(name, OpenMode.EXISTING);
-      Files.deleteIfExists(path);
-      reclaimQueue.submit(() -> reclaimSpace(file), reclaimPermits::release);
-    } catch (NoSuchFileException e) {
-      reclaimPermits.release();
-    }
+    reclaimer.deleteFile(path);
+    forgetFile(path);
+  }
+
+  @Override
+  public boolean isShared(String name) throws IOException {
+    return SpaceReclaimer.hasOtherLinks(directory.resolve(name));
   }
 
   @Override
@@ -247,6 +260,16 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public long getFreeBytes() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  @Override
+  public void setSpaceReleaser(SpaceReleaser releaser) {
+    spaceReleaser = releaser;
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
   }
@@ -268,9 +291,10 @@ public final class FileDisk implements Disk, Closeable {
       throw new IOException("interrupted while closing " + directory, e);
     }
     syncExecutor.shutdown();
-    for (ChannelFile file : List.copyOf(openFiles)) {
-      file.close();
+    for (ChannelFile file : openFiles) {
+      file.closeChannel();
     }
+    unsyncedFiles.closeFiles();
     if (bootMemory != null) {
       bootMemory.close();
     }
@@ -299,29 +323,66 @@ public final class FileDisk implements Disk, Closeable {
         if (firstAttempt) {
           LOGGER.warn("Waiting for free disk space: {}", e.getMessage());
         }
-        sleepNanos(DiskQueue.DISK_FULL_RETRY_NANOS);
+        if (!spaceReleaser.releaseSpace()) {
+          sleepNanos(DiskQueue.DISK_FULL_RETRY_NANOS);
+        }
       }
     }
   }
 
-  /** Frees a deleted file in steps: with online discard, 1 GiB at once stalls every commit. */
-  private void reclaimSpace(ChannelFile file) throws IOException {
-    try (file) {
-      // A power loss must not bring the name back with part of the contents.
-      forceDirectory(directory);
-      for (long sizeBytes = file.getSizeBytes(); sizeBytes > 0 && !stopped.get(); ) {
-        sizeBytes = Math.max(0, sizeBytes - RECLAIM_STEP_BYTES);
-        file.truncate(sizeBytes);
-        sleepNanos(
-            RECLAIM_PAUSE_NANOS / (MAX_RECLAIMED_FILE_COUNT - reclaimPermits.availablePermits()));
+  private void releaseFile(ChannelFile file) throws IOException {
+    boolean isRetained;
+    // Excludes forgetFile, so that no descriptor of a deleted file is retained.
+    synchronized (unsyncedFiles) {
+      if (!openFiles.remove(file)) {
+        return;
       }
+      isRetained = file.isUnsynced() && unsyncedFiles.addFile(file);
     }
+    if (!isRetained) {
+      file.closeChannel();
+      return;
+    }
+    List<ChannelFile> overflow = unsyncedFiles.removeOverflow();
+    syncFiles(List.copyOf(overflow));
+    for (ChannelFile syncedFile : overflow) {
+      syncedFile.closeChannel();
+    }
+  }
+
+  /** Drops the unsynced writes of a file that has lost its name. */
+  private void forgetFile(Path path) throws IOException {
+    ChannelFile retainedFile;
+    synchronized (unsyncedFiles) {
+      openFiles.stream()
+          .filter(file -> file.getPath().equals(path))
+          .forEach(ChannelFile::markDeleted);
+      retainedFile = unsyncedFiles.removeFile(path);
+    }
+    if (retainedFile != null) {
+      retainedFile.closeChannel();
+    }
+  }
+
+  /** Returns whether {@code path} had a retained descriptor, and so was synced. */
+  private boolean syncRetainedFile(Path path) throws IOException {
+    ChannelFile retainedFile = unsyncedFiles.removeFile(path);
+    if (retainedFile != null) {
+      retainedFile.syncData();
+      retainedFile.closeChannel();
+    }
+    return retainedFile != null;
   }
 
   private void syncFile(DiskFile file) throws IOException {
     sleepNanos(fsyncDelayNanos);
     try {
-      ((ChannelFile) file).syncData();
+      ChannelFile channelFile = (ChannelFile) file;
+      if (channelFile.isDeleted()
+          || !syncRetainedFile(channelFile.getPath())
+          || channelFile.isUnsynced()) {
+        channelFile.syncData();
+      }
     } catch (IOException e) {
       syncFailed = true;
       throw e;
@@ -342,6 +403,15 @@ public final class FileDisk implements Disk, Closeable {
 
   private void delayWrite(int sizeBytes) {
     sleepNanos((long) (sizeBytes / (double) (1 << 20) * writeDelayNanosPerMebibyte));
+  }
+
+  private static int computeMaxUnsyncedFileCount() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int)
+            Math.min(
+                system.getMaxFileDescriptorCount() / UNSYNCED_DESCRIPTOR_DIVISOR,
+                MAX_UNSYNCED_FILE_COUNT)
+        : MAX_UNSYNCED_FILE_COUNT;
   }
 
   private static void sleepNanos(long durationNanos) {
@@ -369,7 +439,7 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private static void forceDirectory(Path path) throws IOException {
+  static void forceDirectory(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }

@@ -9,6 +9,7 @@ import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.DiskQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -79,6 +82,48 @@ final class FileDiskTest {
   }
 
   @Test
+  void deletionLeavesHardLinkedCopyIntact() throws IOException {
+    try (DiskFile file = disk.open("data", OpenMode.CREATE)) {
+      file.write(ByteBuffer.allocate(1), 30 << 20);
+    }
+    Path copy = Files.createLink(parentDirectory.resolve("copy"), getPath("data"));
+    try (DiskFile unshared = disk.open("unshared", OpenMode.CREATE)) {
+      unshared.write(ByteBuffer.allocate(1), 30 << 20);
+      disk.delete("data");
+      disk.delete("unshared");
+      // Space is reclaimed in the order of the deletions.
+      while (unshared.getSizeBytes() > 0) {
+        Thread.onSpinWait();
+      }
+    }
+    assertThat(copy).hasSize((30 << 20) + 1);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void syncReportsErrorThatOnlyTheClosedDescriptorSees() throws IOException {
+    writeFileWithFailingSync("data");
+    try (DiskFile file = disk.open("data", OpenMode.EXISTING)) {
+      assertThatThrownBy(() -> disk.syncFiles(List.of(file))).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void unsyncedFileAboveDescriptorLimitIsSyncedBeforeItsClose() throws IOException {
+    disk.close();
+    disk =
+        new FileDisk(
+            getPath(""), Duration.ZERO, /* maxUnsyncedFileCount= */ 2, fatalError::complete);
+    writeFileWithFailingSync("first");
+    writeFile("second");
+    writeFile("second");
+    disk.delete("second");
+    writeFile("third");
+    assertThatThrownBy(() -> writeFile("fourth")).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void directReadStopsAtUnalignedEndOfFile() throws IOException {
     try (DiskFile buffered = disk.open("first", OpenMode.CREATE);
         DiskFile direct = disk.open("first", OpenMode.CREATE_DIRECT)) {
@@ -131,5 +176,23 @@ final class FileDiskTest {
     otherQueue.submit(runCount::incrementAndGet, runCount::incrementAndGet);
     disk.close();
     assertThat(runCount).hasValue(0);
+  }
+
+  /** An fsync of /dev/null fails. A new descriptor sees no error, as after an inode's eviction. */
+  private void writeFileWithFailingSync(String name) throws IOException {
+    Files.createSymbolicLink(getPath(name), Path.of("/dev/null"));
+    writeFile(name);
+    Files.delete(getPath(name));
+    Files.createFile(getPath(name));
+  }
+
+  private void writeFile(String name) throws IOException {
+    try (DiskFile file = disk.open(name, OpenMode.CREATE)) {
+      file.write(ByteBuffer.allocate(1), 0);
+    }
+  }
+
+  private Path getPath(String name) {
+    return parentDirectory.resolve("broker/data").resolve(name);
   }
 }

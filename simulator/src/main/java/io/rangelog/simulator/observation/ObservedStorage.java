@@ -1,6 +1,7 @@
 package io.rangelog.simulator.observation;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
@@ -84,6 +85,16 @@ public final class ObservedStorage implements Storage {
   @Override
   public long getLastCommitNanos() {
     return delegate.getLastCommitNanos();
+  }
+
+  @Override
+  public DiskSpace getDiskSpace() {
+    return delegate.getDiskSpace();
+  }
+
+  @Override
+  public boolean hasRecoverySpace() {
+    return delegate.hasRecoverySpace();
   }
 
   @Override

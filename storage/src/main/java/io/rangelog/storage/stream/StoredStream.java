@@ -30,6 +30,7 @@ public final class StoredStream {
 
   // Appended. The data loop writes these.
   volatile CachedBlocks cachedBlocks;
+  long appendedBytes;
 
   // Durable. The log's listener writes these.
   private ByteString metadata;
@@ -59,6 +60,7 @@ public final class StoredStream {
     this.damaged = entry.getDamaged();
     this.cachedBlocks = new CachedBlocks(entry.getLastPosition(), 0);
     this.metadata = entry.getMetadata();
+    this.appendedBytes = entry.getSizeBytes();
     setDurableEnd(entry.getSizeBytes(), entry.getLastRecordPosition(), entry.getLastPosition());
     this.checkpointed = entry.getSizeBytes() > 0;
     this.writtenBytes = entry.getSizeBytes();

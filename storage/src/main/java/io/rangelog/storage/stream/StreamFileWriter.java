@@ -58,7 +58,10 @@ public final class StreamFileWriter {
       return null;
     }
     try {
-      return stream.discarded ? null : writeThroughLocked(stream, blocks, unsyncedFiles);
+      // The padding would overwrite blocks that another data directory has in a shared file.
+      return stream.discarded || disk.isShared(stream.getDataFileName())
+          ? null
+          : writeThroughLocked(stream, blocks, unsyncedFiles);
     } catch (DiskFullException e) {
       // The log may still have preallocated space, and can wait for more.
       return null;

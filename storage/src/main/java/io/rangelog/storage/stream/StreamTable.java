@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class StreamTable {
   private final StreamFileWriter commitWriter;
   private final StreamFileReader recoveryReader;
   private final ReadThreads readThreads;
+  private final AtomicLong sizeBytes = new AtomicLong();
   private long sweptAddress;
   private volatile DamageListener damageListener = (streamId, boundary) -> {};
 
@@ -57,6 +59,16 @@ public final class StreamTable {
     damageListener = listener;
   }
 
+  /** Returns the size of the appended blocks of all streams. */
+  public long getSizeBytes() {
+    return sizeBytes.get();
+  }
+
+  /** Returns an upper bound of the appended bytes that data files lack. */
+  public long getUnwrittenBytes() {
+    return cache.getUnwrittenBytes();
+  }
+
   public @Nullable StoredStream getStream(long streamId) {
     return streams.get(computeKey(streamId));
   }
@@ -71,13 +83,15 @@ public final class StreamTable {
   /** Adds or replaces a stream whose data file holds the blocks that {@code entry} counts. */
   public StoredStream putStream(CatalogEntry entry) {
     StoredStream stream = new StoredStream(entry);
-    streams.put(computeKey(entry.getStreamId()), stream);
+    StoredStream replaced = streams.put(computeKey(entry.getStreamId()), stream);
+    addSizeBytes(stream.appendedBytes - (replaced == null ? 0 : replaced.appendedBytes));
     return stream;
   }
 
   public @Nullable StoredStream removeStream(long streamId) {
     StoredStream stream = streams.remove(computeKey(streamId));
     cachedStreams.remove(stream);
+    addSizeBytes(stream == null ? 0 : -stream.appendedBytes);
     return stream;
   }
 
@@ -101,6 +115,8 @@ public final class StreamTable {
       cachedStreams.add(stream);
     }
     blocks.add(block.getLastPosition(), address, block.getSizeBytes());
+    stream.appendedBytes += block.getSizeBytes();
+    addSizeBytes(block.getSizeBytes());
     return address;
   }
 
@@ -181,6 +197,10 @@ public final class StreamTable {
       }
     }
     return result;
+  }
+
+  private void addSizeBytes(long deltaBytes) {
+    sizeBytes.setRelease(sizeBytes.getPlain() + deltaBytes);
   }
 
   /** A bijection. IDs of different shards differ only in bits that a hash table's index ignores. */

@@ -5,6 +5,7 @@ import io.rangelog.storage.StorageConfig;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The most recent bytes of the blocks of all streams, in append order, so a quiet stream costs only
@@ -23,6 +24,7 @@ final class TailCache {
   private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
   private int pooledBufferCount;
   private long endAddress;
+  private final AtomicLong publishedEndAddress = new AtomicLong();
   private volatile Chunk[] chunkRing = new Chunk[4];
   private volatile long startAddress;
   private volatile long writtenAddress;
@@ -38,6 +40,11 @@ final class TailCache {
 
   long getStartAddress() {
     return startAddress;
+  }
+
+  /** Any thread may call this. */
+  long getUnwrittenBytes() {
+    return Math.max(0, publishedEndAddress.get() - writtenAddress);
   }
 
   long getWrittenAddress() {
@@ -65,6 +72,7 @@ final class TailCache {
       length -= count;
       endAddress += count;
     }
+    publishedEndAddress.setRelease(endAddress);
     return address;
   }
 

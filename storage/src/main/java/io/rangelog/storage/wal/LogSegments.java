@@ -34,6 +34,7 @@ final class LogSegments {
   private boolean preallocating;
   private int recentDemand;
   private int minFreeCount;
+  private volatile long spaceLimitBytes = Long.MAX_VALUE;
 
   /** A segment to write, whose name is not durable yet if it had to be {@code created}. */
   record Segment(String name, boolean created) {}
@@ -64,6 +65,13 @@ final class LogSegments {
     return new Segment(currentName, created);
   }
 
+  /** Deletes the current segment, which must be unwritten, and returns another. */
+  synchronized Segment replaceCurrentSegment(long groupNumber) {
+    lastGroupByLiveName.remove(currentName);
+    deleteSegment(currentName);
+    return advance(groupNumber);
+  }
+
   /** Frees the segments that hold no group above {@code groupNumber}. */
   synchronized void release(long groupNumber) {
     lastGroupByLiveName.forEach(
@@ -81,6 +89,23 @@ final class LogSegments {
     return (long) filledCount * config.logSegmentBytes();
   }
 
+  synchronized long getSizeBytes() {
+    return ((long) lastGroupByLiveName.size() + freeNames.size()) * config.logSegmentBytes();
+  }
+
+  long getSpaceLimitBytes() {
+    return spaceLimitBytes;
+  }
+
+  /** Deletes the free segments above {@code limitBytes}, and preallocates no more than that. */
+  synchronized void setSpaceLimitBytes(long limitBytes) {
+    spaceLimitBytes = limitBytes;
+    while (freeNames.size() > getMaxFreeCount()) {
+      deleteSegment(freeNames.removeLast());
+    }
+    minFreeCount = Math.min(minFreeCount, freeNames.size());
+  }
+
   synchronized void decayDemand() {
     recentDemand /= 2;
   }
@@ -88,14 +113,22 @@ final class LogSegments {
   /** Deletes all but one of the segments that have stayed free since the previous call. */
   synchronized void deleteUnusedSegments() {
     for (; minFreeCount > 1; minFreeCount--) {
-      String name = freeNames.removeLast();
-      queue.submit(() -> disk.delete(name), () -> {});
+      deleteSegment(freeNames.removeLast());
     }
     minFreeCount = freeNames.size();
   }
 
+  private long getMaxFreeCount() {
+    return Math.max(1, spaceLimitBytes / config.logSegmentBytes());
+  }
+
+  private void deleteSegment(String name) {
+    queue.submit(() -> disk.delete(name), () -> {});
+  }
+
   private void preallocateSpares() {
-    int missingCount = Math.min(recentDemand, MAX_SPARE_COUNT) - freeNames.size();
+    long missingCount =
+        Math.min(Math.min(recentDemand, MAX_SPARE_COUNT), getMaxFreeCount()) - freeNames.size();
     if (!preallocating && missingCount > 0) {
       preallocating = true;
       List<String> names = new ArrayList<>();

@@ -99,8 +99,12 @@ final class LogWriter {
   void writeFrames(WrittenFiles files) throws IOException {
     while (hasUnwrittenFrames()) {
       if (unwrittenFrameBytes == 0) {
-        if (segmentOffset == config.logSegmentBytes()) {
+        // A copy of the data directory that shares the segment would replay this group.
+        if (segmentOffset == config.logSegmentBytes() || disk.isShared(segmentName)) {
           LogSegments.Segment segment = segments.advance(groupNumber);
+          while (disk.isShared(segment.name())) {
+            segment = segments.replaceCurrentSegment(groupNumber);
+          }
           segmentName = segment.name();
           segmentOffset = 0;
           files.directoryChanged |= segment.created();

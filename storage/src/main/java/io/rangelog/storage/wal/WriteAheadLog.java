@@ -119,6 +119,20 @@ public final class WriteAheadLog {
     return segments.getFilledBytes();
   }
 
+  /** Returns the size of all segments, spare ones included. */
+  public long getSizeBytes() {
+    return segments.getSizeBytes();
+  }
+
+  /** Returns the size that filled segments should not exceed, and that spare ones do not. */
+  public long getSpaceLimitBytes() {
+    return segments.getSpaceLimitBytes();
+  }
+
+  public void setSpaceLimitBytes(long limitBytes) {
+    segments.setSpaceLimitBytes(limitBytes);
+  }
+
   /** Queues {@code record}. It wakes no thread unless a write buffer's worth is waiting. */
   public synchronized void append(LogRecord record) {
     pendingRecords.add(record);

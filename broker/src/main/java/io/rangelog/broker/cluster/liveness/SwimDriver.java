@@ -65,6 +65,7 @@ public final class SwimDriver implements SwimHost {
           slowDisk != publishedSlowDisk
               || gossip.getServing() != published.getServing()
               || load.draining() != published.getLoad().getDraining()
+              || load.diskSpace() != published.getLoad().getDiskSpace()
               || !ledGroups.equals(published.getLedGroupsList());
       published = gossip;
       publishedSlowDisk = slowDisk;
@@ -106,7 +107,8 @@ public final class SwimDriver implements SwimHost {
             load.getLedStreamCount(),
             load.getWriteDelayNanos(),
             load.getDraining(),
-            load.getProducerIdSketch()));
+            load.getProducerIdSketch(),
+            load.getDiskSpace()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -122,6 +124,7 @@ public final class SwimDriver implements SwimHost {
                 .setLedStreamCount(load.ledStreamCount())
                 .setWriteDelayNanos(load.writeDelayNanos())
                 .setDraining(load.draining())
+                .setDiskSpace(load.diskSpace())
                 .setProducerIdSketch(load.producerIdSketch()))
         .addAllLedGroups(ledGroups)
         .build();
