@@ -16,7 +16,9 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
@@ -109,6 +111,19 @@ public final class Broker {
     return new Broker(config, runtime, storage, shardFactory, null).listenAndJoin();
   }
 
+  /**
+   * Does what {@code cluster init} does: lets the seeds form a cluster, if this process is one of
+   * them and none of them has a cluster. Any thread may call this.
+   */
+  public void requestFormation() {
+    clusterNode.requestFormation();
+  }
+
+  /** Returns {@link ClusterIds#NONE} until the broker has a cluster. Any thread may call this. */
+  public long getClusterId() {
+    return clusterNode.getClusterId();
+  }
+
   /** Replaces the tokens of a broker that was started with some. Any thread may call this. */
   public void replaceTokens(TokenTable tokens) {
     Objects.requireNonNull(accessControl, "the broker was started without tokens")
@@ -145,18 +160,35 @@ public final class Broker {
   }
 
   private Broker listenAndJoin() {
-    network.listen(
-        config.cluster().listenAddress(),
-        hello ->
-            accessControl == null
-                ? admit(hello, TopicAccess.UNRESTRICTED)
-                : accessControl.admit(hello, this::admit));
+    network.listen(config.cluster().listenAddress(), this::answerHandshake);
     clusterNode.start();
     return this;
   }
 
   private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     clusterNode.routeRequest(request, responder);
+  }
+
+  /** The cluster is checked before the token, which another cluster would call unknown. */
+  private Network.Admission answerHandshake(Hello hello) {
+    long clusterId = getClusterId();
+    // Either end of a PEER_CONTROL connection may find its cluster later, so its frames are
+    // checked.
+    if (hello.getKind() != ConnectionKind.PEER_CONTROL
+        && hello.getClusterId() != ClusterIds.NONE
+        && hello.getClusterId() != clusterId) {
+      return clusterId == ClusterIds.NONE
+          ? refuseWhileStarting()
+          : refuse(
+              StatusCode.WRONG_CLUSTER,
+              "the broker at %s does not belong to cluster %s"
+                  .formatted(
+                      config.cluster().advertisedAddress(),
+                      ClusterIds.formatId(hello.getClusterId())));
+    }
+    return accessControl == null
+        ? admit(hello, TopicAccess.UNRESTRICTED)
+        : accessControl.admit(hello, this::admit);
   }
 
   private Network.Admission admit(Hello hello, TopicAccess access) {

@@ -18,6 +18,16 @@ import java.util.concurrent.CompletableFuture;
  * {@link ErrorCode#TIMEOUT} may have been applied. Failures are {@link RangelogException}s.
  */
 public interface Admin {
+  /**
+   * Forms a new cluster from running seeds that belong to none, and returns its status. If the
+   * broker already belongs to a cluster, this only returns that cluster's status.
+   */
+  default ClusterStatus initCluster() {
+    return awaitResult(initClusterAsync());
+  }
+
+  CompletableFuture<ClusterStatus> initClusterAsync();
+
   /** Returns one broker's view of the cluster. */
   default ClusterStatus getClusterStatus() {
     return awaitResult(getClusterStatusAsync());

@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.protocol.ClusterIds;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.regex.Pattern;
  * @param minFlushInterval the minimum time between produce requests to a broker. An idle client
  *     sends at once, and a busy one batches for this long (default 500 microseconds)
  * @param security TLS trust and the token (default: plaintext, without a token)
+ * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
+ *     (the default) for the first cluster that answers
  */
 public record ClientConfig(
     List<String> bootstrapAddresses,
@@ -33,7 +36,8 @@ public record ClientConfig(
     Duration requestTimeout,
     Duration silenceTimeout,
     Duration minFlushInterval,
-    ClientSecurity security) {
+    ClientSecurity security,
+    String clusterId) {
   private static final Pattern ADDRESS = Pattern.compile("\\S+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
@@ -55,6 +59,9 @@ public record ClientConfig(
     requireAtLeast("requestTimeout", requestTimeout, Duration.ofMillis(1));
     requireAtLeast("silenceTimeout", silenceTimeout, Duration.ofMillis(500));
     requireAtLeast("minFlushInterval", minFlushInterval, Duration.ZERO);
+    if (!clusterId.isEmpty()) {
+      ClusterIds.parseId(clusterId);
+    }
   }
 
   /** Returns the defaults for {@code bootstrap}, which has the form {@code HOST:PORT[,...]}. */
@@ -96,6 +103,7 @@ public record ClientConfig(
     private Duration silenceTimeout = Duration.ofMillis(750);
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
+    private String clusterId = "";
 
     private Builder(List<String> bootstrapAddresses) {
       this.bootstrapAddresses = bootstrapAddresses;
@@ -146,6 +154,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setClusterId(String clusterId) {
+      this.clusterId = clusterId;
+      return this;
+    }
+
     public ClientConfig build() {
       return new ClientConfig(
           bootstrapAddresses,
@@ -157,7 +170,8 @@ public record ClientConfig(
           requestTimeout,
           silenceTimeout,
           minFlushInterval,
-          security);
+          security,
+          clusterId);
     }
   }
 }

@@ -58,7 +58,10 @@ final class DefaultClient implements RangelogClient {
       throw new IllegalArgumentException("loops must not be empty");
     }
     for (EventLoop loop : loops) {
-      LoopContext context = LoopContext.create(config, loop, network);
+      LoopContext context =
+          ioLoops.isEmpty()
+              ? LoopContext.create(config, loop, network)
+              : ioLoops.get(0).context().createForLoop(loop);
       ioLoops.add(new IoLoop(context, new ControlClient(context)));
     }
     this.firstLoop = ioLoops.get(0);

@@ -114,17 +114,18 @@ final class FuzzedCluster {
         ClusterConfig.createDefault(
             brokerId, "rack" + brokerId, addresses.get(brokerId), addresses);
     Broker.start(
-        new BrokerConfig(
-            cluster.withShardCount(1),
-            createCoordinatorConfig(),
-            StorageConfig.createForSimulation(8),
-            DataPlaneConfig.createDefault()),
-        new BrokerRuntime(
-            process.createLoop("control"),
-            dataLoop,
-            List.of(process.createLoop("delivery")),
-            network.attach(process),
-            disk));
+            new BrokerConfig(
+                cluster.withShardCount(1),
+                createCoordinatorConfig(),
+                StorageConfig.createForSimulation(8),
+                DataPlaneConfig.createDefault()),
+            new BrokerRuntime(
+                process.createLoop("control"),
+                dataLoop,
+                List.of(process.createLoop("delivery")),
+                network.attach(process),
+                disk))
+        .requestFormation();
   }
 
   private static CoordinatorConfig createCoordinatorConfig() {

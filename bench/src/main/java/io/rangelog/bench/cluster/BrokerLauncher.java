@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,8 +33,7 @@ public final class BrokerLauncher {
       ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path directory)
       throws IOException {
     LocalClusterSettings settings = cluster.settings();
-    Path configFile = directory.resolve("broker.properties");
-    writeConfigFile(cluster, advertisedAddresses, brokerId, configFile);
+    Path configFile = writeConfigFile(cluster, advertisedAddresses, brokerId, directory);
 
     List<String> arguments = new ArrayList<>(readDefaultJvmOptions());
     if (cluster.addresses().size() > MAX_BROKERS_WITH_DEFAULT_HEAP) {
@@ -65,9 +65,11 @@ public final class BrokerLauncher {
     return builder;
   }
 
-  private static void writeConfigFile(
-      ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path file)
+  /** Replaces the configuration file in {@code directory} atomically, and returns its path. */
+  static Path writeConfigFile(
+      ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path directory)
       throws IOException {
+    Path file = Files.createDirectories(directory).resolve("broker.properties");
     Properties properties = new Properties();
     // A free port cannot collide with the base port of another cluster.
     properties.setProperty("http-listen", LoopbackAddresses.HOST + ":0");
@@ -78,15 +80,21 @@ public final class BrokerLauncher {
     properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());
     properties.setProperty("listen", cluster.addresses().get(brokerId));
     properties.setProperty("advertise", advertisedAddresses.get(brokerId));
-    properties.setProperty(
-        "seeds", String.join(",", advertisedAddresses.subList(0, cluster.seedCount())));
+    // After the formation, a broker with an empty disk finds the cluster through any other broker.
+    int seedCount = cluster.isFormed() ? advertisedAddresses.size() : cluster.seedCount();
+    properties.setProperty("seeds", String.join(",", advertisedAddresses.subList(0, seedCount)));
+    if (cluster.clusterId() != null) {
+      properties.setProperty("cluster-id", cluster.clusterId());
+    }
     properties.setProperty("data-dir", file.resolveSibling("data").toString());
     properties.setProperty(
         "http-url-file", file.resolveSibling(LocalBroker.HTTP_URL_FILE_NAME).toString());
     properties.setProperty("fsync-delay", cluster.settings().fsyncDelay().toNanos() / 1000 + "us");
-    try (Writer writer = Files.newBufferedWriter(file)) {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
       properties.store(writer, "Generated from cluster.json each time the broker starts");
     }
+    return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static List<String> readDefaultJvmOptions() throws IOException {

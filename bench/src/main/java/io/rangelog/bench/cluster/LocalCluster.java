@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -35,12 +38,20 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final List<LocalBroker> brokers = new CopyOnWriteArrayList<>();
+
+  /** The brokers that this object has started and that have not been ready since. */
+  private final Set<LocalBroker> startingBrokers = new CopyOnWriteArraySet<>();
+
   private volatile ClusterDefinition definition;
   private volatile AddressTranslator translator = (_, listenAddress) -> listenAddress;
 
   /** Selects the address that a broker advertises. */
   public interface AddressTranslator {
     String getAdvertisedAddress(int brokerId, String listenAddress);
+  }
+
+  private interface ProblemFinder {
+    Optional<String> findProblem() throws IOException;
   }
 
   private LocalCluster(Path directory, ClusterDefinition definition) throws IOException {
@@ -75,6 +86,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalClusterSettings getSettings() {
     return definition.settings();
+  }
+
+  /** Returns nothing for a directory of release 0.1.0 whose brokers have not been started since. */
+  public Optional<String> findClusterId() {
+    return Optional.ofNullable(definition.clusterId());
   }
 
   public LocalCredentials getCredentials() {
@@ -126,38 +142,47 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Waits until each running broker reports that all running brokers are alive and that every shard
-   * has one of them as its coordinator.
+   * Forms the cluster if it is new. Then waits until each running broker reports that all running
+   * brokers are alive and that every shard has one of them as its coordinator.
    *
-   * @throws IOException with the end of its log, if a broker exits or is not ready in time
+   * @throws IOException with the end of its log, if a broker is not ready in time, or if one that
+   *     this object has just started exits
    */
   public void waitUntilReady() throws IOException, InterruptedException {
-    Duration timeout =
-        BASE_READY_TIMEOUT.plus(READY_TIMEOUT_PER_BROKER.multipliedBy(brokers.size()));
     long startNanos = System.nanoTime();
-    List<Integer> runningBrokerIds = listRunningBrokerIds();
-    try (ReadinessProbe probe = new ReadinessProbe(getCredentials().readClientSecurity())) {
-      for (int brokerId : runningBrokerIds) {
-        LocalBroker broker = brokers.get(brokerId);
-        while (true) {
-          Optional<String> problem = probe.findProblem(broker.getAddress(), runningBrokerIds);
-          if (problem.isEmpty()) {
-            break;
-          }
-          requireNoUnexpectedExit();
-          if (System.nanoTime() - startNanos > timeout.toNanos()) {
-            throw createFailure(
-                broker, "is not ready after " + timeout.toSeconds() + " s: " + problem.get());
-          }
-          Thread.sleep(POLL_INTERVAL);
+    try (ReadinessProbe probe =
+        new ReadinessProbe(getCredentials().readClientSecurity(), definition.parseClusterId())) {
+      if (!definition.isFormed()) {
+        for (LocalBroker seed : getBrokers().subList(0, definition.seedCount())) {
+          waitForBroker(seed, startNanos, () -> probe.requestFormation(seed.getAddress()));
         }
+        recordFormation(probe.getClusterId());
+      }
+      for (LocalBroker broker : brokers) {
+        waitForBroker(
+            broker,
+            startNanos,
+            () ->
+                broker.isRunning()
+                    ? probe.findProblem(broker.getAddress(), listRunningBrokerIds())
+                    : Optional.empty());
+      }
+      if (listRunningBrokerIds().isEmpty()) {
+        throw new IOException("all brokers of " + directory + " have stopped");
+      }
+      if (definition.clusterId() == null) {
+        recordFormation(probe.getClusterId());
       }
     }
-    requireNoUnexpectedExit();
+    startingBrokers.clear();
   }
 
   /** Throws, with the end of its log, if a broker ended without having been killed or stopped. */
   public void requireNoUnexpectedExit() throws IOException {
+    requireNoUnexpectedExit(brokers);
+  }
+
+  private static void requireNoUnexpectedExit(Collection<LocalBroker> brokers) throws IOException {
     for (LocalBroker broker : brokers) {
       if (broker.hasExitedUnexpectedly()) {
         throw createFailure(broker, "exited");
@@ -187,40 +212,104 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private void waitForBroker(LocalBroker broker, long startNanos, ProblemFinder finder)
+      throws IOException, InterruptedException {
+    Duration timeout =
+        BASE_READY_TIMEOUT.plus(READY_TIMEOUT_PER_BROKER.multipliedBy(brokers.size()));
+    while (true) {
+      Optional<String> problem = finder.findProblem();
+      requireNoUnexpectedExit(startingBrokers);
+      if (problem.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw createFailure(
+            broker, "is not ready after " + timeout.toSeconds() + " s: " + problem.get());
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private synchronized void recordFormation(long clusterId) throws IOException {
+    try (FileChannel lockFile = openLockFile()) {
+      lockFile.lock();
+      storeDefinition(open(directory).definition.withFormedCluster(clusterId));
+    }
+  }
+
   private void defineAndStartBrokers(int brokerCount, int firstStartedId) throws IOException {
     if (brokerCount < 1) {
       throw new IllegalArgumentException("the broker count must be at least 1, not " + brokerCount);
     }
     // Two launchers at once would start a broker twice and record the PID of the one that fails.
-    try (FileChannel lockFile =
-        FileChannel.open(
-            directory.resolve("cluster.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
+    try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
-      definition = open(directory, getSettings()).definition.withBrokerCount(brokerCount);
-      definition.writeFile(directory.resolve(DEFINITION_FILE_NAME));
-      Files.writeString(directory.resolve("bootstrap"), getBootstrap() + "\n");
-      createBrokerObjects();
-      for (LocalBroker broker : brokers.subList(firstStartedId, brokers.size())) {
-        broker.start();
+      ClusterDefinition newDefinition =
+          open(directory, getSettings()).definition.withBrokerCount(brokerCount);
+      List<Integer> stoppedIds = new ArrayList<>();
+      for (int id = firstStartedId; id < newDefinition.addresses().size(); id++) {
+        LocalBroker broker =
+            id < brokers.size() ? brokers.get(id) : createBroker(id, newDefinition);
+        if (!broker.isRunning()) {
+          LoopbackAddresses.requireFreeAddress(broker.getAddress());
+          stoppedIds.add(id);
+        }
       }
+      storeDefinition(newDefinition);
+      requireSurvivingData();
+      for (int id : stoppedIds) {
+        startingBrokers.add(brokers.get(id));
+        brokers.get(id).start();
+      }
+    }
+  }
+
+  private FileChannel openLockFile() throws IOException {
+    return FileChannel.open(
+        directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Also updates the files of running brokers, which {@code broker run} may restart. */
+  private void storeDefinition(ClusterDefinition newDefinition) throws IOException {
+    definition = newDefinition;
+    definition.writeFile(directory.resolve(DEFINITION_FILE_NAME));
+    Files.writeString(directory.resolve("bootstrap"), getBootstrap() + "\n");
+    createBrokerObjects();
+    List<String> addresses = listAdvertisedAddresses();
+    for (int id = 0; id < addresses.size(); id++) {
+      BrokerLauncher.writeConfigFile(definition, addresses, id, getBrokerDirectory(id));
+    }
+  }
+
+  private void requireSurvivingData() throws IOException {
+    if (definition.isFormed()
+        && brokers.stream()
+            .map(broker -> broker.getDataDirectory().toFile().list())
+            .allMatch(fileNames -> fileNames == null || fileNames.length == 0)) {
+      throw new IOException(
+          "all data directories of the cluster are empty. To form a new cluster, delete "
+              + directory.resolve(DEFINITION_FILE_NAME));
     }
   }
 
   private void createBrokerObjects() {
     for (int id = brokers.size(); id < definition.addresses().size(); id++) {
-      int brokerId = id;
-      Path brokerDirectory = directory.resolve("broker-" + id);
-      brokers.add(
-          new LocalBroker(
-              id,
-              brokerDirectory,
-              definition.addresses().get(id),
-              () ->
-                  BrokerLauncher.prepareProcess(
-                      definition, listAdvertisedAddresses(), brokerId, brokerDirectory)));
+      brokers.add(createBroker(id, definition));
     }
+  }
+
+  private LocalBroker createBroker(int id, ClusterDefinition source) {
+    return new LocalBroker(
+        id,
+        getBrokerDirectory(id),
+        source.addresses().get(id),
+        () ->
+            BrokerLauncher.prepareProcess(
+                definition, listAdvertisedAddresses(), id, getBrokerDirectory(id)));
+  }
+
+  private Path getBrokerDirectory(int brokerId) {
+    return directory.resolve("broker-" + brokerId);
   }
 
   private List<String> listAdvertisedAddresses() {

@@ -2,7 +2,6 @@ package io.rangelog.bench.cluster;
 
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
@@ -19,13 +18,23 @@ public final class LoopbackAddresses {
 
   private LoopbackAddresses() {}
 
+  /** Throws if another process listens on {@code address}. */
+  static void requireFreeAddress(String address) throws IOException {
+    HostAndPort parsed = HostAndPort.parse(address);
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(parsed.host(), parsed.port()));
+    } catch (IOException e) {
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
   public static String findFreeAddress(List<String> usedAddresses) throws IOException {
     IOException lastFailure = null;
     for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
       int port = ThreadLocalRandom.current().nextInt(MIN_FREE_PORT, MAX_FREE_PORT);
       String address = new HostAndPort(HOST, port).toString();
-      try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+      try {
+        requireFreeAddress(address);
         if (!usedAddresses.contains(address)) {
           return address;
         }

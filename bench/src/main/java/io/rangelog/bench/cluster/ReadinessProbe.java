@@ -1,6 +1,7 @@
 package io.rangelog.bench.cluster;
 
 import io.rangelog.client.ClientSecurity;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -10,6 +11,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadinessProbe implements AutoCloseable {
   private static final long RESPONSE_TIMEOUT_SECONDS = 2;
-  private static final ControlRequest REQUEST =
+  private static final ControlRequest STATUS_REQUEST =
       ControlRequest.newBuilder()
           .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
           .build();
@@ -36,8 +38,11 @@ final class ReadinessProbe implements AutoCloseable {
   private final Hello hello;
   private final NettyRuntime runtime;
   private final EventLoop loop;
+  private long clusterId;
 
-  ReadinessProbe(ClientSecurity security) {
+  /** Creates a probe that accepts only brokers of {@code clusterId}, unless that is NONE. */
+  ReadinessProbe(ClientSecurity security, long clusterId) {
+    this.clusterId = clusterId;
     hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_CONTROL)
@@ -52,13 +57,34 @@ final class ReadinessProbe implements AutoCloseable {
     loop = runtime.createLoop("probe");
   }
 
+  /** Returns the expected cluster ID or, if there was none, the first that a broker reported. */
+  long getClusterId() {
+    return clusterId;
+  }
+
+  /** Asks a seed to form the cluster. Returns why it has none yet, or nothing if it has. */
+  Optional<String> requestFormation(String address) {
+    ControlResponse response =
+        sendRequest(
+            address,
+            ControlRequest.newBuilder()
+                .setInitCluster(InitCluster.newBuilder().setClusterId(clusterId))
+                .build());
+    return response.hasFailure()
+        ? Optional.of(response.getFailure().getMessage())
+        : Optional.empty();
+  }
+
   /** Returns why the broker at {@code address} is not ready, or nothing if it is. */
   Optional<String> findProblem(String address, List<Integer> expectedBrokerIds) {
-    ControlResponse response = requestStatus(address);
+    ControlResponse response = sendRequest(address, STATUS_REQUEST);
     if (!response.hasClusterStatus()) {
       return Optional.of(response.getFailure().getMessage());
     }
     ClusterStatus status = response.getClusterStatus();
+    if (clusterId == ClusterIds.NONE) {
+      clusterId = status.getClusterId();
+    }
     List<Integer> aliveBrokerIds =
         status.getBrokersList().stream()
             .filter(ClusterStatus.Broker::getAlive)
@@ -82,7 +108,7 @@ final class ReadinessProbe implements AutoCloseable {
     runtime.close();
   }
 
-  private ControlResponse requestStatus(String address) {
+  private ControlResponse sendRequest(String address, ControlRequest request) {
     CompletableFuture<ControlResponse> response = new CompletableFuture<>();
     ConnectionHandler handler =
         new ConnectionHandler() {
@@ -101,13 +127,23 @@ final class ReadinessProbe implements AutoCloseable {
     loop.execute(
         () -> {
           Connection connection = runtime.getNetwork().connect(loop, address, hello, handler);
-          connection.send(FrameType.CONTROL_REQUEST, REQUEST);
+          connection.send(FrameType.CONTROL_REQUEST, request);
           var _ = response.thenRunAsync(connection::close, loop::execute);
         });
-    ControlResponse timeout =
-        ControlResponse.newBuilder()
-            .setFailure(Failure.newBuilder().setMessage("it does not respond"))
-            .build();
-    return response.completeOnTimeout(timeout, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    ControlResponse result =
+        response
+            .completeOnTimeout(
+                createFailure("it does not respond"), RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+    // The handshake names no cluster, because a broker that has none yet must answer too.
+    return result.hasFailure() || clusterId == ClusterIds.NONE || result.getClusterId() == clusterId
+        ? result
+        : createFailure("a broker of another cluster listens on " + address);
+  }
+
+  private static ControlResponse createFailure(String message) {
+    return ControlResponse.newBuilder()
+        .setFailure(Failure.newBuilder().setMessage(message))
+        .build();
   }
 }

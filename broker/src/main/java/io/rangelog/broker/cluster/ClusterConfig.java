@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.protocol.ClusterIds;
 import java.util.List;
 
 /**
@@ -9,6 +10,8 @@ import java.util.List;
  * @param advertisedAddress the {@code HOST:PORT} that peers and clients connect to
  * @param seeds the addresses of the founders, equal on all founders; a broker that joins a running
  *     cluster needs only one of them
+ * @param clusterId the only cluster that the broker may belong to, or {@link ClusterIds#NONE} for
+ *     that of its data directory or its seeds
  * @param shardCount the number of topic shards; read only when the cluster is formed
  */
 public record ClusterConfig(
@@ -17,6 +20,7 @@ public record ClusterConfig(
     String listenAddress,
     String advertisedAddress,
     List<String> seeds,
+    long clusterId,
     int shardCount,
     ClusterTimeouts timeouts,
     RaftConfig raft) {
@@ -51,28 +55,67 @@ public record ClusterConfig(
         address,
         address,
         seeds,
+        ClusterIds.NONE,
         DEFAULT_SHARD_COUNT,
         ClusterTimeouts.createDefault(),
         RaftConfig.createDefault());
   }
 
+  public boolean allowsCluster(long id) {
+    return clusterId == ClusterIds.NONE || clusterId == id;
+  }
+
   public ClusterConfig withListenAddress(String address) {
     return new ClusterConfig(
-        brokerId, rack, address, advertisedAddress, seeds, shardCount, timeouts, raft);
+        brokerId, rack, address, advertisedAddress, seeds, clusterId, shardCount, timeouts, raft);
+  }
+
+  public ClusterConfig withSeeds(List<String> addresses) {
+    return new ClusterConfig(
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        addresses,
+        clusterId,
+        shardCount,
+        timeouts,
+        raft);
+  }
+
+  public ClusterConfig withClusterId(long id) {
+    return new ClusterConfig(
+        brokerId, rack, listenAddress, advertisedAddress, seeds, id, shardCount, timeouts, raft);
   }
 
   public ClusterConfig withShardCount(int count) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, count, timeouts, raft);
+        brokerId, rack, listenAddress, advertisedAddress, seeds, clusterId, count, timeouts, raft);
   }
 
   public ClusterConfig withTimeouts(ClusterTimeouts newTimeouts) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, newTimeouts, raft);
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        shardCount,
+        newTimeouts,
+        raft);
   }
 
   public ClusterConfig withRaft(RaftConfig newRaft) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, shardCount, timeouts, newRaft);
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        shardCount,
+        timeouts,
+        newRaft);
   }
 }

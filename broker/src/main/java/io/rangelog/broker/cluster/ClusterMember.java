@@ -7,7 +7,6 @@ import io.rangelog.broker.cluster.liveness.SwimDriver;
 import io.rangelog.broker.cluster.loss.DeclareLostHandler;
 import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.proto.PeerFrame;
-import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.LeaderTable;
@@ -34,7 +33,6 @@ final class ClusterMember implements ControlPlane {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
   private static final long LOAD_INTERVAL_NANOS = 500_000_000;
   private static final long RECONCILE_INTERVAL_NANOS = 100_000_000;
-  private static final long FOUNDER_PROBE_INTERVAL_NANOS = 250_000_000;
   private static final long WAIT_LOG_INTERVAL_NANOS = 5_000_000_000L;
   private static final long HANDOVER_TIMEOUT_NANOS = 3_000_000_000L;
 
@@ -208,9 +206,6 @@ final class ClusterMember implements ControlPlane {
         groups.reconcile();
       }
     }
-    if (local.isIntervalDue(FOUNDER_PROBE_INTERVAL_NANOS)) {
-      probeSoleFounder();
-    }
   }
 
   private void startServing() {
@@ -254,17 +249,6 @@ final class ClusterMember implements ControlPlane {
     if (!groups.handOverLeaderships() || local.getUptimeNanos() >= handoverDeadlineNanos) {
       handoverCallbacks.forEach(local.getLoop()::execute);
       handoverCallbacks.clear();
-    }
-  }
-
-  /** A sole founder that has lost its disk forms a new cluster unless a member contacts it. */
-  private void probeSoleFounder() {
-    List<Registration> founders = environment.store().getInitialView().getBrokers();
-    int founderId = founders.getFirst().getEndpoint().getBrokerId();
-    if (founders.size() == 1
-        && founderId != local.getBrokerId()
-        && getView().getPlacement(ClusterView.ROOT_GROUP).contains(local.getBrokerId())) {
-      environment.directory().send(founderId, PeerFrame.newBuilder());
     }
   }
 

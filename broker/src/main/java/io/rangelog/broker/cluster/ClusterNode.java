@@ -2,10 +2,15 @@ package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
+import io.rangelog.broker.cluster.routing.ClientSession;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -29,8 +34,8 @@ public final class ClusterNode {
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final AtomicBoolean started = new AtomicBoolean();
 
-  /** Used only on the control loop. */
-  private @Nullable ControlLoopState state;
+  /** Created on the control loop. Other threads read only its cluster ID. */
+  private volatile @Nullable ControlLoopState state;
 
   /**
    * Creates a node that does nothing until {@link #start}.
@@ -66,7 +71,7 @@ public final class ClusterNode {
   public Network.Admission admit(Hello hello) {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL ->
-          new Network.Accept(loop, connection -> getState().acceptClient(connection));
+          new Network.Accept(loop, connection -> new ClientSession(connection, this::routeRequest));
       case CLIENT_RELAY ->
           new Network.Accept(loop, connection -> getState().acceptRelay(hello, connection));
       case PEER_CONTROL ->
@@ -82,7 +87,24 @@ public final class ClusterNode {
 
   /** Answers a request without checking rights. Only the control loop's thread may call this. */
   public void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
-    getState().routeRequest(request, responder);
+    Consumer<ControlResponse> identifyingResponder =
+        response -> responder.accept(response.toBuilder().setClusterId(getClusterId()).build());
+    if (request.hasInitCluster()) {
+      handleInitRequest(request.getInitCluster(), identifyingResponder);
+    } else {
+      getState().routeRequest(request, identifyingResponder);
+    }
+  }
+
+  /** Does what an InitCluster request does. It has no effect on a later process of this broker. */
+  public void requestFormation() {
+    loop.execute(() -> getState().requestFormation());
+  }
+
+  /** Returns {@link ClusterIds#NONE} until the broker durably belongs to a cluster. */
+  public long getClusterId() {
+    ControlLoopState currentState = state;
+    return currentState == null ? ClusterIds.NONE : currentState.getClusterId();
   }
 
   /**
@@ -100,6 +122,26 @@ public final class ClusterNode {
    */
   public @Nullable MemberStatus getMemberStatus() {
     return state == null ? null : state.getMemberStatus();
+  }
+
+  private void handleInitRequest(InitCluster request, Consumer<ControlResponse> responder) {
+    // A configured ID names a cluster that may exist, and two clusters must never share an ID.
+    if (getState().getClusterId() == ClusterIds.NONE
+        && request.getClusterId() != config.clusterId()) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.INVALID_ARGUMENT,
+              "broker %d is configured with cluster-id %s, so it only joins that cluster"
+                  .formatted(config.brokerId(), ClusterIds.formatId(config.clusterId()))));
+      return;
+    }
+    getState().requestFormation();
+    getState()
+        .routeRequest(
+            ControlRequest.newBuilder()
+                .setGetClusterStatus(GetClusterStatus.getDefaultInstance())
+                .build(),
+            responder);
   }
 
   /** Creates the state on first use, since a connection may arrive before {@link #start}. */

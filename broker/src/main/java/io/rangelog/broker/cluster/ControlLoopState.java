@@ -12,7 +12,6 @@ import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.broker.cluster.registry.StateSync;
-import io.rangelog.broker.cluster.routing.ClientSession;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.ProduceRelay;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -80,8 +79,13 @@ final class ControlLoopState implements PeerLinks.Listener {
     return links.accept(connection);
   }
 
-  ConnectionHandler acceptClient(Connection connection) {
-    return new ClientSession(connection, this::routeRequest);
+  /** Any thread may call this. */
+  long getClusterId() {
+    return store.getDurableClusterId();
+  }
+
+  void requestFormation() {
+    discovery.requestFormation();
   }
 
   ConnectionHandler acceptRelay(Hello hello, Connection connection) {
@@ -115,7 +119,6 @@ final class ControlLoopState implements PeerLinks.Listener {
       if (isLost(sender)) {
         return;
       }
-      discovery.observeSender(sender);
       stateSync.observeVersion(sender, frame.getStateVersion());
     }
     if (sender.getIdentity().getDiskId() != local.getDiskId()) {
@@ -178,11 +181,11 @@ final class ControlLoopState implements PeerLinks.Listener {
     if (member != null) {
       member.routeRequest(request, responder);
     } else {
-      String activity = store.hasCluster() ? "its disk" : "its seeds to form a cluster";
-      responder.accept(
-          Failures.createResponse(
-              StatusCode.UNAVAILABLE,
-              "broker " + local.getBrokerId() + " is waiting for " + activity));
+      String reason =
+          store.hasCluster()
+              ? "broker " + local.getBrokerId() + " is starting"
+              : discovery.describeWait();
+      responder.accept(Failures.createResponse(StatusCode.UNAVAILABLE, reason));
     }
   }
 

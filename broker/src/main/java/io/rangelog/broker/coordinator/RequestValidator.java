@@ -46,6 +46,7 @@ final class RequestValidator {
           GET_HEALTH,
           SET_BROKER_MODE,
           DECLARE_BROKER_LOST,
+          INIT_CLUSTER,
           GROUP_REQUEST,
           BODY_NOT_SET ->
           Optional.of("a coordinator does not answer request body " + request.getBodyCase());

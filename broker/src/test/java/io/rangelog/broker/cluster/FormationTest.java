@@ -7,11 +7,14 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,10 +42,74 @@ class FormationTest {
   }
 
   @Test
+  void formsOnlyAfterAnInitRequestToAnySeed() {
+    TestCluster cluster = createCluster(1, 3);
+    cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.runFor(120_000);
+    TestBroker lastSeed = cluster.getBroker(2);
+    assertThat(cluster.brokers).noneMatch(TestBroker::isServing);
+    assertThat(cluster.callBroker(lastSeed, TestCluster.createWrite("a")).getFailure().getMessage())
+        .contains("rangelog cluster init");
+
+    cluster.callBroker(lastSeed, createInitRequest());
+
+    cluster.waitUntilHealthy(5_000);
+    assertThat(cluster.callBroker(lastSeed, createInitRequest()).getClusterStatus().getClusterId())
+        .isEqualTo(lastSeed.clusterId);
+  }
+
+  /** Without its disk, it cannot be told from a new broker at a reused address. */
+  @Test
+  void wipedSoleSeedNeitherFormsNorJoinsACluster() {
+    TestCluster cluster = createCluster(1, 1);
+    cluster.addBroker(1);
+    cluster.addBroker(2);
+    cluster.startAll().runFor(5_000);
+    TestBroker seed = cluster.getBroker(0);
+    seed.crash();
+    seed.disk.wipe();
+
+    cluster.isolate(seed);
+    seed.startProcess();
+    cluster.runFor(120_000);
+    cluster.network.heal();
+    cluster.runFor(120_000);
+
+    assertThat(seed.node.getClusterId()).isZero();
+  }
+
+  @Test
+  void configuredClusterIdExcludesOtherClustersAndInit() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    long otherClusterId = cluster.getBroker(0).clusterId + 1;
+    TestBroker joiner = cluster.addBroker(3);
+    joiner.config = joiner.config.withClusterId(otherClusterId);
+    joiner.startProcess();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.callBroker(joiner, TestCluster.createWrite("a")).getFailure().getMessage())
+        .contains("belongs to another cluster than the configured cluster-id");
+    assertThat(cluster.callBroker(joiner, createInitRequest()).getFailure().getCode())
+        .isEqualTo(StatusCode.INVALID_ARGUMENT);
+
+    TestBroker member = cluster.getBroker(2);
+    member.config = member.config.withClusterId(otherClusterId);
+    member.restartProcess();
+    assertThatThrownBy(() -> cluster.runFor(1_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("but this broker is configured with cluster-id");
+  }
+
+  private static ControlRequest.Builder createInitRequest() {
+    return ControlRequest.newBuilder().setInitCluster(InitCluster.getDefaultInstance());
+  }
+
+  @Test
   void waitsForAllFounders() {
     TestCluster cluster = createCluster(1, 3);
     cluster.getBroker(0).startProcess();
     cluster.getBroker(1).startProcess();
+    cluster.requestFormation();
     cluster.runFor(20_000);
     assertThat(cluster.brokers).noneMatch(TestBroker::isServing);
     assertThat(cluster.callBroker(cluster.getBroker(0), TestCluster.createWrite("a")).getFailure())
@@ -68,6 +135,7 @@ class FormationTest {
       RandomGenerator random = cluster.scheduler.splitRandom();
       cluster.brokers.forEach(broker -> broker.disk.setSyncDelayNanos(TestCluster.toNanos(20)));
       cluster.brokers.forEach(TestBroker::startProcess);
+      cluster.requestFormation();
       int wipedIndex = random.nextInt(2);
       for (int faultCount = 0; faultCount < 8; faultCount++) {
         cluster.runFor(random.nextInt(120));
@@ -81,6 +149,7 @@ class FormationTest {
           broker.disk.wipe();
         }
         broker.startProcess();
+        cluster.requestFormation();
       }
       cluster.waitUntilHealthyWithOperator(List.of(cluster.getBroker(wipedIndex)), 15_000);
     }
@@ -99,6 +168,7 @@ class FormationTest {
                 ? FrameInterceptor.Action.HOLD
                 : FrameInterceptor.Action.DELIVER);
     cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.requestFormation();
     cluster.waitUntil(proposer::isServing, 1_000);
     cluster.runFor(200);
     long firstClusterId = proposer.clusterId;
@@ -106,6 +176,7 @@ class FormationTest {
     proposer.losePower();
     proposer.disk.wipe();
     proposer.startProcess();
+    cluster.requestFormation();
     cluster.waitUntil(proposer::isServing, 10_000);
     cluster.network.setInterceptor(null);
 
@@ -130,6 +201,8 @@ class FormationTest {
 
     seed.crash();
     seed.disk.wipe();
+    seed.config =
+        seed.config.withSeeds(IntStream.range(0, 3).mapToObj(TestCluster::getAddress).toList());
     cluster.runFor(10_000);
     cluster.startAll();
     cluster.runFor(2_000);
@@ -167,6 +240,7 @@ class FormationTest {
     cluster.getBroker(2).config =
         ClusterConfig.createDefault(1, "rack-2", TestCluster.getAddress(2), cluster.seeds);
     cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.requestFormation();
     assertThatThrownBy(() -> cluster.runFor(2_000))
         .isInstanceOf(MembershipException.class)
         .hasMessageContaining("both have broker ID 1");
@@ -215,7 +289,9 @@ class FormationTest {
     cluster.brokers.forEach(TestBroker::crash);
     SimulatedDisk.Snapshot foreignDisk = broker.disk.takeSnapshot();
     cluster.brokers.forEach(other -> other.disk.wipe());
-    cluster.startAll();
+    cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.requestFormation();
+    cluster.waitUntilHealthy(5_000);
 
     broker.crash();
     broker.disk.restoreSnapshot(foreignDisk);

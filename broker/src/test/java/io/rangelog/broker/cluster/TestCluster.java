@@ -69,8 +69,18 @@ final class TestCluster {
 
   TestCluster startAll() {
     brokers.stream().filter(broker -> !broker.isRunning()).forEach(TestBroker::startProcess);
+    if (brokers.stream().allMatch(broker -> broker.clusterId == 0)) {
+      requestFormation();
+    }
     waitUntilHealthy(5_000);
     return this;
+  }
+
+  /** Does what {@code cluster init} does, on every running broker. */
+  void requestFormation() {
+    brokers.stream()
+        .filter(TestBroker::isRunning)
+        .forEach(broker -> broker.node.requestFormation());
   }
 
   /** Adds a host whose broker has {@code brokerId}, without starting it. */

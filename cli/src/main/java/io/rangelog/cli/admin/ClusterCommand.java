@@ -7,11 +7,10 @@ import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
-import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,9 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code rangelog cluster}. */
-@Command(name = "cluster", description = "Starts and stops a local cluster, or shows any cluster.")
+@Command(
+    name = "cluster",
+    description = "Starts and stops a local cluster, or forms or shows any cluster.")
 public final class ClusterCommand {
   private final StandardStreams streams;
 
@@ -77,6 +78,23 @@ public final class ClusterCommand {
     }
   }
 
+  @Command(
+      name = "init",
+      description =
+          "Forms a new cluster from running seeds that belong to none, and prints its ID. Run it once in a cluster's life, never from a start script.")
+  void initCluster(@Mixin ClientOptions clientOptions) throws IOException {
+    try (RangelogClient client = clientOptions.connectClient()) {
+      String clusterId = ClusterIds.formatId(client.getAdmin().initCluster().getClusterId());
+      streams
+          .error()
+          .println(
+              "The cluster is formed. Add 'cluster-id = "
+                  + clusterId
+                  + "' to each broker's configuration.");
+      streams.printLine(clusterId);
+    }
+  }
+
   @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")
   void stopCluster(
       @Option(
@@ -109,36 +127,34 @@ public final class ClusterCommand {
       @Mixin ClientOptions clientOptions)
       throws IOException {
     ClientConfig config =
-        (directory == null
-                ? clientOptions.createConfigBuilder()
-                : clientOptions
-                    .createConfigBuilder(LocalCluster.open(directory).getBootstrap())
-                    .setSecurity(new LocalCredentials(directory).readClientSecurity()))
-            .build();
+        directory == null
+            ? clientOptions.createConfigBuilder().build()
+            : createClientConfig(LocalCluster.open(directory), clientOptions);
     try (RangelogClient client = RangelogClient.connect(config)) {
       ClusterStatus status = client.getAdmin().getClusterStatus();
       ObjectNode description = Reports.describeCluster(status);
-      addHealth(description, client);
+      description.setAll(HealthReports.describeHealth(client.getAdmin().getHealth()));
       if (includesTraffic) {
         TrafficReport.addTraffic(
             description,
             status,
             address ->
-                clientOptions.createConfigBuilder(address).setSecurity(config.security()).build());
+                clientOptions
+                    .createConfigBuilder(address)
+                    .setSecurity(config.security())
+                    .setClusterId(ClusterIds.formatId(status.getClusterId()))
+                    .build());
       }
       report.printReport(description, streams);
     }
   }
 
-  private static void addHealth(ObjectNode description, RangelogClient client) {
-    try {
-      description.setAll(HealthReports.describeHealth(client.getAdmin().getHealth()));
-    } catch (RangelogException e) {
-      // During an upgrade, the broker may be of a version without health reports.
-      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
-        throw e;
-      }
-      description.put("health", "unknown");
-    }
+  private static ClientConfig createClientConfig(LocalCluster cluster, ClientOptions options)
+      throws IOException {
+    return options
+        .createConfigBuilder(cluster.getBootstrap())
+        .setSecurity(cluster.getCredentials().readClientSecurity())
+        .setClusterId(cluster.findClusterId().orElse(""))
+        .build();
   }
 }

@@ -2,6 +2,7 @@ package io.rangelog.cli.broker;
 
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
@@ -53,9 +54,15 @@ final class BrokerOptions {
       names = "--seeds",
       paramLabel = "HOST:PORT[,...]",
       description =
-          "Advertised addresses of the founding brokers, the same on each of them (default: only"
-              + " this broker).")
+          "Brokers to ask for their cluster. For 'cluster init', all founders list the same ones (default: only this broker).")
   private @Nullable String seeds;
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description =
+          "Belong only to this cluster (default: that of the data directory or the seeds).")
+  private @Nullable String clusterId;
 
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Required. Created if missing.")
   private @Nullable Path dataDirectory;
@@ -145,7 +152,8 @@ final class BrokerOptions {
                 .toList();
     ClusterConfig cluster =
         ClusterConfig.createDefault(brokerId, rack, advertised.toString(), seedAddresses)
-            .withListenAddress(listen.toString());
+            .withListenAddress(listen.toString())
+            .withClusterId(clusterId == null ? ClusterIds.NONE : ClusterIds.parseId(clusterId));
     Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
     tuningValues.putAll(flagTuningValues);
     return TuningValues.applyValues(

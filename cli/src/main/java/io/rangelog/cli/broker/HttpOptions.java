@@ -5,6 +5,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.OriginPolicy;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,7 @@ final class HttpOptions {
   private List<String> allowedOrigins = List.of();
 
   private @Nullable String url;
+  private volatile LongSupplier clusterIdSupplier = () -> ClusterIds.NONE;
 
   private interface Binder {
     Gateway bindPort(int port) throws IOException;
@@ -109,6 +112,11 @@ final class HttpOptions {
     return gateway;
   }
 
+  /** Restricts the gateway's clients to the broker's cluster. Must precede the gateway's start. */
+  void setClusterIdSupplier(LongSupplier supplier) {
+    clusterIdSupplier = supplier;
+  }
+
   /** Returns null before {@link #openGateway}, and if HTTP is off. */
   @Nullable String getUrl() {
     return url;
@@ -127,14 +135,17 @@ final class HttpOptions {
   }
 
   /** The client presents only the caller's token, never the broker's certificate. */
-  private static ClientConfig.Builder createClientConfig(
+  ClientConfig.Builder createClientConfig(
       ClusterConfig cluster, SecurityOptions security, String token) {
+    long clusterId = clusterIdSupplier.getAsLong();
+    boolean hasCluster = clusterId != ClusterIds.NONE;
+    // A seed may belong to another cluster, which only a client with a cluster ID can tell.
+    List<String> seeds = hasCluster ? cluster.seeds() : List.of();
     List<String> bootstrap =
-        Stream.concat(Stream.of(cluster.advertisedAddress()), cluster.seeds().stream())
-            .distinct()
-            .toList();
+        Stream.concat(Stream.of(cluster.advertisedAddress()), seeds.stream()).distinct().toList();
     Path caFile = security.getCaFile();
     return ClientConfig.createBuilder(bootstrap)
+        .setClusterId(hasCluster ? ClusterIds.formatId(clusterId) : "")
         .setRack(cluster.rack())
         .setSecurity(
             caFile == null

@@ -63,7 +63,7 @@ final class JitWarmUp {
   JitWarmUp() {
     for (int id = 0; id < ADDRESSES.size(); id++) {
       disks.add(new SimulatedDisk(scheduler.splitRandom()));
-      startBroker(id);
+      startBroker(id).requestFormation();
     }
     SimulatedProcess process = scheduler.createProcess("client");
     client =
@@ -128,13 +128,13 @@ final class JitWarmUp {
     startBroker(id);
   }
 
-  private void startBroker(int id) {
+  private Broker startBroker(int id) {
     SimulatedProcess process = scheduler.createProcess("broker" + id);
     processes[id] = process;
     EventLoop dataLoop = process.createLoop("data");
     ClusterConfig cluster =
         ClusterConfig.createDefault(id, "rack-" + id % 3, ADDRESSES.get(id), ADDRESSES);
-    Broker.start(
+    return Broker.start(
         new BrokerConfig(
             cluster.withShardCount(1),
             CoordinatorConfig.createDefault(),

@@ -87,6 +87,7 @@ final class RunCommand implements Callable<Integer> {
         // The routes that need this process instead of a client.
         List<Route> processRoutes =
             new MonitoringRoutes(broker.createProbe(), options.getDataDirectory()).createRoutes();
+        httpOptions.setClusterIdSupplier(broker::getClusterId);
         gateway.start(processRoutes);
         LoggerFactory.getLogger(RunCommand.class)
             .info("HTTP is served at {}", httpOptions.getUrl());

@@ -3,6 +3,7 @@ package io.rangelog.cli.common;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +23,13 @@ public final class ClientOptions {
       description = "How long a record (default: 60s) or a request (default: 30s) is retried.")
   private @Nullable Duration timeout;
 
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      defaultValue = "${env:RANGELOG_CLUSTER_ID}",
+      description = "Use only brokers of this cluster (default: RANGELOG_CLUSTER_ID, or any).")
+  private @Nullable String clusterId;
+
   @Mixin private final ClientSecurityOptions security = new ClientSecurityOptions();
 
   public RangelogClient connectClient() {
@@ -38,7 +46,9 @@ public final class ClientOptions {
 
   public ClientConfig.Builder createConfigBuilder(String addresses) {
     ClientConfig.Builder builder =
-        ClientConfig.createBuilder(addresses).setSecurity(security.createSecurity());
+        ClientConfig.createBuilder(addresses)
+            .setSecurity(security.createSecurity())
+            .setClusterId(Objects.requireNonNullElse(clusterId, ""));
     return timeout == null ? builder : builder.setSendTimeout(timeout).setRequestTimeout(timeout);
   }
 }

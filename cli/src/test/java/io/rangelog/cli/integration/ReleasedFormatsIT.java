@@ -58,8 +58,10 @@ class ReleasedFormatsIT {
     assertExactRecords(consumeRecords(""), 0, 2000);
     String afterCursor = consumeRecords(" --cursor-file " + directory.resolve("cursor"));
     assertExactRecords(readFile("before-cursor.jsonl") + afterCursor, 0, 2000);
-    assertExactRecords(
-        readFile("before-group.jsonl") + consumeRecords(" --group billing"), 0, 2000);
+    for (String group : List.of("archive", "billing")) {
+      assertExactRecords(
+          readFile("before-" + group + ".jsonl") + consumeRecords(" --group " + group), 0, 2000);
+    }
     assertThat(produceRecords(2100)).isEqualTo(formatSummary(100, 2000, 0));
 
     JsonNode expected = JsonMapper.shared().readTree(readFile("topic.json"));

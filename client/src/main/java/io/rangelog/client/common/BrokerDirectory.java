@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The known broker addresses, and which of them failed recently. All of it is a hint. */
 public final class BrokerDirectory {
@@ -13,12 +14,14 @@ public final class BrokerDirectory {
   private static final int MAX_ADDRESS_COUNT = 4096;
 
   private final EventLoop loop;
+  private final List<String> bootstrapAddresses;
   private final Set<String> addresses;
   private final Map<String, Long> failureNanosByAddress = new LinkedHashMap<>();
   private long suspicionCount;
 
   BrokerDirectory(EventLoop loop, List<String> bootstrapAddresses) {
     this.loop = loop;
+    this.bootstrapAddresses = bootstrapAddresses;
     this.addresses = new LinkedHashSet<>(bootstrapAddresses);
   }
 
@@ -26,6 +29,16 @@ public final class BrokerDirectory {
     if (!address.isEmpty() && addresses.size() < MAX_ADDRESS_COUNT) {
       addresses.add(address);
     }
+  }
+
+  /** Forgets an address at which a broker of another cluster listens, until a response names it. */
+  public void removeForeignAddress(String address) {
+    addresses.remove(address);
+  }
+
+  /** Returns false if every address has turned out to belong to another cluster. */
+  public boolean hasAddresses() {
+    return !addresses.isEmpty();
   }
 
   /** Records a failure that may be silent, and may include other brokers such as a rack. */
@@ -61,7 +74,10 @@ public final class BrokerDirectory {
   public String selectAddress(String avoidedAddress) {
     List<String> candidates = addresses.stream().filter(address -> !isSuspected(address)).toList();
     if (candidates.isEmpty()) {
-      candidates = List.copyOf(addresses);
+      // A bootstrap address may lead to the client's cluster again, such as a name of several
+      // hosts.
+      candidates =
+          Stream.concat(addresses.stream(), bootstrapAddresses.stream()).distinct().toList();
     }
     if (candidates.size() > 1) {
       candidates = candidates.stream().filter(address -> !address.equals(avoidedAddress)).toList();

@@ -6,7 +6,12 @@ import io.rangelog.runtime.Network;
 
 /** What the state machines of one client on one event loop share. */
 public record LoopContext(
-    ClientConfig config, EventLoop loop, Network network, Ticker ticker, BrokerDirectory brokers) {
+    ClientConfig config,
+    EventLoop loop,
+    Network network,
+    Ticker ticker,
+    BrokerDirectory brokers,
+    ClusterBinding cluster) {
   /** In a burst of TLS handshakes, each one that is abandoned and repeated delays the rest. */
   private static final int TLS_HANDSHAKE_SILENCE_FACTOR = 6;
 
@@ -14,12 +19,25 @@ public record LoopContext(
     if (config.security().tls() && !network.usesTls()) {
       throw new IllegalArgumentException("config requires TLS, but network is plaintext");
     }
+    ClusterBinding cluster = new ClusterBinding(config);
     return new LoopContext(
+        config, loop, new ClientNetwork(network, config.security().token(), cluster), cluster);
+  }
+
+  private LoopContext(
+      ClientConfig config, EventLoop loop, Network network, ClusterBinding cluster) {
+    this(
         config,
         loop,
-        new TokenNetwork(network, config.security().token()),
+        network,
         new Ticker(loop),
-        new BrokerDirectory(loop, config.bootstrapAddresses()));
+        new BrokerDirectory(loop, config.bootstrapAddresses()),
+        cluster);
+  }
+
+  /** Returns the context of the same client on {@code otherLoop}. */
+  public LoopContext createForLoop(EventLoop otherLoop) {
+    return new LoopContext(config, otherLoop, network, cluster);
   }
 
   /**

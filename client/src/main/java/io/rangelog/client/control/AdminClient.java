@@ -19,6 +19,7 @@ import io.rangelog.protocol.proto.DescribeTopic;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.SealList;
@@ -53,6 +54,13 @@ public final class AdminClient implements Admin {
     this.control = control;
     this.calls = calls;
     this.onTopicIdChange = onTopicIdChange;
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> initClusterAsync() {
+    return submitRequest(
+        ControlRequest.newBuilder().setInitCluster(InitCluster.getDefaultInstance()),
+        ControlResponse::getClusterStatus);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
@@ -108,6 +109,10 @@ public final class ControlClient {
         && currentLink.open
         && (currentLink.suspicionCount != context.brokers().getSuspicionCount()
             || context.brokers().isSuspected(currentLink.address))) {
+      currentLink.retire();
+    }
+    // A link from before the client was bound may lead to another cluster.
+    if (currentLink != null && currentLink.clusterId != context.cluster().getClusterId()) {
       currentLink.retire();
     }
     if (currentLink == null) {
@@ -238,6 +243,9 @@ public final class ControlClient {
     /** The directory's count when the broker last answered. */
     private long suspicionCount;
 
+    /** The cluster that the handshake requires, or that a response has named. */
+    private long clusterId = context.cluster().getClusterId();
+
     Link(String address) {
       this.address = address;
       this.connection = context.network().connect(loop, address, HELLO, this);
@@ -256,6 +264,7 @@ public final class ControlClient {
       if (!retired) {
         slowHandshakeCount = 0;
       }
+      context.brokers().addAddress(address);
       context.brokers().markReachable(address);
     }
 
@@ -274,10 +283,14 @@ public final class ControlClient {
       context.brokers().markSuspected(address);
       links.remove(this);
       stopNewAttempts();
+      if (failure.getCode() == StatusCode.WRONG_CLUSTER) {
+        context.brokers().removeForeignAddress(address);
+      }
       // Any other cause may be local to this broker.
       boolean isFinal =
           switch (failure.getCode()) {
             case UNSUPPORTED_VERSION -> true;
+            case WRONG_CLUSTER -> !context.brokers().hasAddresses();
             case UNAUTHENTICATED, TLS_FAILED -> ++refusalCount >= FINAL_REFUSAL_COUNT;
             default -> false;
           };
@@ -328,7 +341,22 @@ public final class ControlClient {
       }
     }
 
+    private void closeAsForeign() {
+      close();
+      String message =
+          "the broker at %s does not belong to cluster %s"
+              .formatted(address, ClusterIds.formatId(context.cluster().getClusterId()));
+      onClose(Failure.newBuilder().setCode(StatusCode.WRONG_CLUSTER).setMessage(message).build());
+    }
+
     private void handleResponse(ControlResponse response) {
+      if (response.getClusterId() != ClusterIds.NONE) {
+        clusterId = response.getClusterId();
+        if (!context.cluster().tryBind(clusterId)) {
+          closeAsForeign();
+          return;
+        }
+      }
       suspicionCount = context.brokers().getSuspicionCount();
       Call call = calls.get(response.getRequestId());
       if (call == null) {

@@ -21,7 +21,7 @@ final class ControlResponses {
   static void checkResponse(ControlRequest request, ControlResponse response) {
     boolean valid =
         switch (request.getBodyCase()) {
-          case GET_CLUSTER_STATUS -> response.hasClusterStatus();
+          case GET_CLUSTER_STATUS, INIT_CLUSTER -> response.hasClusterStatus();
           case LIST_TOPICS -> response.hasTopicList();
           case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, DESCRIBE_TOPIC -> response.hasTopicState();
           case GET_ROUTES ->

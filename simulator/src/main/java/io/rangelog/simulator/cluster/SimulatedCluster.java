@@ -21,6 +21,7 @@ import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -51,6 +52,9 @@ public final class SimulatedCluster {
     long skewNanos = random.nextLong(-scenario.maxClockSkewNanos(), scenario.maxClockSkewNanos());
     brokers.add(new BrokerHost(this, scenario.createBrokerConfig(brokers.size()), disk, skewNanos));
     brokers.getLast().start();
+    if (brokers.size() <= scenario.founderCount()) {
+      Objects.requireNonNull(brokers.getLast().getRunningBroker()).broker().requestFormation();
+    }
   }
 
   public List<BrokerHost> getBrokers() {

@@ -147,6 +147,8 @@ final class ScaleCluster {
                     _ ->
                         new TopicShard(
                             shard, config.coordinator(), budget, runtime.controlLoop())));
+    // No disk of this cluster is ever wiped, so the request has no effect after a restart.
+    broker.requestFormation();
     processesById.put(brokerId, new BrokerProcess(process, broker, shards));
   }
 

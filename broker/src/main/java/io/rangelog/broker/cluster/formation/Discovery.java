@@ -12,6 +12,7 @@ import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.GroupPlanner;
 import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Hashes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,18 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the seeds for their cluster, answers the same question, and forms the first cluster. */
+/** Asks the seeds for their cluster, answers the same question, and forms one on request. */
 public final class Discovery {
-  /**
-   * How long a broker that knows no peer waits to be contacted. A sole founder cannot ask anyone
-   * whether brokers joined it before its disk was wiped or restored, so they probe it instead.
-   */
-  public static final long SOLE_BROKER_DELAY_NANOS = 1_000_000_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
   private static final long REQUEST_INTERVAL_NANOS = 100_000_000;
   private static final long ANSWER_LIFETIME_NANOS = 5_000_000_000L;
   private static final long PROGRESS_LOG_INTERVAL_NANOS = 10_000_000_000L;
+  private static final long FIRST_PROGRESS_LOG_NANOS = 1_000_000_000;
 
   /** Receives the outcome. */
   public interface Listener {
@@ -49,15 +45,16 @@ public final class Discovery {
   private final MembershipStore store;
   private final Listener listener;
   private final List<String> seeds;
-  private final long seedsHash;
+  private final long configurationHash;
   private final Map<String, DiscoveryResponse> answersBySeed = new TreeMap<>();
   private boolean proposer;
   private int nextSeedIndex;
 
-  /** The latest broker of some cluster that has contacted this one. */
-  private @Nullable String memberAddress;
+  /** Never stored, so that no restart and no copy of the disk repeats the operator's request. */
+  private boolean formationRequested;
 
-  private long memberContactNanos;
+  /** The latest seed that has offered another cluster than the configured one. */
+  private @Nullable String foreignSeed;
 
   /** The proposer process that was last told that this broker has no cluster, and when. */
   private long promisedIncarnation;
@@ -70,15 +67,39 @@ public final class Discovery {
     this.store = store;
     this.listener = listener;
     this.seeds = local.getConfig().seeds();
-    this.seedsHash = Hashes.hashKey(String.join(",", seeds).getBytes(StandardCharsets.UTF_8));
+    String configuration = String.join(",", seeds) + "/" + local.getConfig().clusterId();
+    this.configurationHash = Hashes.hashKey(configuration.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Lets the first seed form a cluster, if this broker is a seed and no seed has a cluster. */
+  public void requestFormation() {
+    formationRequested = true;
+  }
+
+  /** Returns why the broker has no cluster yet, and what the operator can do about it. */
+  public String describeWait() {
+    String prefix = "broker " + local.getBrokerId() + " belongs to no cluster yet: ";
+    if (foreignSeed != null) {
+      return prefix
+          + "the seed %s belongs to another cluster than the configured cluster-id %s"
+              .formatted(foreignSeed, ClusterIds.formatId(local.getConfig().clusterId()));
+    }
+    if (formationRequested) {
+      return prefix
+          + "it must be one of the seeds %s, and all of them must run with the same seeds and cluster-id"
+              .formatted(seeds);
+    }
+    return prefix
+        + "none of its seeds %s has offered one. To join a cluster, list a running member in seeds"
+            .formatted(seeds)
+        + (local.getConfig().clusterId() == ClusterIds.NONE
+            ? ". To form a new one, run once: rangelog cluster init --bootstrap " + seeds.getFirst()
+            : "");
   }
 
   public void tick() {
     if (store.hasCluster() || !local.isIntervalDue(REQUEST_INTERVAL_NANOS)) {
       return;
-    }
-    if (local.getUptimeNanos() - memberContactNanos > ANSWER_LIFETIME_NANOS) {
-      memberAddress = null;
     }
     if (proposer) {
       seeds.forEach(this::sendRequest);
@@ -87,21 +108,8 @@ public final class Discovery {
       nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
       sendRequest(seeds.get(nextSeedIndex));
     }
-    // The proposer cannot see a cluster that only other brokers than the seeds know, so a founder
-    // that it counts on must not join one.
-    if (memberAddress != null && (proposer || promisedIncarnation == 0)) {
-      sendRequest(memberAddress);
-    }
-    if (local.getUptimeNanos() > 0 && local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
+    if (local.getUptimeNanos() % PROGRESS_LOG_INTERVAL_NANOS == FIRST_PROGRESS_LOG_NANOS) {
       logProgress();
-    }
-  }
-
-  /** Notes the sender of any frame. */
-  public void observeSender(Sender sender) {
-    if (!store.hasCluster() && sender.getClusterId() != 0) {
-      memberAddress = sender.getAddress();
-      memberContactNanos = local.getUptimeNanos();
     }
   }
 
@@ -118,7 +126,8 @@ public final class Discovery {
       }
       response
           .getFounderBuilder()
-          .setSeedsHash(seedsHash)
+          .setConfigurationHash(configurationHash)
+          .setFormationRequested(formationRequested)
           .getRegistrationBuilder()
           .setEndpoint(local.getEndpoint())
           .setFounderLineageId(local.getMemberId().lineageId())
@@ -133,7 +142,10 @@ public final class Discovery {
     if (store.hasCluster() || request.getRequesterIncarnation() != incarnation) {
       return;
     }
-    if (response.hasCluster()) {
+    if (response.hasCluster()
+        && !local.getConfig().allowsCluster(response.getCluster().getState().getClusterId())) {
+      foreignSeed = request.getTargetAddress();
+    } else if (response.hasCluster()) {
       // An answer from before the promise may come from a proposer that has since been wiped, and
       // whose successor is about to form another cluster with this broker in it.
       if (request.getSentNanos() > promisedNanos) {
@@ -163,15 +175,14 @@ public final class Discovery {
   }
 
   private boolean canFormCluster() {
-    return memberAddress == null
-        && (seeds.size() > 1 || local.getUptimeNanos() >= SOLE_BROKER_DELAY_NANOS)
-        && seeds.stream().allMatch(this::isFounderReady);
+    return seeds.stream().allMatch(this::isFounderReady)
+        && seeds.stream().anyMatch(seed -> getAnswer(seed).getFounder().getFormationRequested());
   }
 
   private boolean isFounderReady(String seed) {
     DiscoveryResponse answer = answersBySeed.get(seed);
     return answer != null
-        && answer.getFounder().getSeedsHash() == seedsHash
+        && answer.getFounder().getConfigurationHash() == configurationHash
         && local.getLoop().getMonotonicNanos() - answer.getRequest().getSentNanos()
             < ANSWER_LIFETIME_NANOS;
   }
@@ -188,9 +199,12 @@ public final class Discovery {
                     other.getEndpoint().getAddress(), seed, founder.getEndpoint().getBrokerId()));
       }
     }
+    long configuredId = local.getConfig().clusterId();
     ClusterState state =
         GroupPlanner.createInitialState(
-            LocalBroker.createRandomId(local.getLoop()),
+            configuredId == ClusterIds.NONE
+                ? LocalBroker.createRandomId(local.getLoop())
+                : configuredId,
             List.copyOf(founders.values()),
             local.getConfig().shardCount());
     store.adoptCluster(FormedCluster.newBuilder().setInitialState(state).setState(state).build());
@@ -203,20 +217,20 @@ public final class Discovery {
   }
 
   private String formatClusterId() {
-    return Long.toHexString(store.getView().getClusterId());
+    return ClusterIds.formatId(store.getView().getClusterId());
   }
 
   private void logProgress() {
+    LOG.warn("Waiting, because {}", describeWait());
     if (!proposer) {
-      LOG.warn("No cluster found yet; the seed {} forms it once all seeds run", seeds.getFirst());
       return;
     }
     for (String seed : seeds) {
       DiscoveryResponse answer = getAnswer(seed);
-      if (answer.hasFounder() && answer.getFounder().getSeedsHash() != seedsHash) {
-        LOG.warn("Cannot form a cluster: the seed {} has another seed list than {}", seed, seeds);
+      if (answer.hasFounder() && answer.getFounder().getConfigurationHash() != configurationHash) {
+        LOG.warn("The seed {} is configured with other seeds or another cluster-id", seed);
       } else if (!isFounderReady(seed)) {
-        LOG.warn("Cannot form a cluster: the seed {} does not answer", seed);
+        LOG.warn("The seed {} does not answer", seed);
       }
     }
   }

@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.FormedCluster;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
 import io.rangelog.storage.StateLog;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class MembershipStore {
   private final StateLog log;
   private ClusterView initialView = ClusterView.EMPTY;
   private ClusterView view = ClusterView.EMPTY;
-  private boolean durable;
+  private volatile boolean durable;
   private boolean writable;
   private boolean writing;
   private long writtenVersion;
@@ -76,6 +77,11 @@ public final class MembershipStore {
     return durable;
   }
 
+  /** Returns the cluster's ID once the membership is durable. Any thread may call this. */
+  public long getDurableClusterId() {
+    return durable ? initialView.getClusterId() : ClusterIds.NONE;
+  }
+
   public FormedCluster getCluster() {
     return FormedCluster.newBuilder()
         .setInitialState(initialView.getState())
@@ -86,6 +92,14 @@ public final class MembershipStore {
   public void adoptCluster(FormedCluster cluster) {
     if (hasCluster()) {
       throw new IllegalStateException("the broker already has cluster ID " + view.getClusterId());
+    }
+    long clusterId = cluster.getState().getClusterId();
+    if (!local.getConfig().allowsCluster(clusterId)) {
+      throw new MembershipException(
+          "the data directory belongs to cluster %s, but this broker is configured with cluster-id %s"
+              .formatted(
+                  ClusterIds.formatId(clusterId),
+                  ClusterIds.formatId(local.getConfig().clusterId())));
     }
     initialView = new ClusterView(cluster.getInitialState());
     setState(cluster.getState());

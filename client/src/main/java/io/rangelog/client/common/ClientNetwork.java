@@ -7,20 +7,24 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.function.Function;
 
-/** Adds a client's token to each of its handshakes. */
-final class TokenNetwork implements Network {
+/** Adds a client's token and cluster ID to each of its handshakes. */
+final class ClientNetwork implements Network {
   private final Network network;
   private final String token;
+  private final ClusterBinding cluster;
 
-  TokenNetwork(Network network, String token) {
+  ClientNetwork(Network network, String token, ClusterBinding cluster) {
     this.network = network;
     this.token = token;
+    this.cluster = cluster;
   }
 
   @Override
   public Connection connect(
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
-    return network.connect(loop, address, hello.toBuilder().setToken(token).build(), handler);
+    Hello boundHello =
+        hello.toBuilder().setToken(token).setClusterId(cluster.getClusterId()).build();
+    return network.connect(loop, address, boundHello, handler);
   }
 
   @Override
