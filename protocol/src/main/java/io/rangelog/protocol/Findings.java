@@ -10,10 +10,15 @@ public final class Findings {
 
   /** Returns the commands that end {@code wait} if its disks do not return. */
   public static List<String> listCommands(DiskWait wait) {
-    String flag = wait.getNeedsDataLoss() ? " --accept-data-loss" : "";
     return wait.getBrokerIdsList().stream()
-        .map(id -> "rangelog broker declare-lost " + id + flag)
+        .map(id -> formatCommand(id, wait.getNeedsDataLoss()))
         .toList();
+  }
+
+  public static String formatCommand(int brokerId, boolean needsDataLoss) {
+    return "rangelog broker declare-lost "
+        + brokerId
+        + (needsDataLoss ? " --accept-data-loss" : "");
   }
 
   /** Returns the rest of a sentence about whatever waits. */

@@ -132,7 +132,7 @@ final class StepDetector {
       case FENCE -> reportRecovery(stream, SealStep.RECOVERY_FENCE);
       case COPY -> reportRecovery(stream, SealStep.RECOVERY_COPY);
       case CLOSE -> reportRecovery(stream, SealStep.RECOVERY_CLOSE);
-      case DELETE, KIND_NOT_SET -> {}
+      case DELETE, FENCE_SHARD, KIND_NOT_SET -> {}
     }
   }
 

@@ -255,6 +255,7 @@ final class RecoveryDriver {
     survivors.sort(
         Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.getBrokerId()))
             .thenComparing(reply -> cluster.isSuspected(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isShortOfSpace(reply.getBrokerId()))
             .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
             .thenComparing(reply -> reply.getLastPosition() < endPosition)
             .thenComparing(reply -> reply.getBrokerId() != recovery.stream.getLeaderId())

@@ -189,6 +189,20 @@ class RecoveryTest {
   }
 
   @Test
+  void closedCopyThatARestoredDiskLacksIsRepaired() {
+    leader.restartProcess();
+    cluster.waitUntilReplaced(stream, 1);
+    cluster.runForSeconds(10);
+
+    firstFollower.copies.remove(stream.getStreamId());
+    firstFollower.restart();
+    cluster.replaceCoordinator();
+
+    cluster.waitUntil(() -> firstFollower.getCopy(stream) != null, 5);
+    assertThat(firstFollower.getCopy(stream).isComplete()).isTrue();
+  }
+
+  @Test
   void runningLeaderAloneProvesTheEnd() {
     firstFollower.restartWithEmptyDisk();
     secondFollower.restartWithEmptyDisk();

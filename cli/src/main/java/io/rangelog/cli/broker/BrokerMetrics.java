@@ -12,8 +12,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
 import io.rangelog.gateway.json.HealthReports;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.runtime.LatencyStage;
@@ -26,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The metrics of one scrape. Their count is independent of topics, ranges and clients. */
 final class BrokerMetrics {
@@ -134,6 +137,28 @@ final class BrokerMetrics {
     addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
+  }
+
+  void addDiskWaits(List<DiskWait> groupWaits, Health health) {
+    Map<Integer, Boolean> dataLossByBrokerId = new TreeMap<>();
+    Stream.concat(groupWaits.stream(), health.getFindingsList().stream().map(Finding::getWait))
+        .forEach(
+            wait ->
+                wait.getBrokerIdsList()
+                    .forEach(
+                        id ->
+                            dataLossByBrokerId.merge(
+                                id, wait.getNeedsDataLoss(), Boolean::logicalOr)));
+    dataLossByBrokerId.forEach(
+        (brokerId, needsDataLoss) ->
+            addGauge(
+                "awaited_broker",
+                "1 while keys or metadata wait for the broker's disk. The command ends the wait if the disk is lost.",
+                1,
+                "broker",
+                brokerId.toString(),
+                "command",
+                Findings.formatCommand(brokerId, needsDataLoss)));
   }
 
   MetricSnapshots createSnapshots() {

@@ -12,6 +12,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.Health;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -117,7 +118,9 @@ final class MonitoringRoutes {
       data.ifPresent(metrics::addDataPlane);
       if (member.isPresent()) {
         metrics.addCluster(member.get().mode(), readValue(probe.readClusterStatus()));
-        metrics.addShards(readValue(probe.readHealth()));
+        Health health = readValue(probe.readHealth());
+        metrics.addShards(health);
+        metrics.addDiskWaits(member.get().waits(), health);
       }
       ByteArrayOutputStream text = new ByteArrayOutputStream();
       PrometheusTextFormatWriter.create().write(text, metrics.createSnapshots());

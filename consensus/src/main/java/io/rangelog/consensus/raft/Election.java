@@ -37,7 +37,8 @@ final class Election {
   /** Whether {@code voteBallot} has a term that is safe for a unanimous win. */
   private boolean termJumped;
 
-  private @Nullable ElectionWait lastWait;
+  /** Kept only to tell what the group waits for. It still receives responses. */
+  private @Nullable Ballot timedOutBallot;
 
   Election(MemberContext context, RandomGenerator random) {
     this.context = context;
@@ -88,15 +89,15 @@ final class Election {
             && log.getMembershipAt(log.getMembershipIndex() - 1).isVoter(context.self()));
   }
 
-  /** Returns what the last pre-vote lacked when it timed out. */
+  /** Returns what the last pre-vote that timed out still lacks. */
   @Nullable ElectionWait getLastWait() {
-    return lastWait;
+    return timedOutBallot == null ? null : timedOutBallot.findWait();
   }
 
   void cancelCandidacy() {
     preVoteBallot = null;
     voteBallot = null;
-    lastWait = null;
+    timedOutBallot = null;
   }
 
   void onTermChanged() {
@@ -106,7 +107,7 @@ final class Election {
 
   void startPreVote() {
     if (preVoteBallot != null) {
-      lastWait = preVoteBallot.findWait();
+      timedOutBallot = preVoteBallot;
     }
     preVoteBallot = createBallot(VoteRequest.newBuilder().setPreVote(true));
   }
@@ -169,6 +170,9 @@ final class Election {
   }
 
   void onVoteResponse(MemberId voter, long term, VoteResponse response) {
+    if (timedOutBallot != null) {
+      timedOutBallot.onResponse(voter, response);
+    }
     Ballot ballot = response.getPreVote() ? preVoteBallot : voteBallot;
     boolean current = response.getPreVote() || term == context.getTerm();
     if (ballot != null && current) {

@@ -14,6 +14,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are virtual. */
 class RaftElectionTest {
   @Test
+  void unanimousBallotSkipsForgottenTerms() {
+    RaftCluster cluster = RaftCluster.createWithLeader(3);
+    cluster.members.forEach(member -> member.store.takeBackup());
+    cluster.dropFilter =
+        message -> message.hasAppendRequest() && message.getSender().getBrokerId() == 1;
+    cluster.getMember(0).node.transferLeadership(cluster.getMember(1).id);
+    cluster.waitUntil(
+        "the transfer",
+        () -> cluster.getMember(1).id.equals(cluster.getMember(1).getStatus().leader()));
+    cluster.heal();
+    long forgottenTerm = cluster.getMember(1).getStatus().term();
+
+    for (SimulatedMember member : cluster.members) {
+      member.crash(false);
+      member.store.restoreBackup();
+      member.id = new MemberId(member.id.brokerId(), member.id.diskId(), 2);
+      member.start();
+    }
+    cluster.waitUntil("a leader", () -> cluster.findLeader().isPresent());
+
+    assertThat(cluster.findLeader().orElseThrow().getStatus().term()).isGreaterThan(forgottenTerm);
+  }
+
+  @Test
   void singleMemberElectsItselfAtOnceAlsoAfterRestart() {
     RaftCluster cluster = new RaftCluster(RaftConfig.createDefault(), 1, 1);
     SimulatedMember member = cluster.getMember(0);

@@ -107,6 +107,11 @@ public final class LeaderTable {
     return findLeader(group) == null ? waitsByGroup.get(group) : null;
   }
 
+  /** Makes the next search for each leader ask at once, so that its answers are current. */
+  public void resetSearches() {
+    searchesByGroup.clear();
+  }
+
   public void offerWait(GroupWait wait) {
     if (store.getView().hasGroup(wait.getGroup())) {
       waitsByGroup.put(wait.getGroup(), wait.getWait());
