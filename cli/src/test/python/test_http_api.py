@@ -129,14 +129,17 @@ class ConsumeTest(TopicTestCase):
     def test_last_event_id_resumes_exactly(self) -> None:
         FIRST_BROKER.produce_records(self.topic, create_records(-5, 5))
         start = {"from": "latest"}
-        last_event_id = next(FIRST_BROKER.read_events(self.topic, **start))["id"]
+        first_event = next(FIRST_BROKER.read_events(self.topic, **start))
+        # Some clients ignore the ID of an event without data.
+        self.assertEqual((first_event["event"], first_event["data"]), ("cursor", "[]"))
+        last_event_id = first_event["id"]
         expected = create_records(0, 60)
         FIRST_BROKER.produce_records(self.topic, expected)
         received: list[Any] = []
         while len(received) < len(expected):
             broker = [FIRST_BROKER, SECOND_BROKER][len(received) % 2]
             events = broker.read_events(self.topic, last_event_id, maxRecords=7, **start)
-            event = next(event for event in events if "data" in event)
+            event = next(event for event in events if "event" not in event)
             received += json.loads(event["data"])
             last_event_id = event["id"]
         self.assertEqual(sort_by_key(received), sort_by_key(expected))
@@ -178,6 +181,12 @@ class GroupTest(TopicTestCase):
         broker.send_request("POST", f"{worker_path}/commit", {"batchId": batch["batchId"]})
         return batch["records"]
 
+    def assert_processed(self, worker_path: str, expected: list[Any]) -> None:
+        received: list[Any] = []
+        while len(received) < len(expected):
+            received += self.process_batch(SECOND_BROKER, worker_path)
+        self.assertEqual(sort_by_key(received), sort_by_key(expected))
+
     def test_workers_on_two_brokers_share_the_keys_and_a_lost_response_loses_nothing(self) -> None:
         first_worker = self.join_group(FIRST_BROKER, name="first")
         lost = FIRST_BROKER.send_request("POST", f"{first_worker}/poll", maxRecords=30)
@@ -206,15 +215,31 @@ class GroupTest(TopicTestCase):
     def test_silent_worker_is_replaced_and_cannot_commit(self) -> None:
         silent_worker = self.join_group(FIRST_BROKER, processingTimeout="1s")
         batch = FIRST_BROKER.send_request("POST", f"{silent_worker}/poll")
-        worker = self.join_group(SECOND_BROKER)
-        received: list[Any] = []
-        while len(received) < len(self.expected):
-            received += self.process_batch(SECOND_BROKER, worker)
-        self.assertEqual(sort_by_key(received), sort_by_key(self.expected))
+        self.assert_processed(self.join_group(SECOND_BROKER), self.expected)
         with self.assertRaisesRegex(ApiError, "409 STALE_BATCH|404 WORKER_NOT_FOUND"):
             FIRST_BROKER.send_request(
                 "POST", f"{silent_worker}/commit", {"batchId": batch["batchId"]}
             )
+
+    def test_worker_of_a_deleted_topic_never_reads_or_commits_its_successor(self) -> None:
+        old_worker = self.join_group(FIRST_BROKER)
+        FIRST_BROKER.send_request("DELETE", self.path)
+        self.create_topic()
+        expected = create_records(1000, 50)
+        FIRST_BROKER.produce_records(self.topic, expected)
+        with self.assertRaisesRegex(ApiError, "404 (TOPIC|GROUP)_NOT_FOUND"):
+            while True:
+                for record in self.process_batch(FIRST_BROKER, old_worker):
+                    self.assertIn(record, self.expected)
+        self.assert_processed(self.join_group(SECOND_BROKER), expected)
+
+    def test_reset_to_a_future_time_is_refused(self) -> None:
+        FIRST_BROKER.send_request("DELETE", self.join_group(FIRST_BROKER))
+        with self.assertRaisesRegex(ApiError, "400 INVALID_ARGUMENT: .* in the future"):
+            FIRST_BROKER.send_request(
+                "POST", f"{self.group_path}/reset", {"to": "2100-01-01T00:00:00Z"}
+            )
+        self.assert_processed(self.join_group(SECOND_BROKER), self.expected)
 
     def test_reset_and_delete_need_an_empty_group(self) -> None:
         worker = self.join_group(FIRST_BROKER)

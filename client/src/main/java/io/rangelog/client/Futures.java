@@ -43,7 +43,8 @@ public final class Futures {
     }
   }
 
-  private static void checkMayBlock(CompletableFuture<?> future) {
+  /** Throws if a wait for {@code future} would block an I/O thread. */
+  public static void checkMayBlock(CompletableFuture<?> future) {
     if (!future.isDone() && IS_IO_THREAD.get()) {
       throw new IllegalStateException(
           "a blocking call on a client I/O thread would deadlock; use its non-blocking form");

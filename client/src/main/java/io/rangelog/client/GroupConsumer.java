@@ -14,8 +14,12 @@ import java.util.concurrent.CompletableFuture;
  * is <em>replaced</em>: its keys restart at their last commit, its earlier batches can no longer be
  * committed, and it joins again by itself.
  *
+ * <p>The size of a batch adapts to the time that the application took for the previous one, so that
+ * a backlog does not exceed the processing timeout. The first batch has at most 16 records.
+ *
  * <p>A poll throws {@link RangelogException} for a permanent error, as {@link Consumer} does, and
- * passes on what the {@link CheckpointStore} throws; the latter may be retried.
+ * passes on what the {@link CheckpointStore} throws; the latter may be retried. After a {@link
+ * DataLostException}, the next poll continues after the loss.
  */
 public interface GroupConsumer extends AutoCloseable {
   default GroupBatch poll(Duration timeout) {

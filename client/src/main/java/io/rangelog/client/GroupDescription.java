@@ -34,7 +34,8 @@ public record GroupDescription(
    * How far the group's cursor is behind.
    *
    * @param duration the age of the oldest uncommitted record; zero if there is none
-   * @param exact false if {@code duration} is only an upper bound: the age of the cursor
+   * @param exact false if {@code duration} is only an upper bound: the age of the cursor, or the
+   *     topic's retention if the cursor is still at the start of the topic
    * @param timeUntilExpiry how long retention is certain to keep that record; empty if there is
    *     none
    * @param expired retention may have deleted an uncommitted record, so the group needs a reset

@@ -25,7 +25,7 @@ public final class PendingCalls {
 
   /** Runs {@code operation} on the loop, and returns the future that it has to complete. */
   public <T> CompletableFuture<T> submitCall(Consumer<CompletableFuture<T>> operation) {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    CompletableFuture<T> future = new GuardedFuture<>();
     long callId;
     synchronized (this) {
       if (closeReason != null) {

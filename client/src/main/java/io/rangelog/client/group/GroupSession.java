@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.Lines;
@@ -35,7 +36,7 @@ final class GroupSession implements Ticker.Listener {
   private final GroupId group;
   private final GroupOptions options;
   private final Worker worker;
-  private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopFuture = new GuardedFuture<>();
   private final List<Commit> queuedCommits = new ArrayList<>();
   private final List<Commit> sentCommits = new ArrayList<>();
 

@@ -3,6 +3,7 @@ package io.rangelog.client.group;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.RangelogException;
@@ -14,6 +15,7 @@ import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Finds the oldest record after a group's cursor by reading from it. The cursor's own age would
@@ -27,8 +29,9 @@ final class LagProbe {
   private final EventLoop loop;
   private final long nowNanos;
   private final Duration retention;
-  private final Consumer consumer;
+  private final Function<IntervalMap<Long>, Consumer> consumerFactory;
   private final CompletableFuture<Lag> result = new CompletableFuture<>();
+  private Consumer consumer;
   private long oldestRecordNanos = Long.MAX_VALUE;
 
   /** Starts reading between {@code line} and {@code endLine}; {@code nowNanos} is Unix time. */
@@ -42,18 +45,25 @@ final class LagProbe {
     this.loop = context.getLoop();
     this.nowNanos = nowNanos;
     this.retention = retention;
-    ResolvedStart start =
-        new ResolvedStart(
-            group.topic(),
-            group.toTopicCursor(line),
-            Lines.raiseLine(line, endLine),
-            /* earliest= */ false);
-    this.consumer = context.consumerFactory().apply(start, OPTIONS);
+    this.consumerFactory =
+        startLine ->
+            context
+                .consumerFactory()
+                .apply(
+                    new ResolvedStart(
+                        group.topic(),
+                        group.toTopicCursor(startLine),
+                        Lines.raiseLine(startLine, endLine),
+                        /* earliest= */ false),
+                    OPTIONS);
+    this.consumer = consumerFactory.apply(line);
   }
 
   /** Returns the lag of a record that was appended at {@code appendNanos}. */
   static Lag createLag(long appendNanos, long nowNanos, Duration retention, boolean exact) {
-    Duration age = Duration.ofNanos(Math.max(0, nowNanos - appendNanos));
+    // Position 0 is the start of the topic, not a time.
+    Duration age =
+        appendNanos == 0 ? retention : Duration.ofNanos(Math.max(0, nowNanos - appendNanos));
     Duration remaining = age.compareTo(retention) < 0 ? retention.minus(age) : Duration.ZERO;
     return new Lag(age, exact, Optional.of(remaining), /* expired= */ false);
   }
@@ -75,6 +85,11 @@ final class LagProbe {
     RecordBatch batch;
     try {
       batch = consumer.pollNow();
+    } catch (DataLostException e) {
+      consumer.close();
+      consumer = consumerFactory.apply(GroupId.toLine(e.getResumeCursor()));
+      loop.execute(this::readRecords);
+      return;
     } catch (RangelogException e) {
       if (e.getCode() == ErrorCode.CURSOR_EXPIRED) {
         Duration age = createUpperBound().duration();

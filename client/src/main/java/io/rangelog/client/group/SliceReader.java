@@ -2,6 +2,7 @@ package io.rangelog.client.group;
 
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Consumer;
+import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.Lines;
@@ -90,8 +91,18 @@ final class SliceReader {
     if (consumer == null) {
       return createEmptyBatch();
     }
-    WorkerBatch batch =
-        new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
+    WorkerBatch batch;
+    try {
+      batch =
+          new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
+    } catch (DataLostException e) {
+      // Until a later batch is committed, a rewind or another worker reports the loss again.
+      IntervalMap<Long> resumeLine = GroupId.toLine(e.getResumeCursor());
+      closeConsumer();
+      startLine = Lines.raiseLine(startLine, resumeLine);
+      consumer = consumerFactory.apply(resumeLine);
+      throw e;
+    }
     if (!batch.isEmpty()) {
       lastBatch = batch;
     }

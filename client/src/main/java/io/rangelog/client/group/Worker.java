@@ -29,6 +29,7 @@ final class Worker {
   private final SliceReader reader;
   private final long leaseNanos;
   private final long processingTimeoutNanos;
+  private final BatchSizeLimit batchSizeLimit;
 
   /** Completes when a poll is worth trying. The application is waiting while it is not null. */
   private @Nullable CompletableFuture<Void> readiness;
@@ -46,6 +47,7 @@ final class Worker {
     // The margin allows for a coordinator whose clock runs faster.
     this.leaseNanos = options.sessionTimeout().toNanos() / 20 * 19;
     this.processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
+    this.batchSizeLimit = new BatchSizeLimit(processingTimeoutNanos);
     this.lastPollNanos = loop.getMonotonicNanos();
     this.leaseEndNanos = lastPollNanos;
   }
@@ -54,6 +56,7 @@ final class Worker {
   synchronized @Nullable Assignment startPoll() {
     checkFailure();
     lastPollNanos = loop.getMonotonicNanos();
+    batchSizeLimit.finishBatch(lastPollNanos);
     if (reader.needsRewind()) {
       reader.rewind();
     }
@@ -74,7 +77,13 @@ final class Worker {
 
   synchronized WorkerBatch readBatch(int maxRecordCount) {
     checkFailure();
-    return hasLease() ? reader.readBatch(maxRecordCount) : reader.createEmptyBatch();
+    if (!hasLease()) {
+      return reader.createEmptyBatch();
+    }
+    WorkerBatch batch =
+        reader.readBatch(Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount()));
+    batchSizeLimit.startBatch(batch.getRecordCount(), loop.getMonotonicNanos());
+    return batch;
   }
 
   /** Returns a future that completes when a poll is worth trying. */

@@ -1,6 +1,7 @@
 package io.rangelog.client.produce;
 
 import io.rangelog.client.SendResult;
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.protocol.HashInterval;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class PendingRecord {
 
   private static final byte[] RELEASED = {};
 
-  final CompletableFuture<SendResult> future = new CompletableFuture<>();
+  final CompletableFuture<SendResult> future = new GuardedFuture<>();
   final ProducerState producer;
   final long keyHash;
   final int encodedLength;

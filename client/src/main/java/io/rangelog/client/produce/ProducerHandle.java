@@ -15,6 +15,7 @@ import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The part of a producer that runs on application threads: it checks and encodes records. */
@@ -53,6 +54,9 @@ abstract class ProducerHandle {
 
   final CompletableFuture<SendResult> submitRecord(
       long sequence, byte[] key, byte[] value, List<Header> headers, boolean mayBlock) {
+    Objects.requireNonNull(key, "key must not be null; it may be empty");
+    Objects.requireNonNull(value, "value must not be null; it may be empty");
+    Objects.requireNonNull(headers, "headers must not be null; they may be empty");
     if (sequence < 0 || sequence > SpanSet.MAX_VALUE) {
       throw new IllegalArgumentException(
           "sequence must be from 0 to " + SpanSet.MAX_VALUE + ", but is " + sequence);

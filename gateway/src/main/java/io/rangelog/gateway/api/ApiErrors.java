@@ -1,6 +1,7 @@
 package io.rangelog.gateway.api;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.http.HttpException;
@@ -11,7 +12,10 @@ final class ApiErrors {
 
   static HttpException convertException(RangelogException exception) {
     ErrorCode code = exception.getCode();
-    return new HttpException(getStatus(code), code.name(), exception.getDetail());
+    HttpException error = new HttpException(getStatus(code), code.name(), exception.getDetail());
+    return exception instanceof DataLostException loss
+        ? error.withField("resumeCursor", loss.getResumeCursor().encode())
+        : error;
   }
 
   private static HttpResponseStatus getStatus(ErrorCode code) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Consumption from a cursor that the caller keeps, by long poll and by server-sent events. */
 final class ConsumeEndpoints {
+  private static final String EVENT_STREAM_TYPE = "text/event-stream";
+
   /** Identifies the consumers that can answer a long poll. */
   private record Continuation(String topic, Cursor cursor, ConsumerOptions options) {}
 
@@ -53,7 +57,7 @@ final class ConsumeEndpoints {
         Route.create(
             HttpMethod.GET,
             "/v1/topics/{topic}/events",
-            clients.wrapHandler(this::streamEvents),
+            reportTransientErrorsAsEvents(clients.wrapHandler(this::streamEvents)),
             parameters));
   }
 
@@ -101,9 +105,29 @@ final class ConsumeEndpoints {
             ? request.findParameter("cursor")
             : lastEventId;
     return Response.createStream(
-        "text/event-stream",
-        new EventStream(
-            consumers, session, request, readStart(request, cursorText), readOptions(request)));
+            EVENT_STREAM_TYPE,
+            new EventStream(
+                consumers, session, request, readStart(request, cursorText), readOptions(request)))
+        // nginx otherwise holds events back until its buffer is full.
+        .withHeader("x-accel-buffering", "no");
+  }
+
+  /** An EventSource reconnects after the end of a stream, but never after an error status. */
+  private static Route.Handler reportTransientErrorsAsEvents(Route.Handler handler) {
+    return request -> {
+      try {
+        return handler.handleRequest(request);
+      } catch (HttpException e) {
+        String acceptedTypes = request.findHeader(HttpHeaderNames.ACCEPT);
+        if (e.getStatus().codeClass() != HttpStatusClass.SERVER_ERROR
+            || acceptedTypes == null
+            || !acceptedTypes.contains(EVENT_STREAM_TYPE)) {
+          throw e;
+        }
+        return Response.create(
+            HttpResponseStatus.OK, EVENT_STREAM_TYPE, EventStream.encodeFailure(e));
+      }
+    };
   }
 
   private static ConsumerOptions readOptions(Request request) {

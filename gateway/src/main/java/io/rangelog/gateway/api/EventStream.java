@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class EventStream implements Response.ChunkSource {
   private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
+  /** Starts an event without records. Some clients ignore the ID of an event that has no data. */
+  private static final String CURSOR_EVENT_START = "event: cursor\ndata: []\n";
+
   private final ConsumerPool consumers;
   private final Session session;
   private final Request request;
@@ -58,7 +61,7 @@ final class EventStream implements Response.ChunkSource {
     if (!isStarted) {
       isStarted = true;
       // Fixes the meaning of "latest" for a client that reconnects before the first record.
-      return Unpooled.copiedBuffer(formatEventEnd(), UTF_8);
+      return Unpooled.copiedBuffer(CURSOR_EVENT_START + formatEventEnd(), UTF_8);
     }
     try {
       return readEvent();
@@ -90,8 +93,7 @@ final class EventStream implements Response.ChunkSource {
       if (recordCount > 0) {
         event.writeByte('\n');
       } else {
-        // A heartbeat has no data, and still moves Last-Event-ID.
-        event.clear();
+        event.clear().writeCharSequence(CURSOR_EVENT_START, UTF_8);
       }
       cursor = lease.consumer().getCursor();
       event.writeCharSequence(formatEventEnd(), UTF_8);
@@ -116,6 +118,10 @@ final class EventStream implements Response.ChunkSource {
 
   private ByteBuf createFailureEvent(HttpException error) {
     isEnded = true;
+    return encodeFailure(error);
+  }
+
+  static ByteBuf encodeFailure(HttpException error) {
     return Unpooled.copiedBuffer("event: failure\ndata: " + error.toJson() + "\n\n", UTF_8);
   }
 }

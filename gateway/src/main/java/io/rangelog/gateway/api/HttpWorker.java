@@ -2,6 +2,7 @@ package io.rangelog.gateway.api;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.gateway.http.HttpException;
@@ -20,16 +21,31 @@ final class HttpWorker {
   private long lastBatchId;
   private boolean hasUncommittedRecords;
 
+  /** A DATA_LOST error, which polls repeat until the caller commits its batch ID. */
+  private @Nullable HttpException uncommittedLoss;
+
   HttpWorker(GroupConsumer consumer) {
     this.consumer = consumer;
   }
 
   /** Writes the records as a JSON array, and returns the ID that commits them. */
   long pollBatch(PollSettings settings, Request request, ByteBuf output) {
+    if (uncommittedLoss != null) {
+      throw uncommittedLoss;
+    }
     if (hasUncommittedRecords) {
       consumer.rewind();
+      hasUncommittedRecords = false;
     }
-    GroupBatch batch = BatchWriter.writeGroupBatch(consumer, settings, request, output);
+    GroupBatch batch;
+    try {
+      batch = BatchWriter.writeGroupBatch(consumer, settings, request, output);
+    } catch (DataLostException e) {
+      lastBatch = null;
+      uncommittedLoss =
+          ApiErrors.convertException(e).withField("batchId", Long.toString(++lastBatchId));
+      throw uncommittedLoss;
+    }
     lastBatch = batch;
     hasUncommittedRecords = !batch.isEmpty();
     if (batch.isEmpty()) {
@@ -41,11 +57,12 @@ final class HttpWorker {
 
   /** Safe to repeat until the next poll. */
   void commitBatch(String batchId) {
-    if (lastBatch == null || !batchId.equals(Long.toString(lastBatchId))) {
+    if (lastBatchId == 0 || !batchId.equals(Long.toString(lastBatchId))) {
       throw createStaleBatchError(
           "the worker's latest batch is " + lastBatchId + ", not " + batchId);
     }
-    if (!consumer.commit(lastBatch)) {
+    uncommittedLoss = null;
+    if (lastBatch != null && !consumer.commit(lastBatch)) {
       throw createStaleBatchError("the worker was replaced after it polled batch " + batchId);
     }
     hasUncommittedRecords = false;

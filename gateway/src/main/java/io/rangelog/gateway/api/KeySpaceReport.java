@@ -162,8 +162,6 @@ final class KeySpaceReport {
         created.forEach((hash, endColumn) -> addLine(lines, hash, column, endColumn));
         created.clear();
       } else if (seal.getKind() == Seal.Kind.MERGE) {
-        // Older brokers did not record the parents, of which there were at least two.
-        addInnerBoundary(endColumns, interval.getUpperHalf().first(), column);
         long hash = interval.first();
         for (int parentDepth : seal.getParentDepthsList()) {
           if (hash != interval.first()) {

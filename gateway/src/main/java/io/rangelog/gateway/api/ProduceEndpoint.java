@@ -1,10 +1,12 @@
 package io.rangelog.gateway.api;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.SendException;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.ProducerCache.RecordSender;
+import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
@@ -59,6 +61,14 @@ final class ProduceEndpoint {
       session.reportFailure(code);
       if (code == ErrorCode.PERMISSION_DENIED) {
         producers.removeSender(key);
+      } else if (code == ErrorCode.TOPIC_NOT_FOUND) {
+        // This throws TOPIC_NOT_FOUND unless the name has a new topic.
+        producers.replaceSender(key);
+        throw new HttpException(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            "TOPIC_REPLACED",
+            "topic '%s' was deleted and created again; the new topic has no record of this request, so repeat it"
+                .formatted(key.topic()));
       }
     }
     return outcomes.createResponse();
@@ -72,8 +82,7 @@ final class ProduceEndpoint {
     if (outcomes.waitForOutcomes(INPUT_RETENTION)
         && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
       // The producer's topic is gone with all of its records, and the name may have a new topic.
-      producers.removeSender(key);
-      return sendLines(producers.getSender(key), lines);
+      return sendLines(producers.replaceSender(key), lines);
     }
     return outcomes;
   }

@@ -35,6 +35,12 @@ final class ProducerCache {
     return sender != null ? sender : addSender(key, createSender(key));
   }
 
+  /** Returns a sender for the topic that has the key's name now. */
+  RecordSender replaceSender(Key key) {
+    removeSender(key);
+    return getSender(key);
+  }
+
   synchronized void removeSender(Key key) {
     senders.remove(key);
   }

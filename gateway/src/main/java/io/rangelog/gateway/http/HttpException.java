@@ -10,6 +10,7 @@ public final class HttpException extends RuntimeException {
 
   private final int statusCode;
   private final String code;
+  private final ObjectNode fields = JsonNodeFactory.instance.objectNode();
 
   public HttpException(HttpResponseStatus status, String code, String message) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
@@ -31,6 +32,16 @@ public final class HttpException extends RuntimeException {
   }
 
   public ObjectNode toJson() {
-    return JsonNodeFactory.instance.objectNode().put("code", code).put("message", getMessage());
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("code", code)
+        .put("message", getMessage())
+        .setAll(fields);
+  }
+
+  /** Adds a field to the JSON form. */
+  public HttpException withField(String name, String value) {
+    fields.put(name, value);
+    return this;
   }
 }

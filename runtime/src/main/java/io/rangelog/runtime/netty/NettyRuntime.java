@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -13,12 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Owns the threads and sockets of one broker or client. All of its threads are daemon threads. */
 public final class NettyRuntime implements AutoCloseable {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
-
-  static {
-    if (System.getProperty("io.netty.leakDetection.level") == null) {
-      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    }
-  }
 
   private final String threadNamePrefix;
   private final Consumer<Throwable> fatalErrorHandler;

@@ -1,0 +1,59 @@
+package io.rangelog.client.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BatchSizeLimitTest {
+  private static final int TIMEOUT_SECONDS = 60;
+  private static final int PREFETCHED_RECORD_COUNT = 70_000;
+
+  private final BatchSizeLimit limit = new BatchSizeLimit(TIMEOUT_SECONDS * 1_000_000_000L);
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.002, 0.1, 1, 3})
+  void noBatchExceedsTheTimeout(double secondsPerRecord) {
+    for (int i = 0; i < 20; i++) {
+      assertThat(processBatches(1, 0.02, secondsPerRecord)).isLessThan(TIMEOUT_SECONDS);
+    }
+  }
+
+  @Test
+  void fastApplicationGetsAllPrefetchedRecordsFromItsFifthPoll() {
+    processBatches(4, 0.02, 1e-6);
+
+    assertThat(limit.getMaxRecordCount()).isGreaterThan(PREFETCHED_RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 20})
+  void slowdownExceedsTheTimeoutOnlyOnce(double secondsPerRecord) {
+    processBatches(10, 0.02, 1e-6);
+    processBatches(1, 0.02, secondsPerRecord);
+
+    noBatchExceedsTheTimeout(secondsPerRecord);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 15})
+  void highFixedCostDoesNotKeepBatchesSmall(double fixedSeconds) {
+    processBatches(10, 0.02, 1e-6);
+    processBatches(50, fixedSeconds, 1e-6);
+
+    assertThat(limit.getMaxRecordCount()).isGreaterThan(PREFETCHED_RECORD_COUNT);
+  }
+
+  /** Returns the processing time of the last batch, in seconds. */
+  private double processBatches(int batchCount, double fixedSeconds, double secondsPerRecord) {
+    double seconds = 0;
+    for (int i = 0; i < batchCount; i++) {
+      int recordCount = Math.min(PREFETCHED_RECORD_COUNT, limit.getMaxRecordCount());
+      seconds = fixedSeconds + recordCount * secondsPerRecord;
+      limit.startBatch(recordCount, 0);
+      limit.finishBatch((long) (seconds * 1e9));
+    }
+    return seconds;
+  }
+}
