@@ -1,5 +1,8 @@
 # Sourced by the other scripts. Exports JAVA_HOME for a JDK 25, or explains how to install one.
 
+# Where bin/install-tools puts a JDK.
+cached_jdk_prefix=${XDG_CACHE_HOME:-${HOME:-}/.cache}/rangelog/openjdk-25
+
 is_jdk_25() {
   [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
 }
@@ -17,7 +20,7 @@ find_jdk() {
     /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
     {"${HOME:-}",}/Library/Java/JavaVirtualMachines/*/Contents/Home \
     {/opt/homebrew,/usr/local}/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
-    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* "$cached_jdk_prefix/lib/jvm"; do
     if is_jdk_25 "$candidate"; then
       export JAVA_HOME=$candidate
       return 0

@@ -19,6 +19,17 @@
       <artifactId>rangelog-client</artifactId>
       <version>0.1.0</version>
     </dependency>
+    <!-- The client needs neither. They check that it runs beside an application's older versions. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+      <version>4.1.118.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+      <version>3.25.5</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.gateway.http.HttpException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
