@@ -30,7 +30,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // Leak detection samples stack traces on the data path. The library leaves it to its application.
+    // Leak detection samples stack traces on the data path. The library leaves it to its
+    // application.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     System.exit(executeCommand(StandardStreams.openProcessStreams(), arguments));
   }

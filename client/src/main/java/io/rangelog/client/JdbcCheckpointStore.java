@@ -94,6 +94,9 @@ public final class JdbcCheckpointStore implements CheckpointStore {
 
   /** Creates the store's two tables unless they exist. Workers may call this concurrently. */
   public void createTables() throws SQLException {
+    if (canReadTables()) {
+      return;
+    }
     runner.runUntilCommitted(
         connection -> {
           try (Statement statement = connection.createStatement()) {
@@ -102,6 +105,22 @@ public final class JdbcCheckpointStore implements CheckpointStore {
           }
           return true;
         });
+  }
+
+  /** PostgreSQL requires the CREATE privilege for CREATE TABLE IF NOT EXISTS in any case. */
+  private boolean canReadTables() {
+    try {
+      return runner.runTransaction(
+          connection -> {
+            try (Statement statement = connection.createStatement()) {
+              return statement.execute(
+                  "SELECT 1 FROM rangelog_groups, rangelog_checkpoints WHERE 1 = 0");
+            }
+          });
+    } catch (SQLException e) {
+      // The creation reports any failure other than a missing table.
+      return false;
+    }
   }
 
   /**
@@ -136,7 +155,8 @@ public final class JdbcCheckpointStore implements CheckpointStore {
       String topic, String group, UnaryOperator<List<Checkpoint>> update) {
     try {
       runner.runUntilCommitted(
-          connection -> new GroupRows(connection, topic, group).applyUpdate(update));
+          connection -> new GroupRows(connection, topic, group).applyUpdate(update),
+          connection -> runner.terminateStalledWorkers(connection, topic, group));
     } catch (SQLException e) {
       throw new CheckpointStoreException(
           String.format(

@@ -2,19 +2,27 @@ package io.rangelog.client;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the transactions of a {@link JdbcCheckpointStore}. On PostgreSQL, it bounds how long a
  * stalled worker keeps its locks. Thread-safe.
  */
 final class JdbcTransactionRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(JdbcTransactionRunner.class);
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final String LOCK_TIMEOUT_STATE = "55P03";
 
@@ -39,6 +47,20 @@ final class JdbcTransactionRunner {
             AND relation IN (to_regclass('rangelog_groups'), to_regclass('rangelog_checkpoints')))
       """;
 
+  private static final String TERMINATE_STALLED_BLOCKERS =
+      TERMINATE_STALLED_SESSIONS + "AND pid = ANY (pg_blocking_pids(?))";
+
+  /** The column xmax of a locked row is the ID of the transaction that has changed it. */
+  private static final String TERMINATE_STALLED_WORKERS =
+      TERMINATE_STALLED_SESSIONS
+          + """
+          AND backend_xid IN (
+            SELECT row_xmax FROM (
+              SELECT xmax AS row_xmax, topic, group_name FROM rangelog_groups
+              UNION ALL SELECT xmax, topic, group_name FROM rangelog_checkpoints) AS store_rows
+            WHERE topic = ? AND group_name = ?)
+          """;
+
   /** Returns true to commit, and false to roll back. */
   interface TransactionBody {
     boolean executeStatements(Connection connection) throws SQLException;
@@ -46,6 +68,9 @@ final class JdbcTransactionRunner {
 
   private final DataSource dataSource;
   private final long stallTimeoutMillis;
+
+  /** The lock timeouts whose retries are yet to be watched for a stalled blocker. */
+  private final Semaphore lockTimeouts = new Semaphore(0);
 
   JdbcTransactionRunner(DataSource dataSource, Duration stallTimeout) {
     // PostgreSQL reads a timeout of 0 ms as no timeout.
@@ -64,10 +89,14 @@ final class JdbcTransactionRunner {
       boolean isPostgres = connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
       boolean wasAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(false);
+      AtomicBoolean isOpen = new AtomicBoolean(true);
       boolean isCommitted;
       try {
         if (isPostgres) {
           setTimeouts(connection);
+          if (lockTimeouts.tryAcquire()) {
+            scheduleBlockerCheck(queryProcessId(connection), isOpen);
+          }
         }
         isCommitted = body.executeStatements(connection);
         if (isCommitted) {
@@ -78,10 +107,8 @@ final class JdbcTransactionRunner {
       } catch (Throwable failure) {
         try {
           connection.rollback();
-          if (isPostgres
-              && failure instanceof SQLException sqlFailure
-              && LOCK_TIMEOUT_STATE.equals(sqlFailure.getSQLState())) {
-            terminateStalledSessions(connection);
+          if (isLockTimeout(failure)) {
+            lockTimeouts.release();
           }
           // Only after a successful rollback: enabling auto-commit commits an open transaction.
           connection.setAutoCommit(wasAutoCommit);
@@ -89,14 +116,20 @@ final class JdbcTransactionRunner {
           failure.addSuppressed(cleanupFailure);
         }
         throw failure;
+      } finally {
+        isOpen.set(false);
       }
       connection.setAutoCommit(wasAutoCommit);
       return isCommitted;
     }
   }
 
-  /** Repeats {@code body} while it returns false or conflicts with another transaction. */
   void runUntilCommitted(TransactionBody body) throws SQLException {
+    runUntilCommitted(body, connection -> false);
+  }
+
+  /** Repeats {@code body} while it returns false or conflicts with another transaction. */
+  void runUntilCommitted(TransactionBody body, TransactionBody onLockTimeout) throws SQLException {
     SQLException lastConflict = null;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
@@ -108,6 +141,9 @@ final class JdbcTransactionRunner {
           throw e;
         }
         lastConflict = e;
+        if (isLockTimeout(e)) {
+          runTransaction(onLockTimeout);
+        }
       }
     }
     throw new SQLTransientException(
@@ -125,12 +161,52 @@ final class JdbcTransactionRunner {
     }
   }
 
-  private void terminateStalledSessions(Connection connection) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_SESSIONS)) {
+  /** Terminates the stalled transactions that hold rows of one group. */
+  boolean terminateStalledWorkers(Connection connection, String topic, String group)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_WORKERS)) {
       statement.setLong(1, stallTimeoutMillis);
-      statement.execute();
-    } finally {
-      connection.rollback();
+      statement.setString(2, topic);
+      statement.setString(3, group);
+      return statement.execute();
     }
+  }
+
+  /**
+   * PostgreSQL names a session's blockers only while it waits, so this takes a second connection.
+   */
+  private void scheduleBlockerCheck(int processId, AtomicBoolean isOpen) {
+    CompletableFuture.delayedExecutor(stallTimeoutMillis / 2 + 1, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (isOpen.get()) {
+                terminateStalledBlockers(processId);
+                scheduleBlockerCheck(processId, isOpen);
+              }
+            });
+  }
+
+  private static int queryProcessId(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT pg_backend_pid()")) {
+      rows.next();
+      return rows.getInt(1);
+    }
+  }
+
+  private void terminateStalledBlockers(int processId) {
+    try (Connection connection = dataSource.getConnection();
+        PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_BLOCKERS)) {
+      statement.setLong(1, stallTimeoutMillis);
+      statement.setInt(2, processId);
+      statement.execute();
+    } catch (SQLException e) {
+      LOG.warn("Cannot terminate the stalled blockers of PostgreSQL process {}", processId, e);
+    }
+  }
+
+  private static boolean isLockTimeout(Throwable failure) {
+    return failure instanceof SQLException sqlFailure
+        && LOCK_TIMEOUT_STATE.equals(sqlFailure.getSQLState());
   }
 }

@@ -174,13 +174,16 @@ class JdbcCheckpointStoreIT {
   void lockTimeoutSparesTheTransactionOfAnUnrelatedGroup() throws Exception {
     store.updateCheckpoints("topic", "other", _ -> List.of(STORED));
     Future<Boolean> unrelatedCommit = startPausedCommit(store, _ -> pauseThread());
-    var transaction = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT).createTransaction(connection -> insertLine(connection, "locked"));
+    var transaction =
+        new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT)
+            .createTransaction(connection -> insertLine(connection, "locked"));
 
     try (Connection blocker = dataSource.getConnection()) {
       blocker.setAutoCommit(false);
       insertLine(blocker, "locked");
       for (int attempt = 0; attempt < 3; attempt++) {
-        assertThatThrownBy(() -> transaction.commit("topic", "other", STORED, NEXT)).hasMessageContaining("lock timeout");
+        assertThatThrownBy(() -> transaction.commit("topic", "other", STORED, NEXT))
+            .hasMessageContaining("lock timeout");
       }
     }
 
@@ -192,10 +195,7 @@ class JdbcCheckpointStoreIT {
   @Test
   void existingTablesNeedNoCreatePrivilege() throws SQLException {
     String schema = queryColumn(jdbcUrl, "SELECT current_schema()").getFirst();
-    executeStatement(jdbcUrl, "CREATE ROLE worker");
-    executeStatement(jdbcUrl, "GRANT USAGE ON SCHEMA " + schema + " TO worker");
-    executeStatement(jdbcUrl, "GRANT ALL ON rangelog_groups, rangelog_checkpoints TO worker");
-    dataSource.setOptions("-c role=worker");
+    executeStatement(jdbcUrl, "REVOKE CREATE ON SCHEMA " + schema + " FROM CURRENT_USER");
 
     store.createTables();
 
