@@ -248,6 +248,8 @@ class GroupTest(TopicTestCase):
         FIRST_BROKER.send_request("DELETE", worker)
         (group,) = FIRST_BROKER.send_request("GET", f"{self.path}/groups")["groups"]
         self.assertGreater(group["lagSeconds"], 0)
+        all_groups = SECOND_BROKER.send_request("GET", "/v1/groups")["groups"]
+        self.assertIn((self.topic, "billing"), [(g["topic"], g["name"]) for g in all_groups])
         FIRST_BROKER.send_request("POST", f"{self.group_path}/reset", {"to": "latest"})
         self.assertEqual(FIRST_BROKER.send_request("GET", self.group_path)["lagSeconds"], 0)
         FIRST_BROKER.send_request("DELETE", self.group_path)
@@ -262,6 +264,7 @@ class AdministrationTest(TopicTestCase):
         topic = FIRST_BROKER.send_request("GET", self.path, ranges=True)
         self.assertEqual((topic["retention"], topic["splitRate"]), ("36h", 2.5))
         self.assertEqual(len(topic["ranges"]), 4)
+        self.assertEqual(FIRST_BROKER.send_request("GET", "/v1/health")["unavailable"], [])
         self.assertGreater(FIRST_BROKER.send_request("GET", "/v1/cluster")["aliveBrokerCount"], 1)
 
     def test_key_space_remembers_merged_ranges(self) -> None:
@@ -276,6 +279,10 @@ class AdministrationTest(TopicTestCase):
             ({"name": self.topic}, "409 TOPIC_ALREADY_EXISTS"),
             ({"name": "a b"}, "400 INVALID_ARGUMENT: topic name"),
             ({"name": "a", "ranges": 1.5}, 'field "ranges" must be a positive integer'),
+            ({"name": 5}, 'field "name" must be a string'),
+            ({"name": "a", "ranges": "2"}, 'field "ranges" must be a positive integer'),
+            ({"name": "a", "ranges": 2**40}, "400 INVALID_ARGUMENT"),
+            ({"name": "a", "autoscale": 1}, 'field "autoscale" must be true or false'),
             ({"name": "a", "retension": "1d"}, 'unknown field "retension"'),
             (b'{"name": "a"} {}', "the body is not JSON"),
         ]

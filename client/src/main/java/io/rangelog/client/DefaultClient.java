@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.consume.ConsumerHandle;
@@ -49,7 +50,7 @@ final class DefaultClient implements RangelogClient {
   private final Runnable stopThreads;
   private final Set<ConsumerHandle> consumers = new LinkedHashSet<>();
   private final AtomicBoolean closing = new AtomicBoolean();
-  private final CompletableFuture<Void> closeFuture = new CompletableFuture<>();
+  private final CompletableFuture<Void> closeFuture = new GuardedFuture<>();
   private final AtomicInteger consumerCount = new AtomicInteger();
   private boolean stopped;
 
@@ -157,6 +158,10 @@ final class DefaultClient implements RangelogClient {
 
   @Override
   public CompletableFuture<Void> closeAsync() {
+    return closeStateMachines().thenRun(stopThreads).copy();
+  }
+
+  private CompletableFuture<Void> closeStateMachines() {
     if (!closing.getAndSet(true)) {
       String detail = "the client is closed";
       RangelogException reason = new RangelogException(ErrorCode.CLOSED, detail);
@@ -170,7 +175,13 @@ final class DefaultClient implements RangelogClient {
 
   @Override
   public void close() {
-    Futures.awaitResult(closeAsync());
+    try {
+      Futures.awaitResult(closeStateMachines());
+    } catch (RuntimeException e) {
+      // This thread is interrupted or may not block, and the threads must still stop.
+      var unused = closeAsync();
+      throw e;
+    }
     stopThreads.run();
   }
 

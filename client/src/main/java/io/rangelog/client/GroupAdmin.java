@@ -19,6 +19,13 @@ public interface GroupAdmin {
 
   CompletableFuture<List<GroupDescription>> listGroupsAsync(String topic);
 
+  /** Returns the groups of every topic that the caller may read, ordered by topic and name. */
+  default List<GroupDescription> listAllGroups() {
+    return awaitResult(listAllGroupsAsync());
+  }
+
+  CompletableFuture<List<GroupDescription>> listAllGroupsAsync();
+
   /** Describes one group, or fails with {@link ErrorCode#GROUP_NOT_FOUND}. */
   default GroupDescription describeGroup(String topic, String group) {
     return awaitResult(describeGroupAsync(topic, group));

@@ -128,6 +128,54 @@ class BlockingApiTest {
   }
 
   @Test
+  void closeAsyncStopsTheThreads() throws InterruptedException {
+    List<Thread> threads = listClientThreads();
+
+    client.closeAsync().join();
+
+    assertThreadsEnd(threads);
+  }
+
+  @Test
+  void closeOnAnInterruptedThreadStopsTheThreads() throws InterruptedException {
+    List<Thread> threads = listClientThreads();
+
+    Thread.currentThread().interrupt();
+    try {
+      client.close();
+    } catch (RangelogException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.INTERRUPTED);
+    }
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThreadsEnd(threads);
+  }
+
+  private static List<Thread> listClientThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("rangelog-client-io"))
+        .toList();
+  }
+
+  private static void assertThreadsEnd(List<Thread> threads) throws InterruptedException {
+    assertThat(threads).isNotEmpty();
+    for (Thread thread : threads) {
+      thread.join(10_000);
+      assertThat(thread.isAlive()).as("%s is alive", thread).isFalse();
+    }
+  }
+
+  @Test
+  void nullKeyOrValueIsRefusedByName() {
+    Producer producer = client.createProducer(TOPIC);
+
+    assertThatThrownBy(() -> producer.send(null, toBytes("value")).join())
+        .hasMessageStartingWith("key must not be null");
+    assertThatThrownBy(() -> producer.send(toBytes("key"), null).join())
+        .hasMessageStartingWith("value must not be null");
+  }
+
+  @Test
   void exceptionInReadinessCallbackFailsCallsInsteadOfHangingThem() {
     Consumer failing =
         client.createConsumer(

@@ -25,6 +25,7 @@ final class StaticFiles {
         createConsoleRoute("chart.js", SCRIPT_TYPE),
         createConsoleRoute("format.js", SCRIPT_TYPE),
         createConsoleRoute("main.js", SCRIPT_TYPE),
+        createConsoleRoute("polling.js", SCRIPT_TYPE),
         createConsoleRoute("panels.js", SCRIPT_TYPE));
   }
 

@@ -151,11 +151,15 @@ final class Group {
             .setUsesCheckpointStore(usesCheckpointStore)
             .setRebalancing(isRebalancing());
     for (Worker worker : workers.values()) {
-      summary
-          .addWorkersBuilder()
-          .setName(worker.name())
-          .setGeneration(worker.generation())
-          .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()));
+      GroupSummary.Worker.Builder row =
+          summary
+              .addWorkersBuilder()
+              .setName(worker.name())
+              .setGeneration(worker.generation())
+              .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()));
+      if (!worker.ownedKeys().isEmpty()) {
+        row.setMinPosition(Lines.findMinPosition(Lines.restrictLine(line, worker.ownedKeys())));
+      }
     }
     return summary.build();
   }

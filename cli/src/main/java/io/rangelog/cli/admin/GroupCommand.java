@@ -3,15 +3,12 @@ package io.rangelog.cli.admin;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Cursor;
-import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.GroupReports;
 import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,7 +33,9 @@ public final class GroupCommand {
       throws IOException {
     try (RangelogClient client = options.connectClient()) {
       List<GroupDescription> groups =
-          topic == null ? listAllGroups(client) : client.getGroupAdmin().listGroups(topic);
+          topic == null
+              ? client.getGroupAdmin().listAllGroups()
+              : client.getGroupAdmin().listGroups(topic);
       report.printReport(GroupReports.listGroups(groups), streams);
     }
   }
@@ -85,22 +84,6 @@ public final class GroupCommand {
       streams.error().printf("Deleted group %s of topic %s.%n", name.group, name.topic);
       report.printReport(GroupReports.describeGroup(group), streams);
     }
-  }
-
-  private static List<GroupDescription> listAllGroups(RangelogClient client) {
-    List<GroupDescription> groups = new ArrayList<>();
-    for (String topic : client.getAdmin().listTopics()) {
-      try {
-        groups.addAll(client.getGroupAdmin().listGroups(topic));
-      } catch (RangelogException e) {
-        // The topic was deleted meanwhile, or the caller may only produce to it.
-        if (e.getCode() != ErrorCode.TOPIC_NOT_FOUND
-            && e.getCode() != ErrorCode.PERMISSION_DENIED) {
-          throw e;
-        }
-      }
-    }
-    return groups;
   }
 
   private static StartPosition parseTarget(@Nullable String target, @Nullable String cursor) {

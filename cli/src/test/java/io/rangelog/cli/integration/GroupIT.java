@@ -6,12 +6,17 @@ import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.Header;
+import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,6 +110,46 @@ class GroupIT {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /** The recipe of docs/consumer-groups.md. */
+  @Test
+  void malformedRecordGoesToADeadLetterTopicAndItsKeyContinues() throws IOException {
+    CLUSTER.runCommand("topic create weights --ranges 1");
+    CLUSTER.runCommand("topic create dead-letters --ranges 1");
+    String malformedLine =
+        NumberedRecords.formatLine(NumberedRecords.getKey(0), "malformed") + "\n";
+    CLUSTER
+        .tryCommand("produce weights", createInput(0, 50) + malformedLine + createInput(50, 200))
+        .requireSuccess();
+
+    List<Integer> weights = new ArrayList<>();
+    try (RangelogClient client = CLUSTER.connectClient();
+        GroupConsumer consumer = client.joinGroup("weights", "parser")) {
+      Producer deadLetters = client.createProducer("dead-letters");
+      while (weights.size() < 200) {
+        GroupBatch batch = consumer.poll(Duration.ofSeconds(1));
+        for (ConsumerRecord record : batch) {
+          try {
+            weights.add(Integer.parseInt(new String(record.getValue(), UTF_8)));
+          } catch (NumberFormatException e) {
+            List<Header> headers = new ArrayList<>(record.getHeaders());
+            headers.add(new Header("error", e.getClass().getName().getBytes(UTF_8)));
+            var unused = deadLetters.send(record.getKey(), record.getValue(), headers);
+          }
+        }
+        deadLetters.flush(); // Throws if a send failed, so that the batch is not committed.
+        consumer.commit(batch);
+      }
+      JsonNode group = describeGroup("weights parser");
+      assertThat(group.get("lagSeconds").asDouble()).isZero();
+      assertThat(group.at("/workers/0/cursorAgeSeconds").asDouble()).isStrictlyBetween(0.0, 120.0);
+    }
+
+    assertThat(weights).hasSize(200).doesNotHaveDuplicates();
+    assertThat(CLUSTER.runCommand("consume dead-letters --until-end").output())
+        .hasLineCount(1)
+        .contains("malformed", "NumberFormatException");
   }
 
   private static void produceRecords(String topic, int start, int end) throws IOException {

@@ -201,6 +201,34 @@ class HttpIT {
   }
 
   @Test
+  @Order(4)
+  void eventSourceGetsAnOverloadAsAnEvent() throws Exception {
+    CLUSTER.runCommand("topic create overload --ranges 1");
+    try (SmallGateway gateway = new SmallGateway()) {
+      String path = "/v1/topics/overload/";
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(gateway.caller.url() + path + "events?untilEnd"))
+              .header("Accept", "text/event-stream")
+              .build();
+      assertThat(
+              CLIENT
+                  .send(request, HttpResponse.BodyHandlers.ofString())
+                  .headers()
+                  .firstValue("X-Accel-Buffering"))
+          .contains("no");
+      // The worker takes the only consumer.
+      assertThat(gateway.caller.sendPost(path + "groups/billing/workers", "").status())
+          .isEqualTo(201);
+
+      HttpResponse<String> response = CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThat(response.body()).startsWith("event: failure\n").contains("OVERLOADED");
+      assertThat(gateway.caller.sendGet(path + "events").formatError()).isEqualTo("503 OVERLOADED");
+    }
+  }
+
+  @Test
   @Order(5)
   void recordWithoutQuorumHasAnUnknownOutcomeAndIsSafeToRepeat() throws Exception {
     CLUSTER.runCommand("topic create quorum --ranges 1");

@@ -151,11 +151,16 @@ class SecureHttpIT {
       browser.driver.get(url);
       browser.waitForText("#token-form", "needs a token");
       assertThat(browser.findElement("#racks").getText()).isEmpty();
+      browser.findElement("#token").sendKeys("€\n");
+      assertThat(browser.findElement("#token").getDomProperty("validationMessage")).isNotEmpty();
+      browser.findElement("#token").clear();
       browser.findElement("#token").sendKeys(reader.token() + "\n");
       browser.waitForText("#counters", "Ranges 1");
       browser.waitForText("#racks", "Broker 0");
       assertThat(browser.findElement("#topic").getText().strip()).isEqualTo("parcels");
       assertThat(browser.driver.getCurrentUrl()).doesNotContain(reader.token());
+      browser.findElement("#sign-out").click();
+      browser.waitForText("#token-form", "needs a token");
     }
   }
 

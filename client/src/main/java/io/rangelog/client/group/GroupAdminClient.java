@@ -2,24 +2,30 @@ package io.rangelog.client.group;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Admin;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.TopicState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Maps group admin calls to control requests. Thread-safe. */
 public final class GroupAdminClient implements GroupAdmin {
   private static final long MIN_PROBED_AGE_IN_LIST_NANOS = 3_000_000_000L;
+
+  private static final int MAX_CONCURRENT_TOPIC_COUNT = 16;
 
   private final GroupContext context;
 
@@ -36,6 +42,15 @@ public final class GroupAdminClient implements GroupAdmin {
     return submitCall(
         topic,
         state -> admin.getClusterStatusAsync().thenCompose(status -> listGroups(state, status)));
+  }
+
+  @Override
+  public CompletableFuture<List<GroupDescription>> listAllGroupsAsync() {
+    return submitCall(
+        () ->
+            admin
+                .listTopicsAsync()
+                .thenCompose(topics -> collectGroups(topics, new ArrayList<>())));
   }
 
   @Override
@@ -85,6 +100,33 @@ public final class GroupAdminClient implements GroupAdmin {
                     .toList());
   }
 
+  /** Adds the groups of {@code topics} to {@code groups}, and returns that list. */
+  private CompletableFuture<List<GroupDescription>> collectGroups(
+      List<String> topics, List<GroupDescription> groups) {
+    if (topics.isEmpty()) {
+      return CompletableFuture.completedFuture(groups);
+    }
+    int topicCount = Math.min(topics.size(), MAX_CONCURRENT_TOPIC_COUNT);
+    return joinAll(topics.stream().limit(topicCount).map(this::listVisibleGroups).toList())
+        .thenCompose(
+            lists -> {
+              lists.forEach(groups::addAll);
+              return collectGroups(topics.subList(topicCount, topics.size()), groups);
+            });
+  }
+
+  /** Returns no groups if the topic was deleted meanwhile, or the caller may only produce to it. */
+  private CompletableFuture<List<GroupDescription>> listVisibleGroups(String topic) {
+    return listGroupsAsync(topic)
+        .exceptionallyCompose(
+            error ->
+                error instanceof RangelogException failure
+                        && (failure.getCode() == ErrorCode.TOPIC_NOT_FOUND
+                            || failure.getCode() == ErrorCode.PERMISSION_DENIED)
+                    ? CompletableFuture.completedFuture(List.of())
+                    : CompletableFuture.failedFuture(error));
+  }
+
   private CompletableFuture<GroupResponse> resetGroup(
       TopicState topic, String name, StartPosition start) {
     CompletableFuture<ByteString> cursor = new CompletableFuture<>();
@@ -117,18 +159,23 @@ public final class GroupAdminClient implements GroupAdmin {
     return future;
   }
 
-  /** Runs {@code operation} on the loop with the topic's state, and unwraps its failure. */
+  /** Runs {@code operation} on the loop with the topic's state. */
   private <T> CompletableFuture<T> submitCall(
       String topic, Function<TopicState, CompletableFuture<T>> operation) {
     Objects.requireNonNull(topic, "topic");
+    return submitCall(
+        () -> admin.describeTopicAsync(topic, /* includeRanges= */ false).thenCompose(operation));
+  }
+
+  /** Runs {@code operation} on the loop, and unwraps its failure. */
+  private <T> CompletableFuture<T> submitCall(Supplier<CompletableFuture<T>> operation) {
     return context
         .calls()
         .submitCall(
             future -> {
               var unused =
-                  admin
-                      .describeTopicAsync(topic, /* includeRanges= */ false)
-                      .thenCompose(operation)
+                  operation
+                      .get()
                       .whenComplete(
                           (result, error) -> {
                             if (error == null) {

@@ -47,7 +47,8 @@ final class GroupDescriber {
         .map(
             summary ->
                 measureLag(summary, response.getWallClockNanos())
-                    .thenApply(lag -> createDescription(summary, lag)))
+                    .thenApply(
+                        lag -> createDescription(summary, lag, response.getWallClockNanos())))
         .toList();
   }
 
@@ -91,7 +92,7 @@ final class GroupDescriber {
     return endLine;
   }
 
-  private GroupDescription createDescription(GroupSummary summary, Lag lag) {
+  private GroupDescription createDescription(GroupSummary summary, Lag lag, long nowNanos) {
     return new GroupDescription(
         topic.getName(),
         summary.getName(),
@@ -102,7 +103,12 @@ final class GroupDescriber {
             .map(
                 worker ->
                     new GroupDescription.Worker(
-                        worker.getName(), worker.getGeneration(), worker.getKeyShare()))
+                        worker.getName(),
+                        worker.getGeneration(),
+                        worker.getKeyShare(),
+                        worker.hasMinPosition()
+                            ? LagProbe.computeAge(worker.getMinPosition(), nowNanos, retention)
+                            : Duration.ZERO))
             .toList(),
         lag);
   }

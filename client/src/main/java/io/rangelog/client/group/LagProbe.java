@@ -59,11 +59,14 @@ final class LagProbe {
     this.consumer = consumerFactory.apply(line);
   }
 
+  static Duration computeAge(long position, long nowNanos, Duration retention) {
+    // Position 0 is the start of the topic, not a time.
+    return position == 0 ? retention : Duration.ofNanos(Math.max(0, nowNanos - position));
+  }
+
   /** Returns the lag of a record that was appended at {@code appendNanos}. */
   static Lag createLag(long appendNanos, long nowNanos, Duration retention, boolean exact) {
-    // Position 0 is the start of the topic, not a time.
-    Duration age =
-        appendNanos == 0 ? retention : Duration.ofNanos(Math.max(0, nowNanos - appendNanos));
+    Duration age = computeAge(appendNanos, nowNanos, retention);
     Duration remaining = age.compareTo(retention) < 0 ? retention.minus(age) : Duration.ZERO;
     return new Lag(age, exact, Optional.of(remaining), /* expired= */ false);
   }

@@ -20,6 +20,8 @@ import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,6 +35,13 @@ final class GroupEndpoints {
   /** A worker reads at most half of this per commit, which limits its rate. */
   private static final long WORKER_PREFETCH_BYTES = 2 << 20;
 
+  private record ResetBody(@Nullable String to, @Nullable String cursor) {}
+
+  private record JoinBody(
+      @Nullable String name, @Nullable String from, @Nullable String processingTimeout) {}
+
+  private record CommitBody(@Nullable String batchId) {}
+
   private final WorkerRegistry workers;
 
   GroupEndpoints(WorkerRegistry workers) {
@@ -41,6 +50,9 @@ final class GroupEndpoints {
 
   List<Route> createRoutes(ClientPool clients) {
     return List.of(
+        Route.create(HttpMethod.GET, "/v1/groups", clients.wrapHandler(this::listAllGroups)),
+        Route.create(
+            HttpMethod.GET, "/v1/groups/metrics", clients.wrapHandler(this::exportMetrics)),
         Route.create(
             HttpMethod.GET, "/v1/topics/{topic}/groups", clients.wrapHandler(this::listGroups)),
         Route.create(HttpMethod.GET, GROUP_PATH, clients.wrapHandler(this::describeGroup)),
@@ -60,6 +72,17 @@ final class GroupEndpoints {
             HttpMethod.POST, WORKER_PATH + "/commit", clients.wrapHandler(this::commitBatch)));
   }
 
+  private Response listAllGroups(Request request, Session session) {
+    return Response.createJson(GroupReports.listGroups(getAdmin(session).listAllGroups()));
+  }
+
+  private Response exportMetrics(Request request, Session session) {
+    return Response.createText(
+        HttpResponseStatus.OK.code(),
+        GroupMetrics.CONTENT_TYPE,
+        GroupMetrics.formatMetrics(getAdmin(session).listAllGroups()));
+  }
+
   private Response listGroups(Request request, Session session) {
     return Response.createJson(
         GroupReports.listGroups(getAdmin(session).listGroups(getTopic(request))));
@@ -77,25 +100,25 @@ final class GroupEndpoints {
   }
 
   private Response resetGroup(Request request, Session session) throws IOException {
-    JsonBody body = JsonBody.readBody(request, "to", "cursor");
-    if (body.findString("to").isPresent() == body.findString("cursor").isPresent()) {
+    ResetBody body = JsonBody.readBody(request, ResetBody.class);
+    if ((body.to() == null) == (body.cursor() == null)) {
       throw new IllegalArgumentException("the body must have either \"to\" or \"cursor\"");
     }
     StartPosition start =
-        body.findString("cursor")
-            .map(text -> StartPosition.after(Cursor.parse(text)))
-            .orElseGet(
-                () -> StartPositions.parseStartPosition("field \"to\"", body.getString("to")));
+        body.cursor() != null
+            ? StartPosition.after(Cursor.parse(body.cursor()))
+            : StartPositions.parseStartPosition(
+                "field \"to\"", JsonBody.requireField("to", body.to()));
     getAdmin(session).resetGroup(getTopic(request), getGroup(request), start);
     return Response.createJson(createObject());
   }
 
   private Response joinGroup(Request request, Session session) throws IOException {
-    JsonBody body = JsonBody.readBody(request, "name", "from", "processingTimeout");
+    JoinBody body = JsonBody.readBody(request, JoinBody.class);
     Duration timeout =
-        body.findString("processingTimeout")
-            .map(Durations::parseDuration)
-            .orElse(DEFAULT_PROCESSING_TIMEOUT);
+        body.processingTimeout() == null
+            ? DEFAULT_PROCESSING_TIMEOUT
+            : Durations.parseDuration(body.processingTimeout());
     if (timeout.compareTo(MAX_PROCESSING_TIMEOUT) > 0) {
       throw new IllegalArgumentException(
           "field \"processingTimeout\" must be at most "
@@ -103,10 +126,10 @@ final class GroupEndpoints {
     }
     GroupOptions options =
         GroupOptions.createDefault()
-            .withWorkerName(body.findString("name").orElse(""))
+            .withWorkerName(Objects.requireNonNullElse(body.name(), ""))
             .withStart(
                 StartPositions.parseStartPosition(
-                    "field \"from\"", body.findString("from").orElse("earliest")))
+                    "field \"from\"", Objects.requireNonNullElse(body.from(), "earliest")))
             .withProcessingTimeout(timeout)
             .withConsumerOptions(ConsumerPool.OPTIONS.withPrefetchBytes(WORKER_PREFETCH_BYTES));
     String workerId = workers.joinGroup(session, getTopic(request), getGroup(request), options);
@@ -132,7 +155,8 @@ final class GroupEndpoints {
 
   private Response commitBatch(Request request, Session session)
       throws IOException, InterruptedException {
-    String batchId = JsonBody.readBody(request, "batchId").getString("batchId");
+    String batchId =
+        JsonBody.requireField("batchId", JsonBody.readBody(request, CommitBody.class).batchId());
     return workers.useWorker(
         createKey(request, session),
         worker -> {

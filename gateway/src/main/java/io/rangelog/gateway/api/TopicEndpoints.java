@@ -8,6 +8,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.SealList.Seal;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,12 +32,29 @@ final class TopicEndpoints {
   private static final String TOPIC_PATH = "/v1/topics/{topic}";
   private static final long RANGE_REPORT_TIMEOUT_SECONDS = 10;
 
+  private record CreateBody(
+      @Nullable String name,
+      @Nullable Integer ranges,
+      @Nullable String retention,
+      @Nullable Double splitRate,
+      @Nullable Boolean autoscale) {
+    SettingsBody toSettingsBody() {
+      return new SettingsBody(retention, splitRate, autoscale);
+    }
+  }
+
+  private record SettingsBody(
+      @Nullable String retention, @Nullable Double splitRate, @Nullable Boolean autoscale) {}
+
+  private record ForceBody(@Nullable Integer count) {}
+
   /** A report of 30,000 ranges takes tens of megabytes of the broker's heap while it is built. */
   private final Semaphore rangeReportPermits = new Semaphore(2, /* fair= */ true);
 
   List<Route> createRoutes(ClientPool clients) {
     return List.of(
         Route.create(HttpMethod.GET, "/v1/cluster", clients.wrapHandler(this::describeCluster)),
+        Route.create(HttpMethod.GET, "/v1/health", clients.wrapHandler(this::describeHealth)),
         Route.create(HttpMethod.GET, "/v1/topics", clients.wrapHandler(this::listTopics)),
         Route.create(HttpMethod.POST, "/v1/topics", clients.wrapHandler(this::createTopic)),
         Route.create(
@@ -58,6 +77,10 @@ final class TopicEndpoints {
     return Response.createJson(Reports.describeCluster(getAdmin(session).getClusterStatus()));
   }
 
+  private Response describeHealth(Request request, Session session) {
+    return Response.createJson(HealthReports.describeHealth(getAdmin(session).getHealth()));
+  }
+
   private Response listTopics(Request request, Session session) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     getAdmin(session).listTopics().forEach(report.putArray("topics")::add);
@@ -65,14 +88,13 @@ final class TopicEndpoints {
   }
 
   private Response createTopic(Request request, Session session) throws IOException {
-    JsonBody body =
-        JsonBody.readBody(request, "name", "ranges", "retention", "splitRate", "autoscale");
+    CreateBody body = JsonBody.readBody(request, CreateBody.class);
     TopicState topic =
         getAdmin(session)
             .createTopic(
-                body.getString("name"),
-                body.findPositiveInt("ranges").orElse(0),
-                readSettings(body));
+                JsonBody.requireField("name", body.name()),
+                JsonBody.getPositiveInt("ranges", body.ranges(), 0),
+                readSettings(body.toSettingsBody()));
     return Response.createJson(
         HttpResponseStatus.CREATED, Reports.describeTopic(topic, /* includeRanges= */ false));
   }
@@ -102,8 +124,7 @@ final class TopicEndpoints {
   }
 
   private Response alterTopic(Request request, Session session) throws IOException {
-    TopicSettings settings =
-        readSettings(JsonBody.readBody(request, "retention", "splitRate", "autoscale"));
+    TopicSettings settings = readSettings(JsonBody.readBody(request, SettingsBody.class));
     if (settings.equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException("the body must have retention, splitRate or autoscale");
     }
@@ -121,7 +142,9 @@ final class TopicEndpoints {
         TOPIC_PATH + pathSuffix,
         clients.wrapHandler(
             (request, session) -> {
-              int count = JsonBody.readBody(request, "count").findPositiveInt("count").orElse(1);
+              int count =
+                  JsonBody.getPositiveInt(
+                      "count", JsonBody.readBody(request, ForceBody.class).count(), 1);
               return createSummary(
                   getAdmin(session)
                       .forceOperations(request.getPathParameter("topic"), kind, count));
@@ -140,12 +163,20 @@ final class TopicEndpoints {
     }
   }
 
-  private static TopicSettings readSettings(JsonBody body) {
+  private static TopicSettings readSettings(SettingsBody body) {
     TopicSettings.Builder settings = TopicSettings.newBuilder();
-    body.findString("retention")
-        .ifPresent(text -> settings.setRetentionMillis(Durations.parseDuration(text).toMillis()));
-    body.findNumber("splitRate").ifPresent(settings::setSplitRecordsPerSecond);
-    body.findBoolean("autoscale").ifPresent(settings::setAutoscale);
+    if (body.retention() != null) {
+      settings.setRetentionMillis(Durations.parseDuration(body.retention()).toMillis());
+    }
+    if (body.splitRate() != null) {
+      if (!Double.isFinite(body.splitRate())) {
+        throw new IllegalArgumentException("field \"splitRate\" must be a finite number");
+      }
+      settings.setSplitRecordsPerSecond(body.splitRate());
+    }
+    if (body.autoscale() != null) {
+      settings.setAutoscale(body.autoscale());
+    }
     return settings.build();
   }
 

@@ -28,7 +28,8 @@ public final class GroupReports {
       rows.addObject()
           .put("name", worker.name())
           .put("generation", worker.generation())
-          .put("keyPercent", Math.round(worker.keyShare() * 1000) / 10.0);
+          .put("keyPercent", Math.round(worker.keyShare() * 1000) / 10.0)
+          .put("cursorAgeSeconds", worker.cursorAge().toMillis() / 1000.0);
     }
     return report;
   }

@@ -4,7 +4,7 @@
 /**
  * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string}} Broker
  * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[]}} Cluster
- * @typedef {{name: string, workerCount: number, state: string, lagSeconds: number,
+ * @typedef {{topic: string, name: string, workerCount: number, state: string, lagSeconds: number,
  *   lagExact: boolean, expiresInSeconds: number | null}} Group
  * @typedef {{firstRow: number, endRow: number, firstColumn: number, endColumn: number,
  *   leader: number}} Run
@@ -14,11 +14,13 @@
  *   handoffCount: number, recoveryCount: number, interval: string, startMillis: number,
  *   columnMillis: number, rowCount: number, columnCount: number, firstKnownColumn: number,
  *   recordsPerSecond: number[], rangeCounts: number[], runs: Run[], boundaries: Boundary[],
- *   seals: Seal[]}} KeySpace
+ *   seals: Seal[], leaders: {id: number, recordsPerSecond: number}[]}} KeySpace
+ * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
+ *   commandsIfLost: string[]}} Finding
+ * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[]}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";
-const REQUEST_TIMEOUT_MILLIS = 40_000;
 
 export class ApiError extends Error {
   /**
@@ -31,7 +33,11 @@ export class ApiError extends Error {
   }
 }
 
-/** @param {string} token */
+export function hasToken() {
+  return Boolean(sessionStorage.getItem(TOKEN_STORAGE_KEY));
+}
+
+/** @param {string} token empty to sign out */
 export function saveToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 }
@@ -39,13 +45,14 @@ export function saveToken(token) {
 /**
  * @template T
  * @param {string} path
+ * @param {AbortSignal} signal
  * @returns {Promise<T>}
  */
-async function fetchJson(path) {
+async function fetchJson(path, signal) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(`v1/${path}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    signal,
   });
   const body = await response.json();
   if (!response.ok) {
@@ -54,29 +61,39 @@ async function fetchJson(path) {
   return body;
 }
 
-/** @returns {Promise<Cluster>} */
-export function fetchCluster() {
-  return fetchJson("cluster");
+/** @type {(signal: AbortSignal) => Promise<Cluster>} */
+export function fetchCluster(signal) {
+  return fetchJson("cluster", signal);
 }
 
-/** @returns {Promise<{topics: string[]}>} */
-export function fetchTopics() {
-  return fetchJson("topics");
+/** @type {(signal: AbortSignal) => Promise<Health>} */
+export function fetchHealth(signal) {
+  return fetchJson("health", signal);
+}
+
+/** @type {(signal: AbortSignal) => Promise<{topics: string[]}>} */
+export function fetchTopics(signal) {
+  return fetchJson("topics", signal);
 }
 
 /**
- * @param {string} topic
+ * @param {string} topic empty for all topics
+ * @param {AbortSignal} signal
  * @returns {Promise<{groups: Group[]}>}
  */
-export function fetchGroups(topic) {
-  return fetchJson(`topics/${encodeURIComponent(topic)}/groups`);
+export function fetchGroups(topic, signal) {
+  return fetchJson(topic ? `topics/${encodeURIComponent(topic)}/groups` : "groups", signal);
 }
 
 /**
  * @param {string} topic
  * @param {{window: string, depth: string, index: string}} view
+ * @param {AbortSignal} signal
  * @returns {Promise<KeySpace>}
  */
-export function fetchKeySpace(topic, view) {
-  return fetchJson(`topics/${encodeURIComponent(topic)}/key-space?${new URLSearchParams(view)}`);
+export function fetchKeySpace(topic, view, signal) {
+  return fetchJson(
+    `topics/${encodeURIComponent(topic)}/key-space?${new URLSearchParams(view)}`,
+    signal,
+  );
 }

@@ -1,7 +1,10 @@
 // @ts-check
 // Text and colors that the chart and the panels share.
 
-const GOLDEN_ANGLE_DEGREES = 137.5;
+const GOLDEN_RATIO = 1.618;
+
+/** In degrees, from yellow to violet. Red and orange are reserved for failures. */
+const HUES = { first: 95, width: 205 };
 const UNITS = [
   { suffix: "d", seconds: 86_400 },
   { suffix: "h", seconds: 3600 },
@@ -23,5 +26,5 @@ export function formatSeconds(seconds) {
 export function getBrokerColor(brokerId) {
   return brokerId < 0
     ? "#e5e7eb"
-    : `oklch(0.89 0.065 ${(245 + brokerId * GOLDEN_ANGLE_DEGREES) % 360})`;
+    : `oklch(0.89 0.065 ${HUES.first + HUES.width * ((0.75 + brokerId * GOLDEN_RATIO) % 1)})`;
 }

@@ -6,17 +6,19 @@ import {
   ApiError,
   fetchCluster,
   fetchGroups,
+  fetchHealth,
   fetchKeySpace,
   fetchTopics,
+  hasToken,
   saveToken,
 } from "./api.js";
 import { KeySpaceChart } from "./chart.js";
 import { formatCount } from "./format.js";
-import { createCounters, createGroupRows, createRacks } from "./panels.js";
+import { createCounters, createFindings, createGroupRows, createRacks } from "./panels.js";
+import { startPolling } from "./polling.js";
 
-/** A slow report is requested less often, so a console takes at most a tenth of a coordinator's time. */
-const DELAY_PER_RESPONSE_TIME = 10;
-const MAX_DELAY_MILLIS = 10_000;
+/** A list of all groups costs one request per topic and shard. */
+const MAX_TOPIC_COUNT_FOR_ALL_GROUPS = 50;
 const ZOOM_BITS = 3;
 const MAX_DEPTH = 30;
 
@@ -25,6 +27,8 @@ const tooltip = getElement("tooltip", HTMLElement);
 const topicSelect = getElement("topic", HTMLSelectElement);
 const windowSelect = getElement("window", HTMLSelectElement);
 const zoomOutButton = getElement("zoom-out", HTMLButtonElement);
+const allTopicsCheckbox = getElement("all-topics", HTMLInputElement);
+const signOutButton = getElement("sign-out", HTMLButtonElement);
 const tokenForm = getElement("token-form", HTMLFormElement);
 
 /** @type {KeySpace | null} */
@@ -77,79 +81,66 @@ function zoomOut() {
   });
 }
 
-/**
- * Calls `update` again and again while the page is visible, and shows its failure in an element.
- * Returns a function that skips the current delay.
- * @param {string} errorElementId
- * @param {number} minDelayMillis
- * @param {() => Promise<void>} update
- */
-function startPolling(errorElementId, minDelayMillis, update) {
-  const errorElement = getElement(errorElementId, HTMLElement);
-  /** @type {PromiseWithResolvers<void>} */
-  let wakeUp = Promise.withResolvers();
-  async function pollForever() {
-    for (;;) {
-      wakeUp = Promise.withResolvers();
-      const startMillis = performance.now();
-      try {
-        if (!document.hidden) {
-          await update();
-          errorElement.textContent = "";
-        }
-      } catch (error) {
-        errorElement.textContent =
-          error instanceof ApiError ? error.message : `The broker does not answer (${error}).`;
-        if (error instanceof ApiError && error.code === "UNAUTHENTICATED") {
-          tokenForm.hidden = false;
-        }
-      }
-      const delayMillis = Math.min(
-        MAX_DELAY_MILLIS,
-        DELAY_PER_RESPONSE_TIME * (performance.now() - startMillis),
-      );
-      setTimeout(wakeUp.resolve, Math.max(minDelayMillis, delayMillis));
-      await wakeUp.promise;
+/** @param {AbortSignal} signal */
+async function updateCluster(signal) {
+  const cluster = await fetchCluster(signal).catch((error) => {
+    if (error instanceof ApiError && error.code === "UNAUTHENTICATED") {
+      tokenForm.hidden = false;
     }
-  }
-  void pollForever();
-  return () => wakeUp.resolve();
-}
-
-async function updateCluster() {
-  const cluster = await fetchCluster();
+    throw error;
+  });
   getElement("cluster-summary", HTMLElement).textContent =
     `${cluster.aliveBrokerCount} of ${cluster.brokerCount} brokers up`;
-  getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster));
+  getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster, keySpace));
 }
 
-async function updateGroups() {
-  const { topic } = getView();
-  const { groups } = topic ? await fetchGroups(topic) : { groups: [] };
-  getElement("no-groups", HTMLElement).hidden = groups.length > 0 || !topic;
+/** @param {AbortSignal} signal */
+async function updateHealth(signal) {
+  const health = await fetchHealth(signal);
+  const state = getElement("health", HTMLElement);
+  state.textContent =
+    health.health === "ok"
+      ? "All data is available and fully replicated."
+      : `The cluster's state is ${health.health}.`;
+  state.className = health.health === "ok" ? "" : "error";
+  getElement("findings", HTMLElement).replaceChildren(...createFindings(health));
+}
+
+/** @param {AbortSignal} signal */
+async function updateGroups(signal) {
+  const topic = allTopicsCheckbox.checked ? "" : getView().topic;
+  const { groups } =
+    topic || allTopicsCheckbox.checked ? await fetchGroups(topic, signal) : { groups: [] };
+  getElement("no-groups", HTMLElement).hidden = groups.length > 0;
   getElement("group-table", HTMLElement).hidden = groups.length === 0;
-  getElement("groups", HTMLElement).replaceChildren(...createGroupRows(groups));
+  getElement("groups", HTMLElement).replaceChildren(...createGroupRows(groups, !topic));
 }
 
-async function updateTopics() {
-  const { topics } = await fetchTopics();
+/** @param {AbortSignal} signal */
+async function updateTopics(signal) {
+  const { topics } = await fetchTopics(signal);
   getElement("no-topics", HTMLElement).hidden = topics.length > 0;
+  if (topicSelect.options.length === 0) {
+    allTopicsCheckbox.checked = topics.length <= MAX_TOPIC_COUNT_FOR_ALL_GROUPS;
+  }
   // Replacing the options would close an open list.
   if (topics.join() !== [...topicSelect.options].map((option) => option.value).join()) {
     topicSelect.replaceChildren(...topics.map((topic) => new Option(topic, topic)));
     topicSelect.value = getView().topic;
   }
-  if (!getView().topic && topics[0]) {
-    changeView({ topic: topics[0] });
+  const { topic } = getView();
+  if (topic ? !topics.includes(topic) : topics.length > 0) {
+    changeView({ topic: topics[0] ?? "", depth: "0", index: "0" });
   }
 }
 
-async function updateKeySpace() {
+/** @param {AbortSignal} signal */
+async function updateKeySpace(signal) {
   const { topic, ...view } = getView();
   if (!topic) {
     return;
   }
-  keySpace = await fetchKeySpace(topic, view);
+  keySpace = await fetchKeySpace(topic, view, signal);
   const isZoomed = view.depth !== "0";
   const scope = isZoomed ? `1/${formatCount(2 ** Number(view.depth))} of the keys` : "All keys";
   const hasHiddenRanges = (keySpace.rangeCounts.at(-1) ?? 0) > keySpace.rowCount;
@@ -181,6 +172,8 @@ function showView() {
   windowSelect.value = view.window;
   // The picture of another topic must not stay under the new name.
   if (keySpace?.name !== view.topic) {
+    keySpace = null;
+    refreshTopics();
     getElement("figure", HTMLElement).hidden = true;
     getElement("counters", HTMLElement).replaceChildren();
     getElement("group-table", HTMLElement).hidden = true;
@@ -189,11 +182,16 @@ function showView() {
   refreshKeySpace();
 }
 
-const refreshKeySpace = startPolling("key-space-error", 1000, updateKeySpace);
-
-startPolling("cluster-error", 1000, updateCluster);
-startPolling("topics-error", 2000, updateTopics);
-const refreshGroups = startPolling("groups-error", 2000, updateGroups);
+const refreshKeySpace = startPolling(
+  getElement("key-space-error", HTMLElement),
+  1000,
+  updateKeySpace,
+);
+const refreshTopics = startPolling(getElement("topics-error", HTMLElement), 2000, updateTopics);
+const refreshGroups = startPolling(getElement("groups-error", HTMLElement), 2000, updateGroups);
+startPolling(getElement("cluster-error", HTMLElement), 1000, updateCluster);
+startPolling(getElement("health-error", HTMLElement), 2000, updateHealth);
+signOutButton.hidden = !hasToken();
 showView();
 
 addEventListener("hashchange", showView);
@@ -217,6 +215,11 @@ canvas.addEventListener("keydown", (event) => {
   if (/^[1-8]$/.test(event.key)) {
     zoomIn((Number(event.key) - 1) / 8);
   }
+});
+allTopicsCheckbox.addEventListener("change", refreshGroups);
+signOutButton.addEventListener("click", () => {
+  saveToken("");
+  location.reload();
 });
 tokenForm.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,7 +1,7 @@
 // @ts-check
 // The counters, brokers and groups. Names come from users, so they enter the page only as text nodes.
 
-/** @import {Cluster, Group, KeySpace} from "./api.js" */
+/** @import {Cluster, Finding, Group, Health, KeySpace} from "./api.js" */
 import { formatCount, formatSeconds, getBrokerColor } from "./format.js";
 
 /** The lag that fills a meter, unless a group has more. */
@@ -41,8 +41,36 @@ export function createCounters(keySpace, isZoomed) {
   );
 }
 
-/** @param {Cluster} cluster */
-export function createRacks(cluster) {
+/**
+ * Returns one list item per distinct finding.
+ * @param {Health} health
+ */
+export function createFindings(health) {
+  const lines = [
+    ...health.unavailable.map((finding) => formatFinding("Unavailable", finding)),
+    ...health.underReplicated.map((finding) => formatFinding("At risk", finding)),
+  ];
+  return [...new Set(lines)].map((line) => createElement("li", line));
+}
+
+/**
+ * @param {string} state
+ * @param {Finding} finding
+ */
+function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost }) {
+  return [
+    `${state}: ${subject}`,
+    topic ? ` of topic ${topic}` : "",
+    missingBrokers.length > 0 ? `, because of broker ${missingBrokers.join(", ")}.` : ".",
+    commandsIfLost.length > 0 ? ` If a disk will not return: ${commandsIfLost.join("; ")}` : "",
+  ].join("");
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {KeySpace | null} keySpace the topic whose load is shown
+ */
+export function createRacks(cluster, keySpace) {
   const racks = [...Map.groupBy(cluster.brokers, (broker) => broker.rack)];
   racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
   return racks.map(([rack, brokers]) => {
@@ -59,6 +87,13 @@ export function createRacks(cluster) {
         broker.mode === "active" ? "" : `, ${broker.mode}`,
         createElement("div", broker.address),
       );
+      if (keySpace) {
+        const rate =
+          keySpace.leaders.find((leader) => leader.id === broker.id)?.recordsPerSecond ?? 0;
+        card.append(
+          createElement("div", `Leads ${formatCount(rate)} records/s of ${keySpace.name}`),
+        );
+      }
       card.className = broker.alive ? "broker" : "broker down";
       card.style.setProperty("--color", getBrokerColor(broker.id));
       column.append(card);
@@ -70,8 +105,9 @@ export function createRacks(cluster) {
 /**
  * Returns the table rows, with the highest lag first.
  * @param {Group[]} groups
+ * @param {boolean} includeTopic
  */
-export function createGroupRows(groups) {
+export function createGroupRows(groups, includeTopic) {
   const maxLagSeconds = Math.max(
     MIN_FULL_METER_SECONDS,
     ...groups.map((group) => group.lagSeconds),
@@ -83,7 +119,7 @@ export function createGroupRows(groups) {
     .map((group) =>
       createElement(
         "tr",
-        createElement("td", group.name),
+        createElement("td", includeTopic ? `${group.topic} / ${group.name}` : group.name),
         createElement(
           "td",
           `${group.workerCount}${group.state === "rebalancing" ? ", rebalancing" : ""}`,

@@ -1,0 +1,79 @@
+package io.rangelog.cli.integration;
+
+import static io.rangelog.cli.integration.NumberedRecords.createInput;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console on a narrow screen, while topics are deleted and brokers fail. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ConsoleIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    CLUSTER.startCluster(directory, 3, "--set=warm-up=0s", "--set=cluster.shardCount=2");
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    CLUSTER.killBrokers();
+  }
+
+  @Test
+  void consoleShowsDataAtRiskAndMarksStaleFigures() throws Exception {
+    try (Browser browser = new Browser()) {
+      browser.driver.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+      browser.driver.get(CLUSTER.getBroker(0).findHttpUrl().orElseThrow());
+      browser.waitForText("#no-topics", "rangelog topic create");
+      CLUSTER.runCommand("topic create deleted --ranges 2 --no-autoscale");
+      browser.waitForText("#counters", "Ranges 2");
+      CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
+      CLUSTER.tryCommand("produce parcels", createInput(0, 10)).requireSuccess();
+      CLUSTER.runCommand(
+          "consume parcels --group billing_of_international_parcels --max-records 1");
+      browser.waitForText("#groups", "parcels / billing_of_international_parcels 0");
+      assertThat(
+              browser.driver.executeScript(
+                  "return arguments[0].scrollWidth - arguments[0].clientWidth",
+                  browser.findElement("#group-table")))
+          .isEqualTo(0L);
+      assertThat(
+              browser.driver.executeScript(
+                  "return fetch('v1/groups/metrics').then((response) => response.text())"))
+          .asString()
+          .contains("rangelog_group_lag_seconds{topic=\"parcels\",group=\"billing_");
+      browser.waitForText("#health", "All data is available");
+
+      CLUSTER.runCommand("topic delete deleted");
+      browser.waitForText("#counters", "Ranges 1");
+      browser.waitForText("#racks", "records/s of parcels");
+
+      CLUSTER.getBroker(0).pause();
+      browser.waitForText("#cluster-error", "does not answer .last update at");
+      assertThat(browser.findElement("#health").getCssValue("opacity")).isEqualTo("0.35");
+      CLUSTER.getBroker(0).resume();
+      TestCluster.waitUntil(
+          "the figures are current",
+          () -> browser.findElement("#racks").getCssValue("opacity").equals("1"));
+
+      browser.driver.navigate().refresh();
+      CLUSTER.getBroker(2).kill();
+      browser.waitForText("#findings", "of topic parcels, because of broker 2");
+
+      CLUSTER.getBroker(0).kill();
+      browser.waitForText("#cluster-error", "open the console of another broker");
+      assertThat(browser.findElement("#racks").getCssValue("opacity")).isEqualTo("0.35");
+    }
+  }
+}

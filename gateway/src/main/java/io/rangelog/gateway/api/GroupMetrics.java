@@ -1,0 +1,47 @@
+package io.rangelog.gateway.api;
+
+import io.rangelog.client.GroupDescription;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** The state of consumer groups in the Prometheus text format. */
+final class GroupMetrics {
+  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private record Gauge(String name, String help, ToDoubleFunction<GroupDescription> getValue) {}
+
+  private static final List<Gauge> GAUGES =
+      List.of(
+          new Gauge(
+              "rangelog_group_lag_seconds",
+              "The age of the oldest uncommitted record.",
+              group -> group.lag().duration().toMillis() / 1000.0),
+          new Gauge(
+              "rangelog_group_workers",
+              "The workers of the group.",
+              group -> group.workers().size()),
+          new Gauge(
+              "rangelog_group_expired",
+              "1 if retention may have deleted an uncommitted record.",
+              group -> group.lag().expired() ? 1 : 0));
+
+  private GroupMetrics() {}
+
+  /** No valid name of a topic or group has a character that a label would have to escape. */
+  static String formatMetrics(List<GroupDescription> groups) {
+    StringBuilder text = new StringBuilder();
+    for (Gauge gauge : GAUGES) {
+      text.append("# HELP %1$s %2$s\n# TYPE %1$s gauge\n".formatted(gauge.name(), gauge.help()));
+      for (GroupDescription group : groups) {
+        text.append(
+            "%s{topic=\"%s\",group=\"%s\"} %s\n"
+                .formatted(
+                    gauge.name(),
+                    group.topic(),
+                    group.name(),
+                    gauge.getValue().applyAsDouble(group)));
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,62 @@
+// @ts-check
+// Repeats a request, and marks the figures of its panel as stale while it fails or is late.
+
+import { ApiError } from "./api.js";
+
+/** A slow report is requested less often, so a console takes at most a tenth of a coordinator's time. */
+const DELAY_PER_RESPONSE_TIME = 10;
+const MAX_DELAY_MILLIS = 10_000;
+const STALE_TIMEOUT_MILLIS = 3000;
+const REQUEST_TIMEOUT_MILLIS = 40_000;
+
+/**
+ * Calls `update` repeatedly while the page is visible. The style sheet fades the figures in the
+ * panel of `errorElement` while it has text. Returns a function that aborts the current request or
+ * delay, so that no response for an earlier view is shown.
+ * @param {HTMLElement} errorElement
+ * @param {number} minDelayMillis
+ * @param {(signal: AbortSignal) => Promise<void>} update
+ */
+export function startPolling(errorElement, minDelayMillis, update) {
+  let controller = new AbortController();
+  let updateTime = "";
+  /** @param {string} message */
+  function showError(message) {
+    errorElement.textContent = updateTime ? `${message} (last update at ${updateTime})` : message;
+  }
+  async function pollOnce() {
+    controller.abort();
+    controller = new AbortController();
+    const { signal } = controller;
+    const startMillis = performance.now();
+    const staleTimer = setTimeout(
+      () => showError("The cluster does not answer"),
+      STALE_TIMEOUT_MILLIS,
+    );
+    let delayMillis = 0;
+    try {
+      if (!document.hidden) {
+        await update(AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]));
+        errorElement.textContent = "";
+        updateTime = new Date().toLocaleTimeString("sv");
+        delayMillis = Math.min(
+          MAX_DELAY_MILLIS,
+          DELAY_PER_RESPONSE_TIME * (performance.now() - startMillis),
+        );
+      }
+    } catch (error) {
+      if (!signal.aborted) {
+        showError(
+          error instanceof ApiError
+            ? error.message
+            : "The broker of this page does not answer; open the console of another broker",
+        );
+      }
+    }
+    clearTimeout(staleTimer);
+    setTimeout(() => signal.aborted || pollOnce(), Math.max(minDelayMillis, delayMillis));
+  }
+  document.addEventListener("visibilitychange", pollOnce);
+  void pollOnce();
+  return () => void pollOnce();
+}
