@@ -72,6 +72,15 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   @Override
+  public void onEntriesLost(long term) {
+    // Generations and worker IDs fence commits, so those of the lost entries are skipped.
+    GroupSnapshot snapshot = table.toSnapshot();
+    long lastGeneration = Math.max(snapshot.getLastGeneration(), term << Integer.SIZE);
+    table = new GroupTable(snapshot.toBuilder().setLastGeneration(lastGeneration).build());
+    topics.onEntriesLost(term);
+  }
+
+  @Override
   public byte[] createSnapshot() {
     byte[] groupBytes = table.toSnapshot().toByteArray();
     byte[] topicBytes = topics.createSnapshot();

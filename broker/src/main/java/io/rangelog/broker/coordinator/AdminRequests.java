@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -13,11 +14,9 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.ForcedProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -31,13 +30,15 @@ final class AdminRequests {
 
   private final Services services;
   private final TopicDescriber describer;
+  private final DeletionDriver deletions;
   private final InitialPlacement placement;
   private final Map<String, Change.CreateTopic> pendingCreations = new HashMap<>();
 
-  AdminRequests(Services services, Planner planner) {
+  AdminRequests(Services services, TopicDescriber describer, DeletionDriver deletions) {
     this.services = services;
     this.placement = new InitialPlacement(services);
-    this.describer = new TopicDescriber(planner);
+    this.describer = describer;
+    this.deletions = deletions;
   }
 
   void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
@@ -46,8 +47,11 @@ final class AdminRequests {
 
   private void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     switch (request.getBodyCase()) {
-      case LIST_TOPICS -> responder.accept(listTopics());
-      case CREATE_TOPIC -> createTopic(request, responder);
+      case LIST_TOPICS ->
+          responder.accept(TopicDescriber.listTopics(services.metadata().getTopics()));
+      case CREATE_TOPIC ->
+          deletions.runAfterDeletion(
+              request.getTopicName(), responder, () -> createTopic(request, responder));
       case ALTER_TOPIC -> alterTopic(request, responder);
       case DELETE_TOPIC -> deleteTopic(request, responder);
       case FORCE_OPERATIONS -> forceOperations(request, responder);
@@ -76,13 +80,6 @@ final class AdminRequests {
     return readTopic(request, topic -> describer.describeTopic(topic, includeRanges));
   }
 
-  private ControlResponse listTopics() {
-    List<String> names = services.metadata().getTopics().stream().map(Topic::getName).toList();
-    return ControlResponse.newBuilder()
-        .setTopicList(TopicList.newBuilder().addAllNames(names))
-        .build();
-  }
-
   private static ControlResponse listSeals(Topic topic, ControlRequest request) {
     long afterSealNumber = request.getListSeals().getAfterSealNumber();
     return ControlResponse.newBuilder()
@@ -103,7 +100,7 @@ final class AdminRequests {
     int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
     // A retry must not be refused because of its original's reservation. Only one of them applies.
     if (!pendingCreations.containsKey(request.getTopicName())
-        && refuseIfOverBudget(rangeCount, responder)) {
+        && (refuseIfOverBudget(rangeCount, responder) || refuseIfOverTopicBudget(responder))) {
       return;
     }
     Change.CreateTopic.Builder change =
@@ -128,6 +125,7 @@ final class AdminRequests {
     }
     int shard = services.metadata().getShard();
     services.rangeBudget().reserveRanges(shard, rangeCount);
+    services.rangeBudget().reserveTopics(shard, 1);
     pendingCreations.put(request.getTopicName(), change.build());
     services
         .proposer()
@@ -135,6 +133,7 @@ final class AdminRequests {
             Change.newBuilder().setCreateTopic(change),
             () -> {
               services.rangeBudget().reserveRanges(shard, -rangeCount);
+              services.rangeBudget().reserveTopics(shard, -1);
               pendingCreations.remove(request.getTopicName());
               responder.accept(findCreateOutcome(request, topicId).orElse(unavailable));
             });
@@ -148,6 +147,16 @@ final class AdminRequests {
     responder.accept(
         createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount)));
     return true;
+  }
+
+  private boolean refuseIfOverTopicBudget(Consumer<ControlResponse> responder) {
+    Optional<String> shortage =
+        services
+            .rangeBudget()
+            .findTopicShortage(services.brokers().getView().getLeaderCandidateIds().size());
+    shortage.ifPresent(
+        message -> responder.accept(createFailure(StatusCode.RESOURCE_EXHAUSTED, message)));
+    return shortage.isPresent();
   }
 
   private Optional<ControlResponse> findCreateOutcome(ControlRequest request, long topicId) {
@@ -188,8 +197,16 @@ final class AdminRequests {
     Topic topic = Responses.findTopic(services.metadata(), request);
     Optional<ControlResponse> earlierOutcome =
         findDeletedTopic(request.getIdempotencyKey(), DeletedTopic::getDeleteKey);
-    if (topic == null || earlierOutcome.isPresent()) {
-      responder.accept(earlierOutcome.orElse(Responses.createTopicNotFound(request)));
+    PendingDeletion pending = services.metadata().findPendingDeletion(request.getTopicName());
+    if (earlierOutcome.isPresent()) {
+      respondAfterDeletion(earlierOutcome.get(), responder);
+      return;
+    } else if (pending != null) {
+      respondAfterDeletion(
+          describeDeletedTopic(pending.getName(), pending.getTopicId()), responder);
+      return;
+    } else if (topic == null) {
+      responder.accept(Responses.createTopicNotFound(request));
       return;
     }
     ControlResponse lastState = describer.describeTopic(topic, false);
@@ -200,8 +217,20 @@ final class AdminRequests {
                 .setDeleteTopic(
                     Change.DeleteTopic.newBuilder()
                         .setTopicId(topic.getTopicId())
-                        .setIdempotencyKey(request.getIdempotencyKey())),
-            () -> responder.accept(lastState));
+                        .setIdempotencyKey(request.getIdempotencyKey())
+                        .setAwaitsFences(true)),
+            () -> respondAfterDeletion(lastState, responder));
+  }
+
+  private void respondAfterDeletion(ControlResponse response, Consumer<ControlResponse> responder) {
+    deletions.runAfterDeletion(
+        response.getTopicState().getName(), responder, () -> responder.accept(response));
+  }
+
+  private static ControlResponse describeDeletedTopic(String name, long topicId) {
+    return ControlResponse.newBuilder()
+        .setTopicState(TopicState.newBuilder().setName(name).setTopicId(topicId))
+        .build();
   }
 
   private Optional<ControlResponse> findDeletedTopic(
@@ -209,10 +238,7 @@ final class AdminRequests {
     return services.metadata().getDeletedTopics().stream()
         .filter(topic -> key != 0 && getKey.applyAsLong(topic) == key)
         .findFirst()
-        .map(
-            topic ->
-                TopicState.newBuilder().setName(topic.getName()).setTopicId(topic.getTopicId()))
-        .map(state -> ControlResponse.newBuilder().setTopicState(state).build());
+        .map(topic -> describeDeletedTopic(topic.getName(), topic.getTopicId()));
   }
 
   private void forceOperations(ControlRequest request, Consumer<ControlResponse> responder) {

@@ -37,6 +37,7 @@ final class ClosureDriver {
   /** Committed once per interval, so that they do not delay the commands of seals. */
   private final Map<Copy, Boolean> uncommittedMarks = new LinkedHashMap<>();
 
+  private final Map<Long, Long> uncommittedSizesByStreamId = new LinkedHashMap<>();
   private final ArrayDeque<Deletion> deletions = new ArrayDeque<>();
 
   ClosureDriver(Services services) {
@@ -93,6 +94,9 @@ final class ClosureDriver {
       } else {
         getIncompleteIds(sender.brokerId()).add(stream.streamId());
       }
+      if (isComplete && stream.sizeBytes() == 0 && status.getSizeBytes() > 0) {
+        uncommittedSizesByStreamId.put(stream.streamId(), status.getSizeBytes());
+      }
       Copy copy = new Copy(stream.streamId(), sender);
       if (isComplete == stream.completeReplicas().contains(sender)) {
         uncommittedMarks.remove(copy);
@@ -118,6 +122,17 @@ final class ClosureDriver {
                                 .setReplica(copy.replica.toProto())
                                 .setComplete(isComplete))));
     uncommittedMarks.clear();
+    uncommittedSizesByStreamId.forEach(
+        (streamId, sizeBytes) ->
+            services
+                .proposer()
+                .propose(
+                    Change.newBuilder()
+                        .setSetStreamSize(
+                            Change.SetStreamSize.newBuilder()
+                                .setStreamId(streamId)
+                                .setSizeBytes(sizeBytes))));
+    uncommittedSizesByStreamId.clear();
     incompleteIdsByBroker.forEach(this::resendCloses);
     sendDeletes();
   }

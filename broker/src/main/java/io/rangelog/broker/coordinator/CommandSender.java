@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.Replica;
@@ -62,6 +63,22 @@ final class CommandSender {
     send(brokerId, stream, StreamCommand.newBuilder().setFence(fence));
   }
 
+  void sendFence(int brokerId, long deletedTopicId, PendingDeletion.Stream stream) {
+    send(
+        brokerId,
+        StreamDescriptor.newBuilder().setStreamId(stream.getStreamId()).setTopicId(deletedTopicId),
+        ReplicaId.fromProtos(stream.getMembers().getReplicasList()),
+        StreamCommand.newBuilder().setFence(StreamCommand.Fence.getDefaultInstance()));
+  }
+
+  void sendShardFence(int brokerId) {
+    send(
+        brokerId,
+        StreamDescriptor.newBuilder().setStreamId(metadata.getLossFloorId()),
+        List.of(),
+        StreamCommand.newBuilder().setFenceShard(StreamCommand.FenceShard.getDefaultInstance()));
+  }
+
   void sendCopy(int brokerId, OpenStream stream, long throughPosition) {
     StreamCommand.Copy.Builder copy =
         StreamCommand.Copy.newBuilder().setThroughPosition(throughPosition);
@@ -69,13 +86,17 @@ final class CommandSender {
   }
 
   void sendClose(int brokerId, ClosedStream stream) {
-    StreamClosure.Builder closure = StreamClosure.newBuilder().setEndPosition(stream.endPosition());
+    StreamClosure.Builder closure =
+        StreamClosure.newBuilder()
+            .setEndPosition(stream.endPosition())
+            .setLossEpoch(stream.lossEpoch());
     for (Run run : stream.runs()) {
       closure.addRuns(
           SealedRun.newBuilder()
               .setInterval(run.interval().toProto())
               .setStartPosition(run.startPosition())
-              .setEndPosition(run.endPosition()));
+              .setEndPosition(run.endPosition())
+              .setLost(run.lost()));
     }
     send(
         brokerId,

@@ -9,7 +9,10 @@ import io.rangelog.broker.policy.ForcedPolicy;
 import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.Repartition;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.ForceOperations;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -59,11 +62,29 @@ final class ForcedRequestDriver {
             .count();
   }
 
+  /**
+   * Plans the next round of each request, on disjoint ranges. Only a handoff waits for the topic's
+   * other operations, because it chooses its target from the layout that they change.
+   */
   void advanceRequests(Topic topic) {
+    List<RangeLoad> ranges = null;
     for (ForcedRequest request : topic.getUnfinishedForcedRequests()) {
-      if (planner.isSettled(topic) && countPendingOperations(topic, request) == 0) {
-        planner.submitPlan(topic, planRound(topic, request), request.getIdempotencyKey());
+      boolean isHandoff = request.getOperations().getKind() == ForceOperations.Kind.HANDOFF;
+      if ((isHandoff && !planner.isSettled(topic)) || countPendingOperations(topic, request) > 0) {
+        continue;
       }
+      if (ranges == null) {
+        ranges = new ArrayList<>(planner.getPlannableRanges(topic));
+      }
+      Plan plan = planRound(ranges, request);
+      planner.submitPlan(topic, plan, request.getIdempotencyKey());
+      IntervalSet planned =
+          IntervalSet.copyOf(
+              Stream.concat(
+                      plan.moves().stream().map(Move::interval),
+                      plan.repartitions().stream().map(Repartition::interval))
+                  .toList());
+      ranges.removeIf(range -> planned.contains(range.interval().first()));
     }
   }
 
@@ -83,8 +104,7 @@ final class ForcedRequestDriver {
     }
   }
 
-  private Plan planRound(Topic topic, ForcedRequest request) {
-    List<RangeLoad> ranges = planner.getPlannableRanges(topic);
+  private Plan planRound(List<RangeLoad> ranges, ForcedRequest request) {
     int count = request.getRemainingCount();
     ForceOperations operations = request.getOperations();
     return switch (operations.getKind()) {

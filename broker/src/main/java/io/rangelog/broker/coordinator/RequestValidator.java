@@ -110,6 +110,10 @@ final class RequestValidator {
           "retention of %d ms is not between 1 ms and %d ms"
               .formatted(retentionMillis, MAX_RETENTION_MILLIS));
     }
+    if (settings.getRetentionBytes() < 0) {
+      return Optional.of(
+          "retention of %d bytes is negative".formatted(settings.getRetentionBytes()));
+    }
     double splitRate = settings.getSplitRecordsPerSecond();
     if (settings.hasSplitRecordsPerSecond() && !(Double.isFinite(splitRate) && splitRate > 0)) {
       return Optional.of("split rate of " + splitRate + " records/s is not positive and finite");

@@ -13,10 +13,19 @@ final class RetentionDriver {
   private static final int CLOCK_COMMITS_PER_RETENTION = 8;
 
   private final Services services;
+  private final AssignmentDriver assignments;
   private int proposalCount;
 
-  RetentionDriver(Services services) {
+  RetentionDriver(Services services, AssignmentDriver assignments) {
     this.services = services;
+    this.assignments = assignments;
+  }
+
+  /** Returns the bytes of the topic's open streams, as their leaders last reported them. */
+  long getOpenSizeBytes(Topic topic) {
+    return topic.getOpenStreams().stream()
+        .mapToLong(stream -> assignments.getStatus(stream).getSizeBytes())
+        .sum();
   }
 
   void onInterval() {
@@ -29,12 +38,16 @@ final class RetentionDriver {
     for (Topic topic : services.metadata().getTopics()) {
       commitIntervalNanos =
           Math.min(commitIntervalNanos, topic.getRetentionNanos() / CLOCK_COMMITS_PER_RETENTION);
+      long openSizeBytes = getOpenSizeBytes(topic);
       for (ClosedStream stream :
           Retention.findExpiredStreams(
-              topic, elapsedNanos, wallClockNanos, MAX_DELETIONS_PER_TOPIC)) {
+              topic, elapsedNanos, wallClockNanos, openSizeBytes, MAX_DELETIONS_PER_TOPIC)) {
         propose(
             Change.newBuilder()
-                .setExpireStream(Change.ExpireStream.newBuilder().setStreamId(stream.streamId())));
+                .setExpireStream(
+                    Change.ExpireStream.newBuilder()
+                        .setStreamId(stream.streamId())
+                        .setOpenSizeBytes(openSizeBytes)));
       }
     }
     if (elapsedNanos - services.metadata().getElapsedNanos() >= commitIntervalNanos) {

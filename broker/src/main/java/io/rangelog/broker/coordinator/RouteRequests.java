@@ -108,6 +108,7 @@ final class RouteRequests {
       for (IntervalMap.Entry<Location> entry : topic.locate(interval, requested.getPosition())) {
         Location location = entry.value();
         if (!location.expired()
+            && !location.lost()
             && streamIndexes.putIfAbsent(location.streamId(), streamIndexes.size()) == null) {
           response.addStreams(createRoute(location.streamId()));
         }
@@ -116,7 +117,8 @@ final class RouteRequests {
                 .setInterval(entry.interval().toProto())
                 .setPosition(location.position())
                 .setStreamIndex(streamIndexes.getOrDefault(location.streamId(), 0))
-                .setExpired(location.expired()));
+                .setExpired(location.expired())
+                .setLost(location.lost()));
       }
       if (response.getLocationsCount() > MAX_LOCATION_COUNT) {
         return Responses.createFailure(
@@ -129,6 +131,9 @@ final class RouteRequests {
     if (response.getStreamsList().stream().anyMatch(route -> route.getReplicasCount() == 0)) {
       return Responses.createFailure(
           StatusCode.UNAVAILABLE, "the addresses of a stream's replicas are not known yet");
+    }
+    if (response.getLocationsList().stream().anyMatch(Locations.Location::getLost)) {
+      topic.getLostRuns().forEach(run -> response.addLostRuns(TopicDescriber.describeRun(run)));
     }
     return ControlResponse.newBuilder().setLocations(response).build();
   }

@@ -226,7 +226,8 @@ final class StreamReplacer {
     LeaderStatus status = assignments.getStatus(stream);
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
         || (ageNanos < maxAgeNanos
-            && status.getSizeBytes() / sizeFactor < config.rollSizeBytes())) {
+            && status.getSizeBytes() / sizeFactor < config.rollSizeBytes()
+            && status.getSizeBytes() < getRetentionRollSizeBytes(stream.getTopic()))) {
       return Optional.empty();
     }
     if (status.getLastRecordPosition() == 0) {
@@ -246,6 +247,14 @@ final class StreamReplacer {
             detector.getFailedFollowerIds(stream)));
   }
 
+  /** Only closed streams are deleted, so the open ones hold a fraction of the retention size. */
+  private static long getRetentionRollSizeBytes(Topic topic) {
+    long retentionBytes = topic.getSettings().getRetentionBytes();
+    return retentionBytes == 0
+        ? Long.MAX_VALUE
+        : retentionBytes / ROLLS_PER_RETENTION / topic.getOpenStreams().size();
+  }
+
   private Optional<List<Integer>> findBetterReplicas(OpenStream stream, ReplicaSelector selector) {
     ClusterView cluster = services.brokers().getView();
     List<Integer> failedIds = detector.getFailedFollowerIds(stream);
@@ -261,10 +270,13 @@ final class StreamReplacer {
         .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed);
   }
 
-  /** A handoff pauses nothing, but a broker that is about to stop cannot wait long for one. */
+  /**
+   * A handoff pauses nothing, but a broker that is about to stop cannot wait long for one. A broker
+   * that an operator drains keeps running, so it can.
+   */
   private boolean isDrainOverdue(OpenStream stream) {
     ClusterView cluster = services.brokers().getView();
-    if (!cluster.isDraining(stream.getLeaderId())
+    if (!cluster.getLoad(stream.getLeaderId()).draining()
         || stream.getBrokerIds().stream().noneMatch(cluster::isLeaderCandidate)) {
       return false;
     }

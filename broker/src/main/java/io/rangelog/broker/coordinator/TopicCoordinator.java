@@ -31,6 +31,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final FailureDetector detector;
   private final ClosureDriver closures;
   private final LineageCheckDriver lineageChecks;
+  private final DeletionDriver deletions;
   private final RepairDriver repairs;
   private final RetentionDriver retention;
   private final Planner planner;
@@ -64,19 +65,21 @@ final class TopicCoordinator implements ShardCoordinator {
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
     lineageChecks = new LineageCheckDriver(services);
+    deletions = new DeletionDriver(services);
     repairs = new RepairDriver(services);
-    retention = new RetentionDriver(services);
+    retention = new RetentionDriver(services, assignments);
     planner = new Planner(services, assignments);
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner);
     forcedRequests = new ForcedRequestDriver(services, planner);
     autoscaler = new Autoscaler(services, planner);
     routeRequests = new RouteRequests(services);
-    adminRequests = new AdminRequests(services, planner);
+    adminRequests = new AdminRequests(services, new TopicDescriber(planner, retention), deletions);
     healthRequests = new HealthRequests(services, assignments, detector, closures);
   }
 
   void start() {
     closures.start();
+    deletions.startDeletions();
     // Every broker is new to this term, so each open stream is either probed or recovered.
     onBrokersChanged();
     loop.scheduleRepeating(services.config().maintenance().intervalNanos(), this::onInterval);
@@ -139,6 +142,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
     OpenStream stream = metadata.findOpenStream(status.getStreamId());
     if (stream == null) {
+      deletions.onReplicaStatus(sender, status);
       onEndedStreamReport(sender, status.getStreamId(), status);
     } else {
       detector.onReplicaStatus(stream, sender, status);
@@ -173,6 +177,7 @@ final class TopicCoordinator implements ShardCoordinator {
       }
     }
     effects.deletedStreams().forEach(stream -> onStreamEnded(stream.streamId()));
+
     closures.onStreamsDeleted(effects.deletedStreams());
     for (long topicId : effects.changedTopicIds()) {
       Topic topic = metadata.findTopic(topicId);
@@ -180,6 +185,7 @@ final class TopicCoordinator implements ShardCoordinator {
         planner.onTopicChanged(topic);
         startUrgentPlans(topic);
       } else {
+        deletions.startDeletions();
         planner.onTopicDeleted(topicId);
         autoscaler.onTopicDeleted(topicId);
         routeRequests.onTopicDeleted(topicId);

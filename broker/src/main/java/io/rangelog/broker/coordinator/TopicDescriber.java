@@ -12,7 +12,9 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicState;
+import java.util.Collection;
 import java.util.List;
 
 /** Builds the operator's view of a topic. */
@@ -25,8 +27,25 @@ final class TopicDescriber {
 
   private final Planner planner;
 
-  TopicDescriber(Planner planner) {
+  private final RetentionDriver retention;
+
+  TopicDescriber(Planner planner, RetentionDriver retention) {
     this.planner = planner;
+    this.retention = retention;
+  }
+
+  static TopicState.Run describeRun(Run run) {
+    return TopicState.Run.newBuilder()
+        .setInterval(run.interval().toProto())
+        .setStartPosition(run.startPosition())
+        .setEndPosition(run.endPosition())
+        .build();
+  }
+
+  static ControlResponse listTopics(Collection<Topic> topics) {
+    TopicList.Builder list = TopicList.newBuilder();
+    topics.forEach(topic -> list.addNames(topic.getName()));
+    return ControlResponse.newBuilder().setTopicList(list).build();
   }
 
   ControlResponse describeTopic(Topic topic, boolean includeRanges) {
@@ -42,7 +61,12 @@ final class TopicDescriber {
             .setHandoffCount(seals.getHandoffCount())
             .setRecoveryCount(seals.getRecoveryCount())
             .setPendingOperationCount(topic.getPendingOperations().size())
-            .setOpenStreamCount(topic.getOpenStreams().size());
+            .setOpenStreamCount(topic.getOpenStreams().size())
+            .setSizeBytes(getSizeBytes(topic));
+    List<Run> lostRuns = topic.getLostRuns();
+    lostRuns.stream()
+        .skip(Math.max(0, lostRuns.size() - MAX_CLOSED_STREAM_COUNT))
+        .forEach(run -> state.addLostRuns(describeRun(run)));
     if (includeRanges) {
       long sizeBytes = 0;
       for (Range range : topic.getRanges()) {
@@ -57,6 +81,10 @@ final class TopicDescriber {
     }
     ControlResponse response = ControlResponse.newBuilder().setTopicState(state).build();
     return response.getSerializedSize() > MAX_RESPONSE_BYTES ? createSizeFailure(topic) : response;
+  }
+
+  private long getSizeBytes(Topic topic) {
+    return topic.getClosedSizeBytes() + retention.getOpenSizeBytes(topic);
   }
 
   private static ControlResponse createSizeFailure(Topic topic) {
@@ -96,13 +124,7 @@ final class TopicDescriber {
         TopicState.Stream.newBuilder()
             .setStreamId(streamId)
             .addAllReplicaBrokerIds(ReplicaId.getBrokerIds(replicas));
-    for (Run run : sealedRuns) {
-      stream.addSealedRuns(
-          TopicState.Run.newBuilder()
-              .setInterval(run.interval().toProto())
-              .setStartPosition(run.startPosition())
-              .setEndPosition(run.endPosition()));
-    }
+    sealedRuns.forEach(run -> stream.addSealedRuns(describeRun(run)));
     return stream;
   }
 }

@@ -7,7 +7,6 @@ import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotDecoder;
 import io.rangelog.broker.metadata.SnapshotEncoder;
-import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.EventLoop;
@@ -40,8 +39,8 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   /** Set while the state equals an undecoded snapshot, which Raft stores right after installing. */
   private byte @Nullable [] currentSnapshot;
 
-  // Negative if the metadata has changed since the ranges were counted.
-  private long rangeCount;
+  // Null if the metadata has changed since it was counted.
+  private RangeBudget.@Nullable Usage usage;
 
   /** All shards of one broker share {@code rangeBudget}. */
   public TopicShard(
@@ -51,7 +50,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     this.metadata = new ShardMetadata(shard);
     this.restoreTimer =
         new PollTimer(controlLoop, RESTORE_TASK_INTERVAL_NANOS, this::advanceRestore);
-    rangeBudget.addShard(shard, this::countRanges);
+    rangeBudget.addShard(shard, this::getUsage);
   }
 
   /** Returns the live state. {@link #restoreSnapshot} replaces the object. */
@@ -69,7 +68,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
       deferredCommands.add(command);
       return Effects.createEmpty();
     }
-    rangeCount = -1;
+    usage = null;
     return getMetadata().apply(Messages.parse(Command.parser(), command));
   }
 
@@ -101,7 +100,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
 
   /** Does a bounded part of the restore, and returns whether any is left. */
   private boolean advanceRestore() {
-    rangeCount = -1;
+    usage = null;
     for (int stepCount = 0;
         decoder != null && stepCount < MAX_RESTORE_STEPS_PER_TASK;
         stepCount++) {
@@ -120,10 +119,10 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     return decoder != null;
   }
 
-  private long countRanges() {
-    if (rangeCount < 0) {
-      rangeCount = metadata.getTopics().stream().mapToLong(Topic::getRangeCount).sum();
+  private RangeBudget.Usage getUsage() {
+    if (usage == null) {
+      usage = RangeBudget.Usage.countUsage(metadata.getTopics());
     }
-    return rangeCount;
+    return usage;
   }
 }

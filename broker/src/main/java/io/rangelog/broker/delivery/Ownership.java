@@ -28,6 +28,10 @@ public final class Ownership {
   public static Ownership fromSealedRuns(List<SealedRun> runs) {
     IntervalMap<List<Span>> spans = createEmptyMap();
     for (SealedRun run : runs) {
+      if (run.getLost()) {
+        // A subscriber that reaches it is redirected, and learns of the loss from the coordinator.
+        continue;
+      }
       Span span = new Span(run.getStartPosition(), run.getEndPosition(), null);
       spans.update(
           HashInterval.fromProto(run.getInterval()), List.of(), list -> appendSpan(list, span));

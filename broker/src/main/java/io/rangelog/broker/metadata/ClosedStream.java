@@ -3,11 +3,13 @@ package io.rangelog.broker.metadata;
 import java.util.List;
 
 /**
- * A stream whose end and runs are final. Only its replica list still changes.
+ * A stream whose end and runs are final, unless an operator accepts the loss of its blocks.
  *
  * @param completeReplicas the replicas that reported holding every block. They are replicated so
  *     that a new coordinator need not contact the whole history.
  * @param replicaListVersion counts the changes of {@code replicas}
+ * @param lossEpoch the topic's loss epoch when the end and the runs were decided
+ * @param sizeBytes of one copy, or 0 until a complete replica has reported it
  */
 public record ClosedStream(
     long streamId,
@@ -19,7 +21,9 @@ public record ClosedStream(
     long endPosition,
     List<Run> runs,
     long closeElapsedNanos,
-    long closeWallClockNanos) {
+    long closeWallClockNanos,
+    long lossEpoch,
+    long sizeBytes) {
   public boolean isComplete() {
     return completeReplicas.size() == replicas.size();
   }
@@ -38,6 +42,42 @@ public record ClosedStream(
         endPosition,
         runs,
         closeElapsedNanos,
-        closeWallClockNanos);
+        closeWallClockNanos,
+        lossEpoch,
+        sizeBytes);
+  }
+
+  ClosedStream withSizeBytes(long newSizeBytes) {
+    return new ClosedStream(
+        streamId,
+        topicId,
+        replicas,
+        completeReplicas,
+        replicaListVersion,
+        leaderIncarnation,
+        endPosition,
+        runs,
+        closeElapsedNanos,
+        closeWallClockNanos,
+        lossEpoch,
+        newSizeBytes);
+  }
+
+  /** Returns a copy with a closure that no replica has confirmed, and that overrides theirs. */
+  ClosedStream withClosure(
+      long newEndPosition, List<Run> newRuns, long newLossEpoch, long newListVersion) {
+    return new ClosedStream(
+        streamId,
+        topicId,
+        replicas,
+        /* completeReplicas= */ List.of(),
+        newListVersion,
+        leaderIncarnation,
+        newEndPosition,
+        newRuns,
+        closeElapsedNanos,
+        closeWallClockNanos,
+        newLossEpoch,
+        /* sizeBytes= */ 0);
   }
 }

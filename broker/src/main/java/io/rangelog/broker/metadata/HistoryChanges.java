@@ -29,14 +29,14 @@ final class HistoryChanges {
     if (change.getComplete()) {
       complete.add(replica);
     }
-    updateStream(stream.withReplicas(stream.replicas(), complete));
+    editor.updateStream(stream.withReplicas(stream.replicas(), complete));
   }
 
   void replaceReplicas(Change.ReplaceReplicas change) {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null
         && stream.replicas().equals(ReplicaId.fromProtos(change.getExpectedReplicasList()))) {
-      updateStream(
+      editor.updateStream(
           stream.withReplicas(
               metadata.replicaLists.internList(ReplicaId.fromProtos(change.getReplicasList())),
               stream.completeReplicas()));
@@ -50,7 +50,9 @@ final class HistoryChanges {
     }
     Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
     // Checked here too, because the retention may have been raised since the proposal.
-    if (!Retention.isExpired(topic, stream, metadata.elapsedNanos, wallClockNanos)) {
+    if (!Retention.isExpired(topic, stream, metadata.elapsedNanos, wallClockNanos)
+        && !Retention.isSizeRetained(
+            topic, topic.getClosedSizeBytes() + change.getOpenSizeBytes() - stream.sizeBytes())) {
       return;
     }
     for (Run run : stream.runs()) {
@@ -63,13 +65,13 @@ final class HistoryChanges {
     }
     topic.getSealLog().trimBefore(stream.endPosition());
     editor.deleteStream(topic, stream.streamId(), stream.replicas());
-    topic.closedStreams.remove(stream.streamId());
+    topic.removeClosedStream(stream);
   }
 
-  private void updateStream(ClosedStream stream) {
-    requireNonNull(metadata.findTopic(stream.topicId()))
-        .closedStreams
-        .put(stream.streamId(), stream);
-    editor.getEffects().closedStreamIds().add(stream.streamId());
+  void setStreamSize(Change.SetStreamSize change) {
+    ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (stream != null) {
+      editor.updateStream(stream.withSizeBytes(change.getSizeBytes()));
+    }
   }
 }

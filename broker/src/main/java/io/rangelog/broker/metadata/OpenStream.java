@@ -30,6 +30,9 @@ public final class OpenStream {
   final List<Run> sealedRuns = new ArrayList<>();
   long assignmentVersion;
 
+  /** How far its latest marker's position was ahead of the coordinator's wall clock, or 0. */
+  long clockLeadNanos;
+
   OpenStream(long streamId, Topic topic, NewStream members, long openElapsedNanos) {
     this.streamId = streamId;
     this.topic = topic;

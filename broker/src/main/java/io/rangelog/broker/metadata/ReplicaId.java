@@ -14,7 +14,7 @@ public record ReplicaId(int brokerId, long diskId) {
     return new ReplicaId(record.getBrokerId(), record.getDiskId());
   }
 
-  static List<ReplicaId> fromProtos(List<ReplicaRecord> records) {
+  public static List<ReplicaId> fromProtos(List<ReplicaRecord> records) {
     return records.stream().map(ReplicaId::fromProto).toList();
   }
 

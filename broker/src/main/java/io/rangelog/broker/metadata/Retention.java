@@ -3,21 +3,33 @@ package io.rangelog.broker.metadata;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Decides which closed streams are past their topic's retention. */
 public final class Retention {
   private Retention() {}
 
-  /** Returns at most {@code maxCount} streams to delete, without visiting younger ones. */
+  /**
+   * Returns at most {@code maxCount} streams to delete, without visiting younger ones.
+   *
+   * @param openSizeBytes a lower bound of the bytes in the topic's open streams
+   */
   public static List<ClosedStream> findExpiredStreams(
-      Topic topic, long elapsedNanos, long wallClockNanos, int maxCount) {
-    List<ClosedStream> expired =
-        topic.getClosedStreams().stream()
-            .takeWhile(stream -> hasRetentionElapsed(topic, stream, elapsedNanos))
-            .filter(stream -> isExpired(topic, stream, elapsedNanos, wallClockNanos))
-            .limit(maxCount)
-            .toList();
+      Topic topic, long elapsedNanos, long wallClockNanos, long openSizeBytes, int maxCount) {
+    List<ClosedStream> expired = new ArrayList<>();
+    long newerBytes = topic.getClosedSizeBytes() + openSizeBytes;
+    for (ClosedStream stream : topic.getClosedStreams()) {
+      newerBytes -= stream.sizeBytes();
+      boolean isSurplus = isSizeRetained(topic, newerBytes);
+      if (expired.size() == maxCount
+          || !(isSurplus || hasRetentionElapsed(topic, stream, elapsedNanos))) {
+        break;
+      }
+      if (isSurplus || isExpired(topic, stream, elapsedNanos, wallClockNanos)) {
+        expired.add(stream);
+      }
+    }
     if (expired.isEmpty()) {
       return expired;
     }
@@ -32,6 +44,12 @@ public final class Retention {
     return expired.stream()
         .filter(stream -> getIntervals(stream).intersect(opening).isEmpty())
         .toList();
+  }
+
+  /** Returns whether the topic has a retention size, and {@code remainingBytes} reach it. */
+  static boolean isSizeRetained(Topic topic, long remainingBytes) {
+    long retentionBytes = topic.getSettings().getRetentionBytes();
+    return retentionBytes > 0 && remainingBytes >= retentionBytes;
   }
 
   /** Both clocks must agree, so that a wall clock step deletes nothing early. */

@@ -105,7 +105,7 @@ final class RunIndex {
             Math.min(nextBoundary, containsPosition ? run.endPosition() : run.startPosition());
         if (containsPosition && run.interval().overlaps(search.interval())) {
           HashInterval part = run.interval().intersect(search.interval());
-          locations.put(part, new Location(search.position(), run.streamId(), false));
+          locations.put(part, new Location(search.position(), run.streamId(), false, run.lost()));
           located.add(part);
         }
       }

@@ -21,10 +21,12 @@ final class SealChanges {
 
   private final ShardMetadata metadata;
   private final StreamEditor editor;
+  private final LossChanges losses;
 
   SealChanges(ShardMetadata metadata, StreamEditor editor) {
     this.metadata = metadata;
     this.editor = editor;
+    this.losses = new LossChanges(metadata, editor);
   }
 
   void startRepartition(Change.StartRepartition change) {
@@ -96,6 +98,9 @@ final class SealChanges {
     if (stream == null || operation == null) {
       return;
     }
+    if (!operation.hasPrepare()) {
+      stream.clockLeadNanos = Math.max(0, change.getPosition() - editor.getWallClockNanos());
+    }
     switch (operation.getKindCase()) {
       case PREPARE -> assignEnd(stream, operation);
       case END -> sealHandoff(stream, operation, change);
@@ -111,7 +116,13 @@ final class SealChanges {
       return;
     }
     Topic topic = stream.getTopic();
-    IntervalMap<Reopening> reopenings = computeReopenings(stream, change);
+    IntervalMap<Reopening> reopenings =
+        computeReopenings(
+            stream,
+            change,
+            change.getPossibleLoss()
+                ? losses.computeLossEnd(stream, change)
+                : change.getEndPosition());
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
       editor.removeOperation(stream, operation);
     }
@@ -121,7 +132,9 @@ final class SealChanges {
       for (IntervalMap.Entry<Reopening> entry : reopenings.getEntries()) {
         HashInterval interval = entry.interval();
         long position = entry.value().startPosition();
-        editor.sealOwnership(stream, interval, position, change.getLastRecordPosition());
+        long lastRecordPosition =
+            change.getPossibleLoss() ? position : change.getLastRecordPosition();
+        editor.sealOwnership(stream, interval, position, lastRecordPosition);
         editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
         int rangeCount = topic.getRanges(interval).size();
         topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
@@ -129,7 +142,8 @@ final class SealChanges {
     }
     editor.closeStream(stream, change.getEndPosition());
     if (change.getPossibleLoss()) {
-      editor.raiseLossEpoch(topic);
+      losses.markLostAbove(
+          requireNonNull(metadata.findClosedStream(stream.getStreamId())), change.getEndPosition());
     }
   }
 
@@ -209,7 +223,7 @@ final class SealChanges {
   }
 
   private static IntervalMap<Reopening> computeReopenings(
-      OpenStream stream, Change.RecoverStream change) {
+      OpenStream stream, Change.RecoverStream change, long sealPosition) {
     // The successor's own replicas come first: the old leader is probably unreachable.
     List<Integer> oldBrokerIds = stream.getBrokerIds();
     List<Integer> survivorIds =
@@ -230,7 +244,7 @@ final class SealChanges {
     for (HashInterval interval : stream.getOwnedIntervals()) {
       for (Range range : stream.getTopic().getRanges(interval)) {
         // A segment whose open marker is not in the recovered log may start above the log's end.
-        long position = Math.max(range.segmentStartPosition(), change.getEndPosition());
+        long position = Math.max(range.segmentStartPosition(), sealPosition);
         List<Integer> sources =
             requireNonNullElse(inheritedSources.get(range.interval().first()), replicaSources);
         reopenings.put(range.interval(), new Reopening(position, sources));

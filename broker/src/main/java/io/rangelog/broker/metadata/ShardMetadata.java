@@ -4,6 +4,7 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.CheckedLineage;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
+import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
 import java.util.ArrayDeque;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one topic shard. */
 public final class ShardMetadata {
   /** The version of commands and snapshots. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+
+  private static final int MIN_FORMAT_VERSION = 1;
 
   private final int shard;
 
@@ -27,10 +30,16 @@ public final class ShardMetadata {
   final Map<Long, Topic> topicsByStreamId = new HashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
   final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
+  final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
   long elapsedNanos;
   long lastStreamNumber;
   long lastOperationId;
+
+  /** The stream number that the latest loss of log entries skipped to, or 0. */
+  long lossFloor;
+
+  boolean reconciling;
 
   public ShardMetadata(int shard) {
     this.shard = shard;
@@ -43,6 +52,7 @@ public final class ShardMetadata {
     TopicChanges topics = new TopicChanges(this, editor);
     SealChanges seals = new SealChanges(this, editor);
     HistoryChanges history = new HistoryChanges(this, editor, command.getWallClockNanos());
+    LossChanges losses = new LossChanges(this, editor);
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case CREATE_TOPIC -> topics.createTopic(change.getCreateTopic());
@@ -59,6 +69,10 @@ public final class ShardMetadata {
         case MARK_REPLICA -> history.markReplica(change.getMarkReplica());
         case REPLACE_REPLICAS -> history.replaceReplicas(change.getReplaceReplicas());
         case EXPIRE_STREAM -> history.expireStream(change.getExpireStream());
+        case FINISH_DELETION -> topics.finishDeletion(change.getFinishDeletion());
+        case TRUNCATE_STREAM -> losses.truncateStream(change.getTruncateStream());
+        case FINISH_RECONCILIATION -> reconciling = false;
+        case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ADVANCE_CLOCK -> {}
         case CHECKED_LINEAGE ->
             checkedLineagesByDiskId.put(
@@ -68,6 +82,31 @@ public final class ShardMetadata {
       }
     }
     return editor.getEffects();
+  }
+
+  /** Applies the loss of commands that were committed before {@code term}. */
+  public void applyLossOfEntries(long term) {
+    new LossChanges(this, new StreamEditor(this, /* wallClockNanos= */ 0))
+        .startReconciliation(term);
+  }
+
+  /** Returns whether streams may still commit on the strength of commands that were lost. */
+  public boolean isReconciling() {
+    return reconciling;
+  }
+
+  /** Returns an unused stream ID. Lost commands may have affected any stream with a lower one. */
+  public long getLossFloorId() {
+    return ShardIds.createId(shard, lossFloor);
+  }
+
+  /** Returns the deleted topics whose streams may still commit, in name order. */
+  public Collection<PendingDeletion> getPendingDeletions() {
+    return Collections.unmodifiableCollection(pendingDeletionsByName.values());
+  }
+
+  public @Nullable PendingDeletion findPendingDeletion(String name) {
+    return pendingDeletionsByName.get(name);
   }
 
   public int getShard() {
@@ -132,10 +171,10 @@ public final class ShardMetadata {
   }
 
   static void checkFormatVersion(String subject, int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "metadata %s has format version %d, expected %d"
-              .formatted(subject, formatVersion, FORMAT_VERSION));
+          "metadata %s has format version %d, expected %d to %d"
+              .formatted(subject, formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
   }
 }

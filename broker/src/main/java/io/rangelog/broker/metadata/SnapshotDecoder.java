@@ -48,6 +48,11 @@ public final class SnapshotDecoder {
     metadata.lastStreamNumber = snapshot.getLastStreamNumber();
     metadata.lastOperationId = snapshot.getLastOperationId();
     metadata.deletedTopics.addAll(snapshot.getDeletedTopicsList());
+    snapshot
+        .getPendingDeletionsList()
+        .forEach(deletion -> metadata.pendingDeletionsByName.put(deletion.getName(), deletion));
+    metadata.lossFloor = snapshot.getLossFloor();
+    metadata.reconciling = snapshot.getReconciling();
   }
 
   /** Returns the state, which is incomplete until {@link #decodeNext} has returned false. */
@@ -114,6 +119,7 @@ public final class SnapshotDecoder {
         new OpenStream(
             encoded.getStreamId(), topic, encoded.getMembers(), encoded.getOpenElapsedNanos());
     stream.assignmentVersion = encoded.getAssignmentVersion();
+    stream.clockLeadNanos = encoded.getClockLeadNanos();
     stream.sealedRuns.addAll(addRuns(topic, stream.getStreamId(), encoded.getSealedRunsList()));
     for (PendingOperation operation : encoded.getOperationsList()) {
       stream.operations.put(operation.getOperationId(), operation);
@@ -133,8 +139,7 @@ public final class SnapshotDecoder {
         replicas.stream()
             .filter(replica -> encoded.getCompleteBrokerIdsList().contains(replica.brokerId()))
             .toList();
-    topic.closedStreams.put(
-        encoded.getStreamId(),
+    topic.putClosedStream(
         new ClosedStream(
             encoded.getStreamId(),
             topic.getTopicId(),
@@ -145,7 +150,9 @@ public final class SnapshotDecoder {
             encoded.getEndPosition(),
             addRuns(topic, encoded.getStreamId(), encoded.getRunsList()),
             encoded.getCloseElapsedNanos(),
-            encoded.getCloseWallClockNanos()));
+            encoded.getCloseWallClockNanos(),
+            encoded.getLossEpoch(),
+            encoded.getSizeBytes()));
     metadata.topicsByStreamId.put(encoded.getStreamId(), topic);
   }
 
@@ -159,7 +166,8 @@ public final class SnapshotDecoder {
               HashInterval.fromProto(run.getInterval()),
               run.getStartPosition(),
               run.getEndPosition(),
-              run.getLastRecordPosition()));
+              run.getLastRecordPosition(),
+              run.getLost()));
       topic.runIndex.add(runs.getLast());
     }
     return List.copyOf(runs);

@@ -39,6 +39,9 @@ public final class SnapshotEncoder {
             .setLastStreamNumber(metadata.lastStreamNumber)
             .setLastOperationId(metadata.lastOperationId)
             .addAllDeletedTopics(metadata.deletedTopics)
+            .addAllPendingDeletions(metadata.getPendingDeletions())
+            .setLossFloor(metadata.lossFloor)
+            .setReconciling(metadata.reconciling)
             .build());
     metadata.getTopics().forEach(encoder::writeTopic);
     return encoder.writer.toByteArray();
@@ -72,6 +75,7 @@ public final class SnapshotEncoder {
             .setMembers(stream.getMembers())
             .setOpenElapsedNanos(stream.getOpenElapsedNanos())
             .setAssignmentVersion(stream.assignmentVersion)
+            .setClockLeadNanos(stream.clockLeadNanos)
             .addAllOperations(stream.getOperations())
             .addAllOwnershipStarts(encodePositions(stream.ownershipStarts))
             .build());
@@ -105,6 +109,8 @@ public final class SnapshotEncoder {
         Snapshot.ClosedStream.CLOSE_WALL_CLOCK_NANOS_FIELD_NUMBER, stream.closeWallClockNanos());
     writer.writeInt64(
         Snapshot.ClosedStream.REPLICA_LIST_VERSION_FIELD_NUMBER, stream.replicaListVersion());
+    writer.writeInt64(Snapshot.ClosedStream.LOSS_EPOCH_FIELD_NUMBER, stream.lossEpoch());
+    writer.writeInt64(Snapshot.ClosedStream.SIZE_BYTES_FIELD_NUMBER, stream.sizeBytes());
     writer.endMessage(offset);
   }
 
@@ -127,6 +133,9 @@ public final class SnapshotEncoder {
       writer.writeInt64(Snapshot.Run.START_POSITION_FIELD_NUMBER, run.startPosition());
       writer.writeInt64(Snapshot.Run.END_POSITION_FIELD_NUMBER, run.endPosition());
       writer.writeInt64(Snapshot.Run.LAST_RECORD_POSITION_FIELD_NUMBER, run.lastRecordPosition());
+      if (run.lost()) {
+        writer.writeInt64(Snapshot.Run.LOST_FIELD_NUMBER, 1);
+      }
       writer.endMessage(offset);
     }
   }

@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
@@ -16,6 +18,10 @@ final class StreamEditor {
   StreamEditor(ShardMetadata metadata, long wallClockNanos) {
     this.metadata = metadata;
     this.wallClockNanos = wallClockNanos;
+  }
+
+  long getWallClockNanos() {
+    return wallClockNanos;
   }
 
   Effects getEffects() {
@@ -106,8 +112,7 @@ final class StreamEditor {
   void closeStream(OpenStream stream, long endPosition) {
     Topic topic = stream.getTopic();
     topic.openStreams.remove(stream.getStreamId());
-    topic.closedStreams.put(
-        stream.getStreamId(),
+    topic.putClosedStream(
         new ClosedStream(
             stream.getStreamId(),
             topic.getTopicId(),
@@ -118,9 +123,16 @@ final class StreamEditor {
             endPosition,
             List.copyOf(stream.sealedRuns),
             metadata.elapsedNanos,
-            wallClockNanos));
+            wallClockNanos,
+            topic.lossEpoch,
+            /* sizeBytes= */ 0));
     effects.closedStreamIds().add(stream.getStreamId());
     markChanged(topic);
+  }
+
+  void updateStream(ClosedStream stream) {
+    requireNonNull(metadata.findTopic(stream.topicId())).putClosedStream(stream);
+    effects.closedStreamIds().add(stream.streamId());
   }
 
   /** Removes a stream from the shard's index. The caller removes it from {@code topic}. */

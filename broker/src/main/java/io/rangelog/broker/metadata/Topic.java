@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.TopicSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedCollection;
@@ -38,6 +39,8 @@ public final class Topic {
   final IntervalMap<Boolean> pendingIntervals = new IntervalMap<>();
   final RunIndex runIndex = new RunIndex();
   long changeCount;
+  private final List<Run> lostRuns = new ArrayList<>();
+  private long closedSizeBytes;
 
   Topic(
       String name,
@@ -152,6 +155,18 @@ public final class Topic {
     return runs;
   }
 
+  /** Returns the retained runs whose records may be lost. */
+  public List<Run> getLostRuns() {
+    return lostRuns.stream()
+        .sorted(Comparator.comparingLong(Run::startPosition).thenComparing(Run::interval))
+        .toList();
+  }
+
+  /** Returns the known bytes of the closed streams, counting one copy of each. */
+  public long getClosedSizeBytes() {
+    return closedSizeBytes;
+  }
+
   /** Returns, for the whole hash space, a position at or above each deleted record (I2). */
   public List<IntervalMap.Entry<Long>> getFloors() {
     return floors.getEntries();
@@ -202,6 +217,26 @@ public final class Topic {
   boolean isAligned(HashInterval interval) {
     return rangesByFirst.containsKey(interval.first())
         && getRangeAt(interval.last()).interval().last() == interval.last();
+  }
+
+  /** Adds or replaces a closed stream. The caller maintains {@link #runIndex}. */
+  void putClosedStream(ClosedStream stream) {
+    ClosedStream previous = closedStreams.put(stream.streamId(), stream);
+    if (previous != null) {
+      subtractFromTotals(previous);
+    }
+    closedSizeBytes += stream.sizeBytes();
+    stream.runs().stream().filter(Run::lost).forEach(lostRuns::add);
+  }
+
+  void removeClosedStream(ClosedStream stream) {
+    closedStreams.remove(stream.streamId());
+    subtractFromTotals(stream);
+  }
+
+  private void subtractFromTotals(ClosedStream stream) {
+    closedSizeBytes -= stream.sizeBytes();
+    lostRuns.removeIf(run -> run.streamId() == stream.streamId());
   }
 
   void putRange(Range range) {

@@ -3,6 +3,7 @@ package io.rangelog.broker.metadata;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class TopicChanges {
         key != 0 && metadata.deletedTopics.stream().anyMatch(old -> old.getCreateKey() == key);
     if (isLateRetry
         || metadata.findTopic(change.getName()) != null
+        || metadata.findPendingDeletion(change.getName()) != null
         || metadata.findTopic(change.getTopicId()) != null) {
       return;
     }
@@ -70,8 +72,17 @@ final class TopicChanges {
             && metadata.deletedTopics.stream().anyMatch(old -> old.getDeleteKey() == key))) {
       return;
     }
+    PendingDeletion.Builder deletion =
+        PendingDeletion.newBuilder().setName(topic.getName()).setTopicId(topic.getTopicId());
     for (OpenStream stream : topic.openStreams.values()) {
       editor.deleteStream(topic, stream.getStreamId(), stream.getReplicas());
+      deletion
+          .addStreamsBuilder()
+          .setStreamId(stream.getStreamId())
+          .setMembers(stream.getMembers());
+    }
+    if (change.getAwaitsFences()) {
+      metadata.pendingDeletionsByName.put(topic.getName(), deletion.build());
     }
     for (ClosedStream stream : topic.closedStreams.values()) {
       editor.deleteStream(topic, stream.streamId(), stream.replicas());
@@ -89,6 +100,13 @@ final class TopicChanges {
             .setDeleteKey(key)
             .build());
     editor.markChanged(topic);
+  }
+
+  void finishDeletion(Change.FinishDeletion change) {
+    PendingDeletion deletion = metadata.findPendingDeletion(change.getName());
+    if (deletion != null && deletion.getTopicId() == change.getTopicId()) {
+      metadata.pendingDeletionsByName.remove(change.getName());
+    }
   }
 
   void addForcedRequest(Change.AddForcedRequest change) {

@@ -63,6 +63,7 @@ final class FakeBroker {
   boolean running = true;
   boolean aliveInGossip = true;
   boolean draining;
+  BrokerMode mode = BrokerMode.ACTIVE;
   boolean completesPrepares = true;
   long writeDelayNanos = MILLISECONDS.toNanos(1);
   long ledRecordsPerSecond;
@@ -95,7 +96,7 @@ final class FakeBroker {
         aliveInGossip,
         /* downNanos= */ 0,
         load,
-        BrokerMode.ACTIVE,
+        mode,
         cluster.losses);
   }
 

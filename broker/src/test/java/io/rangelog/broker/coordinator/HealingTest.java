@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,19 @@ class HealingTest {
     cluster.waitUntilReplaced(stream, 3);
 
     assertThat(cluster.getStream().getLeaderId()).isNotEqualTo(stream.getLeaderId());
+  }
+
+  @Test
+  void leaderThatAnOperatorDrainsIsNotFenced() {
+    FakeCluster cluster = createCluster(3, 1);
+    OpenStream stream = cluster.getStream();
+    cluster.brokers.forEach(broker -> broker.completesPrepares = false);
+    cluster.getReplica(stream, 0).mode = BrokerMode.DRAINED;
+    cluster.runForSeconds(15);
+    cluster.brokers.forEach(broker -> broker.completesPrepares = true);
+    cluster.waitUntilReplaced(stream, 3);
+
+    assertThat(cluster.getTopic().getSealLog().getRecoveryCount()).isZero();
   }
 
   @Test

@@ -254,7 +254,7 @@ class RequestTest {
 
   @Test
   void rangesOfAllShardsOfABrokerShareOneBudget() {
-    cluster.rangeBudget.addShard(4, () -> 1_000_000 - 10);
+    cluster.rangeBudget.addShard(4, () -> new RangeBudget.Usage(1_000_000 - 10, 1, 1, 0));
     cluster.createTopic(4);
     ControlRequest.Builder create = createCreateRequest().setTopicName("other");
     create.getCreateTopicBuilder().setRangeCount(7);
@@ -266,6 +266,42 @@ class RequestTest {
     cluster.setUniformTraffic(100_000);
     cluster.runForSeconds(30);
     assertThat(cluster.getTopic().getRangeCount()).isEqualTo(10);
+  }
+
+  @Test
+  void concurrentCreationsShareTheTopicBudget() {
+    // The heap of 1,000,000 ranges allows 6,696 topics.
+    cluster.rangeBudget.addShard(4, () -> new RangeBudget.Usage(6_694, 6_694, 6_694, 0));
+    List<ControlResponse> responses = new ArrayList<>();
+    for (String name : List.of(FakeCluster.TOPIC_NAME, "second", "third")) {
+      cluster.sendRequest(createCreateRequest().setTopicName(name), responses::add);
+    }
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getMetadata().getTopics()).hasSize(2);
+    assertThat(responses.getFirst().getFailure().getCode())
+        .isEqualTo(StatusCode.RESOURCE_EXHAUSTED);
+    cluster.executeRequest(
+        cluster.createRequest().setDeleteTopic(DeleteTopic.getDefaultInstance()));
+    assertThat(cluster.executeRequest(createCreateRequest().setTopicName("third")).hasTopicState())
+        .isTrue();
+  }
+
+  @Test
+  void singleForcedSplitsAndMergesDoNotWaitForEachOther() {
+    cluster.createTopic(64);
+    // As under load, each operation takes longer than the interval between requests.
+    cluster.commandDelayNanos = 300_000_000;
+    for (int index = 0; index < 896; index++) {
+      ForceOperations.Kind kind =
+          index % 2 == 0 ? ForceOperations.Kind.SPLIT : ForceOperations.Kind.MERGE;
+      cluster.sendRequest(cluster.createForceRequest(kind, 1), _ -> {});
+      cluster.runForSeconds(1.0 / 13);
+    }
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getTopic().getSealLog().getSplitCount()).isEqualTo(448);
+    assertThat(cluster.getTopic().getSealLog().getMergeCount()).isEqualTo(448);
   }
 
   private void assertInvalid(ControlRequest.Builder request, String expectedText) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.protocol.HashInterval;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DataLossTest {
@@ -23,6 +26,51 @@ class DataLossTest {
 
     assertThat(other.getAssignmentVersion()).isGreaterThan(version);
     assertThat(restoreSnapshot().getLossEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void successorStartsAboveClockOfLostLeader() {
+    long clockLeadNanos = TimeUnit.HOURS.toNanos(1);
+    OpenStream stream = fixture.sealHandoff(UPPER, 50, 40, 3, 4, 5);
+    fixture.completeAll(stream, clockLeadNanos, 0);
+    fixture.advanceClocks(TimeUnit.MINUTES.toNanos(10));
+    long lastLostPosition = fixture.wallClockNanos + clockLeadNanos;
+
+    recoverWithLoss(stream, 0);
+
+    assertThat(fixture.locate(UPPER.first(), 49).lost()).isFalse();
+    assertThat(fixture.locate(UPPER.first(), 50).lost()).isTrue();
+    assertThat(fixture.locate(UPPER.first(), lastLostPosition).lost()).isTrue();
+    assertThat(fixture.locate(0, lastLostPosition).lost()).isFalse();
+    long lossEnd = topic.getLostRuns().getFirst().endPosition();
+    assertThat(fixture.locate(UPPER.first(), lossEnd))
+        .isEqualTo(new Location(lossEnd, topic.getOwner(UPPER.first()).getStreamId(), false));
+  }
+
+  @Test
+  void runThatWasHandedOffLosesWhatTheSurvivorLacks() {
+    OpenStream source = topic.getOwner(0);
+    fixture.sealHandoff(UPPER, 50, 40, 3, 4, 5);
+
+    recoverWithLoss(source, 30);
+
+    assertThat(
+            LongStream.of(29, 30, 49, 50)
+                .mapToObj(position -> fixture.locate(UPPER.first(), position).lost()))
+        .containsExactly(false, true, true, false);
+    assertThat(restoreSnapshot().getLostRuns()).hasSize(2).isEqualTo(topic.getLostRuns());
+    MetadataAssertions.assertConsistent(topic, List.of());
+  }
+
+  @Test
+  void cursorInExpiredLossIsRefused() {
+    OpenStream stream = topic.getOwner(0);
+    recoverWithLoss(stream, 30);
+    fixture.advanceClocks(MetadataFixture.RETENTION_NANOS + 1);
+    fixture.expire(stream.getStreamId());
+
+    assertThat(fixture.locate(0, 35).expired()).isTrue();
+    assertThat(topic.getLostRuns()).isEmpty();
   }
 
   private void recoverWithLoss(OpenStream stream, long endPosition) {

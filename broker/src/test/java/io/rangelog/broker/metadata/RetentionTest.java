@@ -3,7 +3,9 @@ package io.rangelog.broker.metadata;
 import static io.rangelog.broker.metadata.MetadataFixture.RETENTION_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -66,9 +68,48 @@ class RetentionTest {
     assertThat(findExpiredStreams()).extracting(ClosedStream::streamId).containsExactly(firstId);
   }
 
+  @Test
+  void sizeLimitDeletesOldestStreamsWhileTheLimitRemains() {
+    long secondId = roll(50, 40);
+    long thirdId = roll(80, 70);
+    roll(90, 85);
+    for (long streamId : List.of(firstId, secondId, thirdId)) {
+      fixture.apply(
+          Change.newBuilder()
+              .setSetStreamSize(
+                  Change.SetStreamSize.newBuilder().setStreamId(streamId).setSizeBytes(100)));
+    }
+    assertThat(findExpiredStreams()).isEmpty();
+    setRetentionBytes(101);
+    assertThat(findExpiredStreams()).extracting(ClosedStream::streamId).containsExactly(firstId);
+
+    // A limit that is raised after the proposal takes precedence.
+    setRetentionBytes(201);
+    fixture.expire(firstId);
+    assertThat(fixture.locate(0, 39).expired()).isFalse();
+
+    setRetentionBytes(200);
+    fixture.expire(firstId);
+    assertThat(fixture.locate(0, 39).expired()).isTrue();
+    assertThat(fixture.getTopic().getClosedSizeBytes()).isEqualTo(200);
+  }
+
+  private void setRetentionBytes(long sizeBytes) {
+    fixture.apply(
+        Change.newBuilder()
+            .setAlterTopic(
+                Change.AlterTopic.newBuilder()
+                    .setTopicId(MetadataFixture.TOPIC_ID)
+                    .setSettings(TopicSettings.newBuilder().setRetentionBytes(sizeBytes))));
+  }
+
   private List<ClosedStream> findExpiredStreams() {
     return Retention.findExpiredStreams(
-        fixture.getTopic(), fixture.elapsedNanos, fixture.wallClockNanos, 10);
+        fixture.getTopic(),
+        fixture.elapsedNanos,
+        fixture.wallClockNanos,
+        /* openSizeBytes= */ 0,
+        10);
   }
 
   private long roll(long position, long lastRecordPosition) {

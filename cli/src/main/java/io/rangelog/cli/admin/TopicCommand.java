@@ -3,7 +3,9 @@ package io.rangelog.cli.admin;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Admin;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -19,6 +21,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code rangelog topic}. */
 @Command(name = "topic", description = "Creates, inspects and changes topics.")
@@ -45,8 +50,17 @@ public final class TopicCommand {
   }
 
   @Command(name = "list", description = "Prints the topic names.")
-  void listTopics(@Mixin ReportOptions report, @Mixin ClientOptions client) throws IOException {
-    report.printList(callAdmin(client, Admin::listTopics), streams);
+  void listTopics(
+      @Option(names = "--sizes", description = "Add each topic's bytes and retention.")
+          boolean includeSizes,
+      @Mixin ReportOptions report,
+      @Mixin ClientOptions client)
+      throws IOException {
+    if (includeSizes) {
+      report.printReport(callAdmin(client, TopicCommand::describeSizes), streams);
+    } else {
+      report.printList(callAdmin(client, Admin::listTopics), streams);
+    }
   }
 
   @Command(name = "describe", description = "Prints a topic's settings and counters.")
@@ -67,7 +81,8 @@ public final class TopicCommand {
       @Mixin SettingsOptions settings,
       @Mixin ClientOptions client) {
     if (settings.toSettings().equals(TopicSettings.getDefaultInstance())) {
-      throw new IllegalArgumentException("pass --retention, --split-rate or --[no-]autoscale");
+      throw new IllegalArgumentException(
+          "pass --retention, --retention-bytes, --split-rate or --[no-]autoscale");
     }
     changeTopic(client, "Altered", admin -> admin.alterTopic(name, settings.toSettings()));
   }
@@ -128,6 +143,25 @@ public final class TopicCommand {
         .printf("%s topic %s. Ranges: %d%n", verb, topic.getName(), topic.getRangeCount());
   }
 
+  private static ObjectNode describeSizes(Admin admin) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    ArrayNode rows = report.putArray("topics");
+    for (String name : admin.listTopics()) {
+      try {
+        TopicState topic = admin.describeTopic(name, /* includeRanges= */ false);
+        rows.add(
+            Reports.describeTopic(topic, /* includeRanges= */ false)
+                .retain("name", "retention", "retentionBytes", "sizeBytes"));
+      } catch (RangelogException e) {
+        // A topic may have been deleted since it was listed.
+        if (e.getCode() != ErrorCode.TOPIC_NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
+    return report;
+  }
+
   private static <T> T callAdmin(ClientOptions options, Function<Admin, T> call) {
     try (RangelogClient client = options.connectClient()) {
       return call.apply(client.getAdmin());
@@ -158,6 +192,13 @@ public final class TopicCommand {
     private @Nullable Duration retention;
 
     @Option(
+        names = "--retention-bytes",
+        paramLabel = "SIZE",
+        description =
+            "Delete the oldest records beyond SIZE, such as 500MiB or 2TB (initially 0, no limit).")
+    private @Nullable String retentionSize;
+
+    @Option(
         names = "--split-rate",
         paramLabel = "RECORDS_PER_S",
         description = "The rate above which a range splits.")
@@ -173,6 +214,9 @@ public final class TopicCommand {
       TopicSettings.Builder settings = TopicSettings.newBuilder();
       if (retention != null) {
         settings.setRetentionMillis(retention.toMillis());
+      }
+      if (retentionSize != null) {
+        settings.setRetentionBytes(ByteSizes.parseSize("--retention-bytes", retentionSize));
       }
       if (splitRate != null) {
         settings.setSplitRecordsPerSecond(splitRate);

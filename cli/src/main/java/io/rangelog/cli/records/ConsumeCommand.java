@@ -101,8 +101,8 @@ public final class ConsumeCommand implements Callable<Integer> {
       try (SignalHook _ = new SignalHook(loop::stopAfterSignal)) {
         loop.printRecords(maxRecordCount);
       }
+      return loop.isDataLost() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
-    return ExitCode.OK;
   }
 
   private RecordSource openSource(
@@ -110,7 +110,11 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (group == null) {
       Consumer consumer = client.createConsumer(topic, start, options);
       SelectionOptions.requireWholeCursor(start, consumer);
-      return new CursorFileSource(consumer, streams, cursorFile);
+      return new CursorFileSource(
+          consumer,
+          cursor -> client.createConsumer(topic, StartPosition.after(cursor), options),
+          streams,
+          cursorFile);
     }
     GroupOptions groupOptions =
         GroupOptions.createDefault()

@@ -1,6 +1,7 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.DataLostException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -21,6 +22,7 @@ final class ConsumeLoop {
 
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
+  private boolean dataLost;
 
   ConsumeLoop(RecordSource source, StandardStreams streams, boolean includeAppendTime) {
     this.source = source;
@@ -43,6 +45,11 @@ final class ConsumeLoop {
     }
   }
 
+  /** Returns whether a possible loss of records was reported on stderr. */
+  boolean isDataLost() {
+    return dataLost;
+  }
+
   /** Lets the current batch finish, unless the reader of stdout blocks it for too long. */
   void stopAfterSignal() {
     stopRequested = true;
@@ -62,7 +69,12 @@ final class ConsumeLoop {
     long lastSaveNanos = System.nanoTime();
     while (remainingCount > 0 && !stopRequested && !source.isAtEnd()) {
       int maxBatchCount = (int) Math.min(remainingCount, MAX_BATCH_RECORD_COUNT);
-      remainingCount -= source.printBatch(POLL_TIMEOUT, maxBatchCount, printer::printRecords);
+      try {
+        remainingCount -= source.printBatch(POLL_TIMEOUT, maxBatchCount, printer::printRecords);
+      } catch (DataLostException e) {
+        streams.error().println(e.getMessage());
+        dataLost = true;
+      }
       if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL.toNanos()) {
         source.saveProgress();
         lastSaveNanos = System.nanoTime();

@@ -3,23 +3,32 @@ package io.rangelog.cli.records;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.RecordBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A plain consumer, whose progress goes to a cursor file if there is one. */
 final class CursorFileSource implements RecordSource {
-  private final Consumer consumer;
+  private final Function<Cursor, Consumer> consumerFactory;
   private final StandardStreams streams;
   private final @Nullable Path cursorFile;
+  private Consumer consumer;
+  private boolean skippedLoss;
   private volatile Supplier<Cursor> printedCursor;
   private @Nullable Cursor savedCursor;
 
-  CursorFileSource(Consumer consumer, StandardStreams streams, @Nullable Path cursorFile) {
+  CursorFileSource(
+      Consumer consumer,
+      Function<Cursor, Consumer> consumerFactory,
+      StandardStreams streams,
+      @Nullable Path cursorFile) {
     this.consumer = consumer;
+    this.consumerFactory = consumerFactory;
     this.streams = streams;
     this.cursorFile = cursorFile;
     Cursor startCursor = consumer.getCursor();
@@ -28,7 +37,17 @@ final class CursorFileSource implements RecordSource {
 
   @Override
   public int printBatch(Duration timeout, int maxRecordCount, Printer printer) throws IOException {
-    RecordBatch batch = consumer.poll(timeout, maxRecordCount);
+    RecordBatch batch;
+    try {
+      batch = consumer.poll(timeout, maxRecordCount);
+    } catch (DataLostException e) {
+      consumer.close();
+      consumer = consumerFactory.apply(e.getResumeCursor());
+      // The saved cursor passes the loss with the next batch, and so only after it is reported.
+      skippedLoss = true;
+      throw e;
+    }
+    skippedLoss = false;
     printer.printRecords(batch);
     printedCursor = batch::getCursor;
     return batch.getRecordCount();
@@ -36,7 +55,7 @@ final class CursorFileSource implements RecordSource {
 
   @Override
   public boolean isAtEnd() {
-    return consumer.isAtEnd();
+    return !skippedLoss && consumer.isAtEnd();
   }
 
   @Override

@@ -18,6 +18,9 @@ final class CursorFiles {
   private CursorFiles() {}
 
   static Cursor readCursor(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException("cursor file " + file + " is a directory");
+    }
     try (InputStream input = Files.newInputStream(file)) {
       return Cursor.parse(new String(input.readNBytes(MAX_FILE_BYTES), StandardCharsets.UTF_8));
     } catch (RangelogException e) {

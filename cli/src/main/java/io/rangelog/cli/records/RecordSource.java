@@ -11,7 +11,11 @@ interface RecordSource extends AutoCloseable {
     void printRecords(Iterable<ConsumerRecord> records) throws IOException;
   }
 
-  /** Polls one batch, passes it to {@code printer}, and returns its record count. */
+  /**
+   * Polls one batch, passes it to {@code printer}, and returns its record count.
+   *
+   * @throws io.rangelog.client.DataLostException once per loss; the next call continues after it
+   */
   int printBatch(Duration timeout, int maxRecordCount, Printer printer) throws IOException;
 
   boolean isAtEnd();

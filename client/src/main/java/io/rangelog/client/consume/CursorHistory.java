@@ -58,6 +58,15 @@ final class CursorHistory {
     }
   }
 
+  /** Records above the end were dropped, so a cursor must not cover them. */
+  static void capPositions(IntervalMap<Long> positions, @Nullable IntervalMap<Long> endLine) {
+    if (endLine != null) {
+      for (IntervalMap.Entry<Long> end : endLine.getEntries()) {
+        positions.update(end.interval(), 0L, current -> Math.min(current, end.value()));
+      }
+    }
+  }
+
   CursorHistory advanceIntervals(IntervalSet advancedIntervals, long newPosition) {
     int chainLimit =
         Math.max(MIN_CHAIN_LIMIT, Math.min(MAX_CHAIN_LIMIT, base.positions().getStepCount()));
@@ -75,12 +84,7 @@ final class CursorHistory {
     for (CursorHistory step = this; step != null; step = step.previous) {
       raisePositions(positions, step.intervals, step.position);
     }
-    if (endLine != null) {
-      // Records above the end were dropped, so the cursor must not cover them.
-      for (IntervalMap.Entry<Long> end : endLine.getEntries()) {
-        positions.update(end.interval(), 0L, current -> Math.min(current, end.value()));
-      }
-    }
+    capPositions(positions, endLine);
     return base.withPositions(positions);
   }
 }

@@ -11,6 +11,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.StreamRoute;
+import io.rangelog.protocol.proto.TopicState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   private final boolean compression;
   private final FetchProgress progress;
   private final Locator locator;
+  private final LossTracker losses;
   private final Map<String, ConsumeConnection> connections = new LinkedHashMap<>();
   private final ReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
@@ -67,6 +69,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     this.totalCreditBytes = totalCreditBytes;
     this.compression = compression;
     this.progress = new FetchProgress(start, queue);
+    this.losses = new LossTracker(start, progress);
     this.selector =
         new ReplicaSelector(context, progress.getUnfinishedIntervals(), connections::containsKey);
     this.locator = new Locator(context.loop(), control, start, progress, this);
@@ -101,6 +104,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   public IntervalSet findUnassignedIntervals() {
     return progress
         .getUnfinishedIntervals()
+        .subtract(losses.getStoppedIntervals())
         .subtract(sources.findIntervals(source -> source.connection() != null));
   }
 
@@ -108,6 +112,13 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   public void onLocated(IntervalSet intervals, StreamRoute route) {
     stopIfFinished();
     assignSource(intervals, route, List.of());
+  }
+
+  @Override
+  public void onLost(IntervalSet intervals, List<TopicState.Run> lostRuns) {
+    sources.put(intervals, null);
+    losses.stopIntervals(intervals.intersect(progress.getUnfinishedIntervals()), lostRuns);
+    stopIfFinished();
   }
 
   @Override
@@ -267,6 +278,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   private void stopIfFinished() {
+    losses.findError().ifPresent(this::onFailure);
     if (progress.getUnfinishedIntervals().isEmpty()) {
       queue.markEnded(null);
       stop();

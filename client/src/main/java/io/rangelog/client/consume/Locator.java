@@ -11,7 +11,9 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.StreamRoute;
+import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,6 +27,9 @@ final class Locator {
     IntervalSet findUnassignedIntervals();
 
     void onLocated(IntervalSet intervals, StreamRoute route);
+
+    /** The positions of {@code intervals} are in some of the topic's {@code lostRuns}. */
+    void onLost(IntervalSet intervals, List<TopicState.Run> lostRuns);
 
     /** Metadata has not answered for a while; called repeatedly while that lasts. */
     void onLocateStalled();
@@ -132,6 +137,7 @@ final class Locator {
   private void applyLocations(IntervalMap<Long> requested, Locations locations) {
     IntervalSet unassigned = listener.findUnassignedIntervals();
     Map<Integer, IntervalSet> intervalsByStreamIndex = new TreeMap<>();
+    IntervalSet lostIntervals = IntervalSet.EMPTY;
     for (Locations.Location location : locations.getLocationsList()) {
       IntervalSet intervals =
           unassigned.intersect(IntervalSet.of(HashInterval.fromProto(location.getInterval())));
@@ -140,7 +146,11 @@ final class Locator {
       }
       if (!location.getExpired()) {
         progress.advanceIntervals(intervals, Math.max(0, location.getPosition()));
-        intervalsByStreamIndex.merge(location.getStreamIndex(), intervals, IntervalSet::union);
+        if (location.getLost()) {
+          lostIntervals = lostIntervals.union(intervals);
+        } else {
+          intervalsByStreamIndex.merge(location.getStreamIndex(), intervals, IntervalSet::union);
+        }
       } else if (start.earliest() && !progress.hasFetchedRecords()) {
         restartedIntervals = restartedIntervals.union(intervals);
       } else {
@@ -155,6 +165,9 @@ final class Locator {
     }
     intervalsByStreamIndex.forEach(
         (index, intervals) -> listener.onLocated(intervals, locations.getStreams(index)));
+    if (!lostIntervals.isEmpty()) {
+      listener.onLost(lostIntervals, locations.getLostRunsList());
+    }
   }
 
   /** A fallback subscription may have advanced the intervals since the request was sent. */

@@ -65,8 +65,10 @@ public final class Reports {
             .put(
                 "retention",
                 Durations.formatDuration(Duration.ofMillis(settings.getRetentionMillis())))
+            .put("retentionBytes", settings.getRetentionBytes())
             .put("splitRate", settings.getSplitRecordsPerSecond())
             .put("autoscale", settings.getAutoscale())
+            .put("sizeBytes", topic.getSizeBytes())
             .put("rangeCount", topic.getRangeCount())
             .put("splitCount", topic.getSplitCount())
             .put("mergeCount", topic.getMergeCount())
@@ -74,6 +76,8 @@ public final class Reports {
             .put("recoveryCount", topic.getRecoveryCount())
             .put("pendingOperationCount", topic.getPendingOperationCount())
             .put("openStreamCount", topic.getOpenStreamCount());
+    ArrayNode losses = report.putArray("possibleLosses");
+    topic.getLostRunsList().forEach(run -> addRun(run, losses));
     if (includeRanges) {
       addRanges(topic, report.putArray("ranges"));
       addSealedRuns(topic, report.putArray("sealedRuns"));
@@ -106,15 +110,19 @@ public final class Reports {
     for (TopicState.Stream stream : topic.getStreamsList()) {
       for (TopicState.Run run : stream.getSealedRunsList()) {
         ObjectNode row =
-            rows.addObject()
-                .put("interval", formatInterval(run.getInterval()))
-                .put("start", formatPosition(run.getStartPosition()))
-                .put("end", formatPosition(run.getEndPosition()))
+            addRun(run, rows)
                 .put("stream", formatId(stream.getStreamId()))
                 .put("streamClosed", stream.getClosed());
         stream.getReplicaBrokerIdsList().forEach(row.putArray("replicas")::add);
       }
     }
+  }
+
+  private static ObjectNode addRun(TopicState.Run run, ArrayNode rows) {
+    return rows.addObject()
+        .put("interval", formatInterval(run.getInterval()))
+        .put("start", formatPosition(run.getStartPosition()))
+        .put("end", formatPosition(run.getEndPosition()));
   }
 
   private static String formatId(long id) {

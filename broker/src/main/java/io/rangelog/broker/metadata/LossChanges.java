@@ -1,0 +1,107 @@
+package io.rangelog.broker.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.protocol.HashInterval;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the data losses that an operator has accepted. The positions whose records may be missing
+ * become lost runs, which keep their part of the tiling (I1), so every cursor that passes them
+ * notices.
+ */
+final class LossChanges {
+  /** Covers the drift of a lost leader's clock since its latest marker. */
+  private static final long CLOCK_MARGIN_NANOS = 1_000_000_000;
+
+  /** No term uses as many IDs, versions or epochs as these low bits can count. */
+  private static final int TERM_SHIFT = 32;
+
+  private final ShardMetadata metadata;
+  private final StreamEditor editor;
+
+  LossChanges(ShardMetadata metadata, StreamEditor editor) {
+    this.metadata = metadata;
+    this.editor = editor;
+  }
+
+  /**
+   * Returns a position above all that the stream's leader assigned. The successor starts there,
+   * since a consumer that has read lost records would skip new records at the same positions.
+   */
+  long computeLossEnd(OpenStream stream, Change.RecoverStream change) {
+    long position = Math.max(change.getEndPosition(), change.getForgottenPosition());
+    for (HashInterval interval : stream.getOwnedIntervals()) {
+      for (Range range : stream.getTopic().getRanges(interval)) {
+        position = Math.max(position, range.segmentStartPosition());
+      }
+    }
+    return Math.max(position, editor.getWallClockNanos() + stream.clockLeadNanos)
+        + CLOCK_MARGIN_NANOS;
+  }
+
+  void truncateStream(Change.TruncateStream change) {
+    ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (stream != null && stream.replicaListVersion() == change.getExpectedReplicaListVersion()) {
+      markLostAbove(
+          stream.withReplicas(ReplicaId.fromProtos(change.getReplicasList()), List.of()),
+          change.getEndPosition());
+    }
+  }
+
+  /** Ends the stream at {@code endPosition}, and marks what its runs own above that as lost. */
+  void markLostAbove(ClosedStream stream, long endPosition) {
+    Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
+    List<Run> runs = new ArrayList<>();
+    for (Run run : stream.runs()) {
+      long lossStart = Math.max(run.startPosition(), endPosition);
+      if (lossStart >= Math.min(run.endPosition(), run.lastRecordPosition())) {
+        runs.add(run);
+        continue;
+      }
+      if (lossStart > run.startPosition()) {
+        runs.add(
+            new Run(
+                run.streamId(),
+                run.interval(),
+                run.startPosition(),
+                lossStart,
+                run.lastRecordPosition()));
+      }
+      // Its end counts as a record, so that a cursor below it expires with the run (I2).
+      runs.add(
+          new Run(
+              run.streamId(),
+              run.interval(),
+              lossStart,
+              run.endPosition(),
+              /* lastRecordPosition= */ run.endPosition(),
+              /* lost= */ true));
+    }
+    stream.runs().forEach(topic.runIndex::remove);
+    runs.forEach(topic.runIndex::add);
+    editor.raiseLossEpoch(topic);
+    editor.updateStream(
+        stream.withClosure(
+            endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1));
+  }
+
+  /** Raises every counter above the values that the lost log entries can have used. */
+  void startReconciliation(long term) {
+    long floor = Math.max(term, (metadata.lossFloor >> TERM_SHIFT) + 1) << TERM_SHIFT;
+    metadata.lossFloor = floor;
+    metadata.lastStreamNumber = floor;
+    metadata.lastOperationId = floor;
+    metadata.reconciling = true;
+    for (Topic topic : metadata.getTopics()) {
+      topic.lossEpoch = floor;
+      // A lost entry may have deleted or moved any copy, so each has to confirm its closure again.
+      for (ClosedStream stream : List.copyOf(topic.getClosedStreams())) {
+        topic.putClosedStream(
+            stream.withClosure(stream.endPosition(), stream.runs(), floor, floor));
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.DataLostException;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.proto.TopicState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Turns the lost runs that a consumer reaches into one error. The keys that arrive at a loss first
+ * stop there, while the other keys of the same time span read their surviving records.
+ */
+final class LossTracker {
+  private final ResolvedStart start;
+  private final FetchProgress progress;
+
+  /** By ascending start position. */
+  private List<TopicState.Run> lostRuns = List.of();
+
+  private IntervalSet stoppedIntervals = IntervalSet.EMPTY;
+
+  LossTracker(ResolvedStart start, FetchProgress progress) {
+    this.start = start;
+    this.progress = progress;
+  }
+
+  IntervalSet getStoppedIntervals() {
+    return stoppedIntervals;
+  }
+
+  /** Records that the positions of {@code intervals} are in {@code topicLostRuns}. */
+  void stopIntervals(IntervalSet intervals, List<TopicState.Run> topicLostRuns) {
+    stoppedIntervals = stoppedIntervals.union(intervals);
+    lostRuns = topicLostRuns;
+  }
+
+  /** Returns the error, once no key is on its way to a loss that overlaps a reached one in time. */
+  Optional<DataLostException> findError() {
+    if (stoppedIntervals.isEmpty()) {
+      return Optional.empty();
+    }
+    IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
+    long startPosition = Lines.findMinPosition(lossEnds);
+    for (TopicState.Run run : lostRuns) {
+      for (IntervalMap.Entry<Long> entry : lossEnds.getEntries(getInterval(run))) {
+        if (run.getStartPosition() <= entry.value() && entry.value() < run.getEndPosition()) {
+          lossEnds.put(entry.interval(), run.getEndPosition());
+        }
+      }
+    }
+    long endPosition =
+        lossEnds.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElseThrow();
+    if (lostRuns.stream().anyMatch(run -> run.getStartPosition() < endPosition && isAhead(run))) {
+      return Optional.empty();
+    }
+    String detail =
+        "records of topic '%s' that were appended between %s and %s may have been lost with their disks"
+            .formatted(
+                start.topicName(),
+                Instant.ofEpochSecond(0, startPosition),
+                Instant.ofEpochSecond(0, endPosition));
+    IntervalMap<Long> resumeLine = Lines.mergeLines(computeConsumedLine(), lossEnds);
+    return Optional.of(
+        new DataLostException(
+            detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
+  }
+
+  /** Returns whether a key that is still being read has not passed {@code run}. */
+  private boolean isAhead(TopicState.Run run) {
+    IntervalSet intervals =
+        progress
+            .getUnfinishedIntervals()
+            .subtract(stoppedIntervals)
+            .intersect(IntervalSet.of(getInterval(run)));
+    return !intervals.isEmpty()
+        && Lines.findMinPosition(progress.getPositions(intervals)) < run.getEndPosition();
+  }
+
+  private IntervalMap<Long> computeConsumedLine() {
+    IntervalMap<Long> line = progress.getPositions(IntervalSet.ALL);
+    CursorHistory.capPositions(line, start.endLine());
+    return line;
+  }
+
+  private static HashInterval getInterval(TopicState.Run run) {
+    return HashInterval.fromProto(run.getInterval());
+  }
+}
