@@ -8,6 +8,7 @@ import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -75,7 +76,8 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     GroupSnapshot snapshot = table.toSnapshot();
-    long lastGeneration = Math.max(snapshot.getLastGeneration(), term << Integer.SIZE);
+    long lastGeneration =
+        Math.max(snapshot.getLastGeneration(), RaftNode.countElections(term) << Integer.SIZE);
     table = new GroupTable(snapshot.toBuilder().setLastGeneration(lastGeneration).build());
     topics.onEntriesLost(term);
   }

@@ -64,6 +64,7 @@ final class AdminRequests {
           SET_BROKER_MODE,
           DECLARE_BROKER_LOST,
           GROUP_REQUEST,
+          INIT_CLUSTER,
           BODY_NOT_SET ->
           throw new IllegalStateException(request.getBodyCase() + " is not administrative");
     }

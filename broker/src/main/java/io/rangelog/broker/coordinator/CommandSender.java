@@ -68,6 +68,7 @@ final class CommandSender {
         brokerId,
         StreamDescriptor.newBuilder().setStreamId(stream.getStreamId()).setTopicId(deletedTopicId),
         ReplicaId.fromProtos(stream.getMembers().getReplicasList()),
+        _ -> 0,
         StreamCommand.newBuilder().setFence(StreamCommand.Fence.getDefaultInstance()));
   }
 
@@ -76,6 +77,7 @@ final class CommandSender {
         brokerId,
         StreamDescriptor.newBuilder().setStreamId(metadata.getLossFloorId()),
         List.of(),
+        _ -> 0,
         StreamCommand.newBuilder().setFenceShard(StreamCommand.FenceShard.getDefaultInstance()));
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Completes a topic's deletion, which frees its name, once none of its streams can commit. Until
@@ -141,8 +143,16 @@ final class DeletionDriver {
   /** Returns the brokers that could still commit a block together, or none. */
   private List<Integer> findAwaitedBrokerIds(Deletion deletion, PendingDeletion.Stream stream) {
     List<ReplicaId> replicas = ReplicaId.fromProtos(stream.getMembers().getReplicasList());
+    List<Long> incarnations = stream.getMembers().getFollowerIncarnationsList();
     List<ReplicaId> active =
-        replicas.stream()
+        IntStream.range(0, replicas.size())
+            .filter(
+                index ->
+                    index == 0
+                        || index > incarnations.size()
+                        || incarnations.get(index - 1) != OpenStream.NO_INCARNATION)
+            .mapToObj(replicas::get)
+            .filter(replica -> !services.brokers().isDeclaredLost(replica))
             .filter(
                 replica ->
                     !deletion.stoppedCopies.contains(new Copy(stream.getStreamId(), replica)))

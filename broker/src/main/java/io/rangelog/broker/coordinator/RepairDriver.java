@@ -168,6 +168,10 @@ final class RepairDriver {
     BrokerDirectory brokers = services.brokers();
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
+    if (survivors.isEmpty()) {
+      // A replaced disk may return with the only copy, or be declared lost, so it stays listed.
+      return stream.replicas();
+    }
     List<ReplicaId> stayingSurvivors =
         survivors.stream()
             .filter(replica -> !needsReplacement(replica.brokerId()))
@@ -188,7 +192,7 @@ final class RepairDriver {
             .map(ReplicaId::brokerId)
             .filter(id -> !needsReplacement(id))
             .toList();
-    if (!survivors.isEmpty() && retainedIds.size() < expectedCount) {
+    if (retainedIds.size() < expectedCount) {
       brokers
           .createSelector()
           .selectUsableBroker(

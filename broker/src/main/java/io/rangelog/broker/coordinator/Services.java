@@ -1,7 +1,10 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.runtime.EventLoop;
+import java.util.function.Consumer;
 
 /** What all parts of one coordinator share. */
 record Services(
@@ -12,6 +15,24 @@ record Services(
     ChangeProposer proposer,
     BrokerDirectory brokers,
     CommandSender sender) {
+  static Services createServices(
+      ShardContext<Effects> context,
+      CoordinatorConfig config,
+      EventLoop loop,
+      ShardMetadata metadata,
+      RangeBudget rangeBudget,
+      Consumer<Effects> effectsListener) {
+    BrokerDirectory brokers = new BrokerDirectory(loop, config);
+    return new Services(
+        config,
+        loop,
+        metadata,
+        rangeBudget,
+        new ChangeProposer(context, loop, metadata.getElapsedNanos(), effectsListener),
+        brokers,
+        new CommandSender(context, loop, metadata, brokers));
+  }
+
   /** Returns the shard's accumulated monotonic time, the clock of all timeouts and ages. */
   long getElapsedNanos() {
     return proposer.getElapsedNanos();

@@ -32,6 +32,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final ClosureDriver closures;
   private final LineageCheckDriver lineageChecks;
   private final DeletionDriver deletions;
+  private final TruncationDriver truncations;
   private final RepairDriver repairs;
   private final RetentionDriver retention;
   private final Planner planner;
@@ -50,22 +51,15 @@ final class TopicCoordinator implements ShardCoordinator {
     this.context = context;
     this.metadata = metadata;
     loop = new TermLoop(context.getLoop());
-    BrokerDirectory brokers = new BrokerDirectory(loop, config);
     services =
-        new Services(
-            config,
-            loop,
-            metadata,
-            rangeBudget,
-            new ChangeProposer(context, loop, metadata.getElapsedNanos(), this::onEffects),
-            brokers,
-            new CommandSender(context, loop, metadata, brokers));
+        Services.createServices(context, config, loop, metadata, rangeBudget, this::onEffects);
     recoveries = new RecoveryDriver(services);
     assignments = new AssignmentDriver(services, recoveries);
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
     lineageChecks = new LineageCheckDriver(services);
     deletions = new DeletionDriver(services);
+    truncations = new TruncationDriver(services);
     repairs = new RepairDriver(services);
     retention = new RetentionDriver(services, assignments);
     planner = new Planner(services, assignments);
@@ -155,6 +149,7 @@ final class TopicCoordinator implements ShardCoordinator {
     if (stream != null) {
       lineageChecks.onReplicaStatus(sender, status);
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
+      truncations.onReplicaStatus(stream, sender, status);
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);
     }
@@ -198,6 +193,7 @@ final class TopicCoordinator implements ShardCoordinator {
     assignments.onStreamEnded(streamId);
     detector.onStreamEnded(streamId);
     replacer.onStreamEnded(streamId);
+    truncations.onStreamChanged(streamId);
   }
 
   /** Starts the plans that someone is waiting for. */
@@ -223,6 +219,7 @@ final class TopicCoordinator implements ShardCoordinator {
     }
     closures.onInterval();
     lineageChecks.onInterval();
+    truncations.onInterval();
     repairs.onInterval();
     retention.onInterval();
   }

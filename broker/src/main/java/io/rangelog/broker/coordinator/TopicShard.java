@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotDecoder;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -73,6 +74,11 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
+  public void onEntriesLost(long term) {
+    getMetadata().applyLossOfEntries(RaftNode.countElections(term));
+  }
+
+  @Override
   public byte[] createSnapshot() {
     return currentSnapshot != null
         ? currentSnapshot.clone()
@@ -92,6 +98,17 @@ public final class TopicShard implements ShardStateMachine<Effects> {
 
   @Override
   public ShardCoordinator startCoordinator(ShardContext<Effects> context) {
+    if (!getMetadata().isReconciling()) {
+      return startTopicCoordinator(context);
+    }
+    ReconcilingCoordinator coordinator =
+        new ReconcilingCoordinator(
+            context, config, metadata, rangeBudget, () -> startTopicCoordinator(context));
+    coordinator.start();
+    return coordinator;
+  }
+
+  private ShardCoordinator startTopicCoordinator(ShardContext<Effects> context) {
     TopicCoordinator coordinator =
         new TopicCoordinator(context, config, getMetadata(), rangeBudget);
     coordinator.start();

@@ -89,8 +89,8 @@ final class LossChanges {
   }
 
   /** Raises every counter above the values that the lost log entries can have used. */
-  void startReconciliation(long term) {
-    long floor = Math.max(term, (metadata.lossFloor >> TERM_SHIFT) + 1) << TERM_SHIFT;
+  void startReconciliation(long electionNumber) {
+    long floor = Math.max(electionNumber, (metadata.lossFloor >> TERM_SHIFT) + 1) << TERM_SHIFT;
     metadata.lossFloor = floor;
     metadata.lastStreamNumber = floor;
     metadata.lastOperationId = floor;

@@ -84,10 +84,10 @@ public final class ShardMetadata {
     return editor.getEffects();
   }
 
-  /** Applies the loss of commands that were committed before {@code term}. */
-  public void applyLossOfEntries(long term) {
+  /** Applies the loss of commands that were committed before election {@code electionNumber}. */
+  public void applyLossOfEntries(long electionNumber) {
     new LossChanges(this, new StreamEditor(this, /* wallClockNanos= */ 0))
-        .startReconciliation(term);
+        .startReconciliation(electionNumber);
   }
 
   /** Returns whether streams may still commit on the strength of commands that were lost. */

@@ -58,6 +58,16 @@ class DeletionTest {
     assertThat(cluster.executeRequest(createDeleteRequest()).hasTopicState()).isTrue();
   }
 
+  @Test
+  void declaredLossCompletesDeletion() {
+    cutReplicas(0, 1);
+    ControlRequest.Builder delete = createDeleteRequest();
+    assertWaitsForReplicas(cluster.executeRequest(delete));
+    cluster.getReplica(stream, 1).declareLost(/* acceptDataLoss= */ false);
+    cluster.runForSeconds(1);
+    assertThat(cluster.executeRequest(delete).hasTopicState()).isTrue();
+  }
+
   private void cutReplicas(int... indexes) {
     List<Integer> brokerIds = Arrays.stream(indexes).mapToObj(stream.getBrokerIds()::get).toList();
     cluster.dropsCommand = (brokerId, _) -> brokerIds.contains(brokerId);

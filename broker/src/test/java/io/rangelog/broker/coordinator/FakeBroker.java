@@ -156,6 +156,20 @@ final class FakeBroker {
       deletedStreamIds.add(streamId);
       return;
     }
+    if (command.hasFenceShard()) {
+      List<Copy> older =
+          copies.values().stream()
+              .filter(copy -> copy.descriptor.getStreamId() < streamId)
+              .toList();
+      older.forEach(copy -> copy.fenced = true);
+      sendStatus(
+          ReplicaStatus.newBuilder()
+              .setStreamId(streamId)
+              .setState(ReplicaStatus.State.FENCED)
+              .setLastPosition(
+                  older.stream().mapToLong(copy -> copy.lastPosition).max().orElse(0)));
+      return;
+    }
     Copy copy = findOrCreateCopy(command.getStream());
     if (command.hasAssign() && isLeading(copy)) {
       if (command.getAssign().getVersion() > getVersion(copy)) {
@@ -354,6 +368,7 @@ final class FakeBroker {
     return ReplicaStatus.newBuilder()
         .setStreamId(copy.descriptor.getStreamId())
         .setReplicaListVersion(copy.descriptor.getReplicaListVersion())
+        .setTopicId(copy.descriptor.getTopicId())
         .setState(state);
   }
 

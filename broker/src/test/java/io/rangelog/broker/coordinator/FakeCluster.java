@@ -130,6 +130,15 @@ final class FakeCluster {
     coordinator = shard.startCoordinator(new Context(++term));
   }
 
+  /** Starts a new term from {@code snapshot}, as if the later log entries had been lost. */
+  void loseEntriesAfter(byte[] snapshot) {
+    coordinator.stop();
+    shard = new TopicShard(3, config, rangeBudget, loop);
+    shard.restoreSnapshot(snapshot);
+    shard.onEntriesLost(++term);
+    coordinator = shard.startCoordinator(new Context(term));
+  }
+
   void runForSeconds(double seconds) {
     scheduler.runFor((long) (seconds * SECONDS.toNanos(1)));
   }

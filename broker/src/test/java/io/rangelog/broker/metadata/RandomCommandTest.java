@@ -64,11 +64,11 @@ class RandomCommandTest {
 
   @Test
   void unknownFormatVersionIsRefused() {
-    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(2).build().toByteArray();
+    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(3).build().toByteArray();
 
     assertThatThrownBy(() -> new SnapshotDecoder(0, snapshot))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   private ShardMetadata copyState(boolean usesGeneratedEncoding) {

@@ -69,6 +69,11 @@ public final class ShardObserver {
     }
 
     @Override
+    public void onEntriesLost(long term) {
+      delegate.onEntriesLost(term);
+    }
+
+    @Override
     public byte[] createSnapshot() {
       return new WireWriter()
           .writeInt(appliedCount)

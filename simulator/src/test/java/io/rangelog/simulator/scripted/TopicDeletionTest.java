@@ -1,15 +1,13 @@
 package io.rangelog.simulator.scripted;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.Admin;
-import io.rangelog.client.Producer;
-import io.rangelog.client.RangelogClient;
-import io.rangelog.client.SendResult;
-import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,26 +18,15 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class TopicDeletionTest {
-  private static final String NAME = "recreated";
 
   @SeededTest
   void nameIsNotReusedWhileStreamCommitsBehindPartition(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
     run.pollUntil("five shard members", () -> run.getShardMemberIds().size() == 5);
     List<Integer> replicaIds = run.selectReplicas(1);
-    Admin admin = run.getAdmin();
-    run.await(createTopic(admin));
-    run.await(
-        admin.forceOperationsAsync(
-            NAME,
-            ForceOperations.newBuilder()
-                .setKind(ForceOperations.Kind.HANDOFF)
-                .setCount(1)
-                .addAllTargetBrokerIds(replicaIds)
-                .build()));
-    RangelogClient client = run.createClient(config -> config).getSession().client();
-    Producer producer = run.await(client.createProducerAsync(NAME));
-    run.await(sendRecord(producer));
+    run.handOff(Keys.LOWER, replicaIds);
+    TestProducer producer = run.startProducer("producer");
+    producer.sendAndWait(Keys.LOWER);
 
     Map<Boolean, List<String>> hostsBySide =
         IntStream.range(0, 6)
@@ -49,24 +36,27 @@ class TopicDeletionTest {
                     replicaIds.subList(0, 2)::contains,
                     Collectors.mapping(id -> run.getBroker(id).getHost(), Collectors.toList())));
     run.getNetwork().partition(hostsBySide.get(true), hostsBySide.get(false));
+    ClientHost adminHost = run.createClient(config -> config);
+    run.getNetwork().partition(hostsBySide.get(true), List.of(adminHost.getHost()));
+    Admin admin = adminHost.getSession().client().getAdmin();
 
-    assertThat(awaitError(run, admin.deleteTopicAsync(NAME)))
+    run.getModel().getHistory().addDeletionRequest(run.getTopic().name());
+    assertThat(awaitError(run, admin.deleteTopicAsync(run.getTopic().name())))
         .hasMessageContaining("waits for the brokers");
-    assertThat(awaitError(run, createTopic(admin))).hasMessageContaining("waits for the brokers");
+    assertThat(awaitError(run, createTopic(run, admin)))
+        .hasMessageContaining("waits for the brokers");
 
+    // The last attempt of the creation that timed out must not take effect.
+    run.runFor(Duration.ofSeconds(1));
     run.getNetwork().heal();
-    run.await(createTopic(admin));
-    assertThat(awaitError(run, sendRecord(producer))).hasMessageContaining("TOPIC_NOT_FOUND");
-    assertThat(run.await(sendRecord(run.await(client.createProducerAsync(NAME)))))
-        .isEqualTo(SendResult.APPENDED);
+    run.await(createTopic(run, admin));
+    SentRecord record = producer.send(Keys.LOWER);
+    producer.waitForSends();
+    assertThat(record.isAcknowledged()).isFalse();
   }
 
-  private static CompletableFuture<TopicState> createTopic(Admin admin) {
-    return admin.createTopicAsync(NAME, 1, TopicSettings.newBuilder().setAutoscale(false).build());
-  }
-
-  private static CompletableFuture<SendResult> sendRecord(Producer producer) {
-    return producer.send(Keys.LOWER.getBytes(UTF_8), new byte[1]);
+  private static CompletableFuture<TopicState> createTopic(ScriptedRun run, Admin admin) {
+    return admin.createTopicAsync(run.getTopic().name(), 1, TopicSettings.getDefaultInstance());
   }
 
   private static Throwable awaitError(ScriptedRun run, CompletableFuture<?> future) {

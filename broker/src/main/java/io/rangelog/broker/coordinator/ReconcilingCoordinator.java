@@ -1,0 +1,199 @@
+package io.rangelog.broker.coordinator;
+
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.metadata.Effects;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Coordinates a shard that has lost committed log entries, until its metadata and the brokers agree
+ * again. Brokers may run streams, operations and closures that the shard has forgotten, so nothing
+ * is assigned and no request is served meanwhile.
+ *
+ * <p>Every broker fences all of the shard's streams. Each stream that is open in the metadata is
+ * then closed at its longest surviving copy, with a possible loss that reaches above every position
+ * that any broker holds. The ordinary coordinator takes over, and deletes the forgotten streams.
+ */
+final class ReconcilingCoordinator implements ShardCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(ReconcilingCoordinator.class);
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
+
+  private final ShardContext<Effects> context;
+  private final TermLoop loop;
+  private final Services services;
+  private final Supplier<ShardCoordinator> successorFactory;
+  private final Map<OpenStream, SurvivingCopies> copiesByStream = new LinkedHashMap<>();
+  private final Set<Integer> fencedBrokerIds = new HashSet<>();
+  private long forgottenPosition;
+  private boolean proposed;
+  private @Nullable ShardCoordinator successor;
+
+  ReconcilingCoordinator(
+      ShardContext<Effects> context,
+      CoordinatorConfig config,
+      ShardMetadata metadata,
+      RangeBudget rangeBudget,
+      Supplier<ShardCoordinator> successorFactory) {
+    this.context = context;
+    this.loop = new TermLoop(context.getLoop());
+    this.services = Services.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
+    this.successorFactory = successorFactory;
+  }
+
+  void start() {
+    for (Topic topic : services.metadata().getTopics()) {
+      for (OpenStream stream : topic.getOpenStreams()) {
+        if (stream.getStreamId() < services.metadata().getLossFloorId()) {
+          copiesByStream.put(stream, new SurvivingCopies(services.brokers(), stream.getReplicas()));
+        }
+      }
+    }
+    onBrokersChanged();
+    loop.scheduleRepeating(
+        services.config().seal().responseTimeoutNanos(), this::advanceReconciliation);
+    loop.scheduleRepeating(WARNING_INTERVAL_NANOS, () -> LOG.warn("{}", describeWait()));
+    advanceReconciliation();
+  }
+
+  @Override
+  public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    if (successor != null) {
+      successor.onRequest(request, responder);
+    } else {
+      responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, describeWait()));
+    }
+  }
+
+  @Override
+  public void onReports(StreamReports reports) {
+    if (successor != null) {
+      successor.onReports(reports);
+      return;
+    }
+    BrokerIdentity sender = reports.getSender();
+    if (!services.brokers().areRegistered(List.of(sender.getBrokerId()))) {
+      return;
+    }
+    services.brokers().onHeard(sender);
+    for (ReplicaStatus status : reports.getReplicaStatusesList()) {
+      SurvivingCopies copies =
+          copiesByStream.get(services.metadata().findOpenStream(status.getStreamId()));
+      if (status.getStreamId() == services.metadata().getLossFloorId()) {
+        fencedBrokerIds.add(sender.getBrokerId());
+        forgottenPosition = Math.max(forgottenPosition, status.getLastPosition());
+      } else if (copies != null && status.getState() != ReplicaStatus.State.LEADER_SUSPECTED) {
+        copies.putStatus(ReplicaId.fromIdentity(sender), status);
+      }
+    }
+  }
+
+  @Override
+  public void onBrokersChanged() {
+    if (successor != null) {
+      successor.onBrokersChanged();
+    } else {
+      services.brokers().updateGossip(context.getBrokers());
+    }
+  }
+
+  @Override
+  public void stop() {
+    loop.stop();
+    if (successor != null) {
+      successor.stop();
+    }
+  }
+
+  private void advanceReconciliation() {
+    listUnfencedBrokerIds().forEach(services.sender()::sendShardFence);
+    copiesByStream.forEach(
+        (stream, copies) ->
+            copies.getAwaitedBrokerIds().forEach(id -> services.sender().sendFence(id, stream)));
+    if (!proposed && !fencedBrokerIds.isEmpty() && getAwaitedBrokerIds().isEmpty()) {
+      proposeRecoveries();
+    }
+  }
+
+  private void proposeRecoveries() {
+    List<Change.RecoverStream.Builder> recoveries = new ArrayList<>();
+    copiesByStream.forEach(
+        (stream, copies) ->
+            copies
+                .selectMembers(loop.getRandom())
+                .ifPresent(
+                    members ->
+                        recoveries.add(
+                            Change.RecoverStream.newBuilder()
+                                .setStreamId(stream.getStreamId())
+                                .setEndPosition(copies.getEndPosition())
+                                .setSuccessor(members)
+                                .setPossibleLoss(true)
+                                .setForgottenPosition(forgottenPosition))));
+    if (recoveries.size() < copiesByStream.size()) {
+      return;
+    }
+    proposed = true;
+    recoveries.forEach(
+        recovery -> services.proposer().propose(Change.newBuilder().setRecoverStream(recovery)));
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder()
+                .setFinishReconciliation(Change.FinishReconciliation.getDefaultInstance()),
+            () -> {
+              loop.stop();
+              successor = successorFactory.get();
+            });
+  }
+
+  /** A forgotten stream may be on any broker that has not been decommissioned. */
+  private List<Integer> listUnfencedBrokerIds() {
+    BrokerDirectory brokers = services.brokers();
+    return brokers.getView().getBrokerIds().stream()
+        .filter(
+            id ->
+                !fencedBrokerIds.contains(id)
+                    && brokers.getView().getMode(id) != BrokerMode.DECOMMISSIONED
+                    && !brokers.isDeclaredLost(brokers.getReplicaId(id)))
+        .toList();
+  }
+
+  private SortedSet<Integer> getAwaitedBrokerIds() {
+    SortedSet<Integer> brokerIds = new TreeSet<>(listUnfencedBrokerIds());
+    copiesByStream.values().forEach(copies -> brokerIds.addAll(copies.getAwaitedBrokerIds()));
+    return brokerIds;
+  }
+
+  private String describeWait() {
+    DiskWait wait =
+        DiskWait.newBuilder().addAllBrokerIds(getAwaitedBrokerIds()).setNeedsDataLoss(true).build();
+    return "shard %d has lost log entries, and its topics %s"
+        .formatted(services.metadata().getShard(), Findings.describeWait(wait));
+  }
+}

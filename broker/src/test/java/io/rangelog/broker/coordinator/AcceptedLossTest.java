@@ -1,0 +1,92 @@
+package io.rangelog.broker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.SnapshotEncoder;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.GetRoutes;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AcceptedLossTest {
+  private final FakeCluster cluster = new FakeCluster(6);
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setAutoscale(false));
+    cluster.setUniformTraffic(100);
+  }
+
+  @Test
+  void closedStreamIsTruncatedOnlyWhenEveryDiskHasRepliedOrIsAcceptedAsLost() {
+    OpenStream stream = moveTopic(3, 4, 5);
+    long survivingPosition = cluster.brokers.get(5).getCopy(stream).lastPosition;
+    cluster.runForSeconds(3);
+    moveTopic(0, 1, 2);
+    cluster.brokers.subList(3, 6).forEach(broker -> broker.setAlive(false));
+    cluster.brokers.get(5).getCopy(stream).lastPosition = survivingPosition;
+    cluster.brokers.get(5).restart();
+    cluster.brokers.get(3).declareLost(/* acceptDataLoss= */ true);
+    cluster.brokers.get(3).restartWithEmptyDisk();
+    cluster.runForSeconds(300);
+    assertThat(cluster.getTopic().getLostRuns()).isEmpty();
+    cluster.brokers.get(4).declareLost(/* acceptDataLoss= */ false);
+    cluster.runForSeconds(300);
+    assertThat(cluster.getTopic().getLostRuns()).isEmpty();
+
+    cluster.brokers.get(4).declareLost(/* acceptDataLoss= */ true);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getTopic().getLostRuns())
+        .extracting(Run::startPosition)
+        .containsExactly(survivingPosition);
+    assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).completeReplicas())
+        .hasSize(3);
+  }
+
+  @Test
+  void shardThatLostEntriesWaitsUntilForgottenStreamsAreFenced() {
+    moveTopic(0, 1, 2);
+    byte[] snapshot = SnapshotEncoder.encode(cluster.getMetadata());
+    OpenStream forgotten = moveTopic(3, 4, 5);
+    FakeBroker.Copy forgottenCopy = cluster.brokers.get(3).getCopy(forgotten);
+    forgottenCopy.lastPosition = Long.MAX_VALUE / 4;
+    cluster.dropsCommand = (brokerId, _) -> brokerId >= 3;
+
+    cluster.loseEntriesAfter(snapshot);
+    cluster.runForSeconds(300);
+    cluster.replaceCoordinator();
+    cluster.runForSeconds(1);
+    ControlResponse response =
+        cluster.executeRequest(
+            cluster.createRequest().setGetRoutes(GetRoutes.getDefaultInstance()));
+    assertThat(response.getFailure().getMessage()).contains("[3, 4, 5]", "declare-lost");
+
+    cluster.dropsCommand = (_, _) -> false;
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getStream().getStreamId()).isGreaterThan(forgotten.getStreamId());
+    assertThat(cluster.getTopic().getPendingOperations()).isEmpty();
+    assertThat(cluster.getTopic().getLostRuns())
+        .singleElement()
+        .matches(run -> run.endPosition() > forgottenCopy.lastPosition);
+    assertThat(cluster.getTopic().getClosedStreams()).allMatch(ClosedStream::isComplete);
+    assertThat(cluster.brokers).allMatch(broker -> broker.getCopy(forgotten) == null);
+  }
+
+  /** Returns the new stream, after it has taken records. */
+  private OpenStream moveTopic(Integer... brokerIds) {
+    ControlRequest.Builder request = cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 1);
+    request.getForceOperationsBuilder().addAllTargetBrokerIds(List.of(brokerIds));
+    cluster.awaitForcedRequest(request);
+    cluster.runForSeconds(3);
+    return cluster.getStream();
+  }
+}
