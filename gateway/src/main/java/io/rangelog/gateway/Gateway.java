@@ -8,6 +8,7 @@ import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final int MAX_CLIENT_COUNT = 64;
+
+  /** Keeps the three descriptors of each client's event loop small beside the socket budget. */
+  private static final int SOCKETS_PER_CLIENT = 48;
+
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
 
   private final HttpServer server;
@@ -40,7 +45,8 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     // The gateway shares the broker's heap, so its budgets are fractions of it.
     long heapBytes = Runtime.getRuntime().maxMemory();
-    int connectionCount = Math.clamp(heapBytes >> 19, 64, 16_384);
+    int socketCount = SocketBudget.PROCESS.getMaxSocketCount();
+    int connectionCount = Math.min(Math.clamp(heapBytes >> 19, 64, 16_384), socketCount / 4);
     HttpLimits limits =
         new HttpLimits(
             connectionCount,
@@ -51,7 +57,7 @@ public final class Gateway implements AutoCloseable {
     this.server = new HttpServer(address, tls, limits, originPolicy);
     ApiLimits apiLimits =
         new ApiLimits(
-            MAX_CLIENT_COUNT,
+            Math.clamp(socketCount / SOCKETS_PER_CLIENT, 1, MAX_CLIENT_COUNT),
             Math.clamp(heapBytes >> 22, 16, 4096),
             heapBytes / 8,
             Math.clamp(heapBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,6 +29,11 @@ import picocli.CommandLine.Spec;
 final class BrokerOptions {
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
   private static final int MAX_DEFAULT_DELIVERY_THREAD_COUNT = 4;
+  private static final int MAX_DELIVERY_THREAD_COUNT = 256;
+
+  /** In a properties file, quotes and a trailing comment would be part of the value. */
+  private static final Pattern QUOTE_OR_COMMENT =
+      Pattern.compile("^[\"'\\p{Pi}]|[\"'\\p{Pf};]$|(^|\\h)[#!;]|#\\h|\\h//");
 
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
@@ -125,6 +131,12 @@ final class BrokerOptions {
     // Picocli would expand ${...} in a default value.
     properties.replaceAll((_, value) -> value.toString().strip().replace("${", "$${"));
     for (String name : properties.stringPropertyNames()) {
+      if (QUOTE_OR_COMMENT.matcher(properties.getProperty(name)).find()) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "property '%s' in %s has the value <%s>: write values without quotes or semicolons, and comments on lines of their own"
+                .formatted(name, file, properties.getProperty(name)));
+      }
       if (name.contains(".")) {
         fileTuningValues.put(name, properties.getProperty(name));
       } else if (!spec.optionsMap().containsKey("--" + name)) {
@@ -136,7 +148,7 @@ final class BrokerOptions {
     spec.defaultValueProvider(new PropertiesDefaultProvider(properties));
   }
 
-  BrokerConfig createBrokerConfig() {
+  BrokerConfig createBrokerConfig(ProcessLimits limits) {
     HostAndPort listen = HostAndPort.parse(listenAddress);
     HostAndPort advertised =
         advertisedAddress == null ? listen : HostAndPort.parse(advertisedAddress);
@@ -156,8 +168,15 @@ final class BrokerOptions {
             .withClusterId(clusterId == null ? ClusterIds.NONE : ClusterIds.parseId(clusterId));
     Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
     tuningValues.putAll(flagTuningValues);
+    BrokerConfig defaults = BrokerConfig.createDefault(cluster);
+    if (defaults.storage().tailCacheBytes() > limits.directBytes() / 4) {
+      tuningValues.putIfAbsent("storage.tailCacheBytes", Long.toString(limits.directBytes() / 4));
+    }
+    if (defaults.dataPlane().maxBufferedBytes() > limits.heapBytes() / 4) {
+      tuningValues.putIfAbsent("dataPlane.maxBufferedBytes", Long.toString(limits.heapBytes() / 4));
+    }
     return TuningValues.applyValues(
-        BrokerConfig.createDefault(cluster), BrokerConfig.class, tuningValues);
+        defaults, BrokerConfig.class, tuningValues, new TuningBounds(limits));
   }
 
   Path getDataDirectory() {
@@ -185,9 +204,12 @@ final class BrokerOptions {
   }
 
   int getDeliveryThreadCount() {
-    if (deliveryThreadCount < 1) {
+    if (deliveryThreadCount < 1 || deliveryThreadCount > MAX_DELIVERY_THREAD_COUNT) {
       throw new IllegalArgumentException(
-          "--delivery-threads must be at least 1, but is " + deliveryThreadCount);
+          "--delivery-threads must be from 1 to "
+              + MAX_DELIVERY_THREAD_COUNT
+              + ", but is "
+              + deliveryThreadCount);
     }
     return deliveryThreadCount;
   }

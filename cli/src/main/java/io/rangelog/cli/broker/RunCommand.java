@@ -10,7 +10,9 @@ import io.rangelog.cli.common.SignalHook;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.file.FileDisk;
+import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.util.List;
@@ -35,17 +37,20 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BrokerConfig config = options.createBrokerConfig();
+    ProcessLimits limits = ProcessLimits.readCurrent();
+    BrokerConfig config = options.createBrokerConfig(limits);
+    ClientLimits clientLimits = security.createLimits(limits, config.storage().tailCacheBytes());
     int deliveryThreadCount = options.getDeliveryThreadCount();
     security.requireProtection(config.cluster().listenAddress());
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
     TokenTable tokens = security.loadTokens();
+    SocketBudget.PROCESS.setMaxSocketCount(limits.computeMaxSocketCount());
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     try (FileDisk disk =
             new FileDisk(
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime =
-            new NettyRuntime("broker", RunCommand::haltProcess, tls, security.getLimits());
+            new NettyRuntime("broker", RunCommand::haltProcess, tls, clientLimits);
         Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls)) {
       LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();

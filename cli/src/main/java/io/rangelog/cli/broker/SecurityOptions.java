@@ -5,7 +5,9 @@ import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,15 +68,18 @@ final class SecurityOptions {
       names = "--max-client-buffered-bytes",
       paramLabel = "N",
       description =
-          "Incomplete requests and unread responses of one client (default: 1/4 of the heap).")
-  private long maxBufferedBytes = DEFAULT_LIMITS.maxBufferedBytes();
+          "Incomplete requests and unread responses of one client (default: up to 1/4 of the heap).")
+  private @Nullable Long maxBufferedBytes;
 
   /** Throws unless {@code listenAddress} is loopback, secured, or allowed by {@code --insecure}. */
   void requireProtection(String listenAddress) {
     HostAndPort address = HostAndPort.parse(listenAddress);
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
     if (resolved.isUnresolved()) {
-      throw new IllegalArgumentException("cannot listen on " + address + ": unknown host");
+      // Not an invalid configuration: name resolution may work after a restart.
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": unknown host",
+          new UnknownHostException(address.host()));
     }
     if (!(requiresTokens() || insecure || resolved.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
@@ -94,8 +99,19 @@ final class SecurityOptions {
     return caFile;
   }
 
-  ClientLimits getLimits() {
-    return new ClientLimits(maxHandshakeCount, maxConnectionCount, maxBufferedBytes);
+  /** All clients together buffer twice as much as one, in the memory that the tail cache leaves. */
+  ClientLimits createLimits(ProcessLimits process, long tailCacheBytes) {
+    long availableBytes = (process.computeSharedDirectBytes() - tailCacheBytes) / 2;
+    long bufferedBytes =
+        Objects.requireNonNullElse(
+            maxBufferedBytes, Math.min(process.heapBytes() / 4, availableBytes));
+    long maximumBytes = Math.min(process.heapBytes() / 3, availableBytes);
+    if (bufferedBytes > maximumBytes) {
+      throw new IllegalArgumentException(
+          "max-client-buffered-bytes must be at most %d beside a tail cache of %d bytes, but is %d: %s"
+              .formatted(maximumBytes, tailCacheBytes, bufferedBytes, process.describeMemory()));
+    }
+    return new ClientLimits(maxHandshakeCount, maxConnectionCount, bufferedBytes);
   }
 
   /** Returns null without TLS. The context follows later changes of its files. */

@@ -6,30 +6,37 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Overrides numeric components of nested configuration records by their dotted path, so that each
- * record stays the only definition of its names, defaults and checks.
+ * record stays the only definition of its names and defaults.
  */
 final class TuningValues {
-  private static final Map<Class<?>, Function<String, Object>> PARSERS =
+  private static final Map<Class<?>, Function<String, Number>> PARSERS =
       Map.of(int.class, Integer::valueOf, long.class, Long::valueOf, double.class, Double::valueOf);
 
+  /** Components that have an option of their own. */
+  private static final Set<String> OPTION_NAMES = Set.of("cluster.brokerId", "cluster.clusterId");
+
   private final Map<String, String> values;
+  private final TuningBounds bounds;
   private final List<String> knownNames = new ArrayList<>();
 
-  private TuningValues(Map<String, String> values) {
+  private TuningValues(Map<String, String> values, TuningBounds bounds) {
+    this.bounds = bounds;
     this.values = values;
   }
 
   /** Returns a copy of {@code config} with {@code values}. A name in Nanos takes a duration. */
-  static <T extends Record> T applyValues(T config, Class<T> type, Map<String, String> values) {
+  static <T extends Record> T applyValues(
+      T config, Class<T> type, Map<String, String> values, TuningBounds bounds) {
     if (values.isEmpty()) {
       return config;
     }
-    TuningValues tuning = new TuningValues(values);
+    TuningValues tuning = new TuningValues(values, bounds);
     T result = type.cast(tuning.copyRecord(config, ""));
     for (String name : values.keySet()) {
       if (!tuning.knownNames.contains(name)) {
@@ -68,8 +75,8 @@ final class TuningValues {
     if (type.isRecord()) {
       return copyRecord(defaultValue, name + ".");
     }
-    Function<String, Object> parser = PARSERS.get(type);
-    if (parser == null) {
+    Function<String, Number> parser = PARSERS.get(type);
+    if (parser == null || OPTION_NAMES.contains(name)) {
       return defaultValue;
     }
     knownNames.add(name);
@@ -77,12 +84,15 @@ final class TuningValues {
     if (text == null) {
       return defaultValue;
     }
+    Number value;
     try {
-      return name.endsWith("Nanos") ? Durations.parseDuration(text).toNanos() : parser.apply(text);
+      value = name.endsWith("Nanos") ? Durations.parseDuration(text).toNanos() : parser.apply(text);
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(name + ": '" + text + "' is not of type " + type, e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
     }
+    bounds.checkValue(name, value, (Number) defaultValue);
+    return value;
   }
 }

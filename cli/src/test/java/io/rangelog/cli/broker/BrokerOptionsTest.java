@@ -2,6 +2,7 @@ package io.rangelog.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.runtime.Durations;
@@ -11,14 +12,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class BrokerOptionsTest {
+  private static final ProcessLimits LIMITS = new ProcessLimits(512 << 20, 512 << 20, 1024);
+
   @TempDir Path directory;
 
   @Test
   void defaultsToOneBrokerOnLoopback() {
-    BrokerConfig config = parseOptions().createBrokerConfig();
+    BrokerConfig config = parseOptions().createBrokerConfig(LIMITS);
     assertThat(config.cluster().listenAddress()).isEqualTo("127.0.0.1:7400");
     assertThat(config.cluster().seeds()).containsExactly("127.0.0.1:7400");
   }
@@ -44,7 +50,7 @@ class BrokerOptionsTest {
             "--set=cluster.timeouts.peerTimeoutNanos=2s",
             "--config=" + file,
             "--fsync-delay=5ms");
-    BrokerConfig config = options.createBrokerConfig();
+    BrokerConfig config = options.createBrokerConfig(LIMITS);
 
     assertThat(config.cluster().brokerId()).isEqualTo(4);
     assertThat(config.cluster().rack()).isEqualTo("west");
@@ -62,12 +68,69 @@ class BrokerOptionsTest {
     String file = writeConfigFile("datadir = /data");
     assertThatThrownBy(() -> parseOptions("--config", file))
         .hasMessageContaining("unknown property 'datadir'");
-    assertThatThrownBy(() -> parseOptions("--set=storage.cache=1").createBrokerConfig())
+    assertThatThrownBy(() -> parseOptions("--set=storage.cache=1").createBrokerConfig(LIMITS))
         .hasMessageContainingAll("'storage.cache'", "storage.tailCacheBytes");
-    assertThatThrownBy(() -> parseOptions("--set=storage.tailCacheBytes=1").createBrokerConfig())
+    assertThatThrownBy(
+            () -> parseOptions("--set=storage.tailCacheBytes=1").createBrokerConfig(LIMITS))
         .hasMessageStartingWith("storage.tailCacheBytes must be at least");
-    assertThatThrownBy(() -> parseOptions("--set=cluster.shardCount=x").createBrokerConfig())
+    assertThatThrownBy(() -> parseOptions("--set=cluster.shardCount=x").createBrokerConfig(LIMITS))
         .hasMessageStartingWith("cluster.shardCount: 'x'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage.tailCacheBytes, 536870912, -Xmx",
+    "dataPlane.maxBufferedBytes, 536870912, -Xmx",
+    "dataPlane.maxProducerCount, 100000000, -Xmx",
+    "dataPlane.maxBlockBytes, 16777216, at most 4194304",
+    "coordinator.maintenance.maxReplacementsPerInterval, 0, positive",
+    "coordinator.maintenance.intervalNanos, 0s, positive",
+    "coordinator.placement.createdRangesPerLeader, 0, positive",
+    "coordinator.placement.imbalanceTolerance, NaN, at least 0",
+    "coordinator.placement.recordsPerSecondPerLeader, Infinity, at most",
+    "cluster.timeouts.peerTimeoutNanos, 50ms, at least 200ms"
+  })
+  void rejectsAValueThatWouldStopTheBrokerLater(String name, String value, String expectedDetail) {
+    assertThatThrownBy(() -> parseOptions("--set=" + name + "=" + value).createBrokerConfig(LIMITS))
+        .hasMessageStartingWith(name + " must be")
+        .hasMessageContaining(expectedDetail);
+  }
+
+  @Test
+  void rejectsANegativeValueOfEverySetting() {
+    Throwable unknownName =
+        catchThrowable(() -> parseOptions("--set=a.b=1").createBrokerConfig(LIMITS));
+
+    assertThat(unknownName.getMessage().lines().skip(1).map(String::strip))
+        .hasSizeGreaterThan(50)
+        .allSatisfy(
+            name ->
+                assertThatThrownBy(
+                        () -> parseOptions("--set=" + name + "=-1").createBrokerConfig(LIMITS))
+                    .hasMessageStartingWith(name));
+  }
+
+  @Test
+  void defaultBuffersShrinkToFitTheMemoryLimits() {
+    ProcessLimits smallLimits = new ProcessLimits(128 << 20, 64 << 20, 1024);
+    BrokerConfig config = parseOptions().createBrokerConfig(smallLimits);
+
+    assertThat(config.storage().tailCacheBytes()).isEqualTo(16 << 20);
+    assertThat(config.dataPlane().maxBufferedBytes()).isEqualTo(32 << 20);
+    assertThat(new SecurityOptions().createLimits(LIMITS, 64 << 20).maxBufferedBytes())
+        .isEqualTo(128 << 20);
+    assertThat(new SecurityOptions().createLimits(LIMITS, 256 << 20).maxBufferedBytes())
+        .isEqualTo(64 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"east # hall 2", "east\t; hall 2", "east // hall", "\"east\"", "'east'", "east;"})
+  void rejectsQuotesAndTrailingComments(String value) throws IOException {
+    String file = writeConfigFile("rack = " + value);
+
+    assertThatThrownBy(() -> parseOptions("--config", file))
+        .hasMessageContainingAll("'rack'", value, "without quotes");
   }
 
   private String writeConfigFile(String contents) throws IOException {

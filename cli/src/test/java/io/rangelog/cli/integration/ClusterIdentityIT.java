@@ -70,6 +70,21 @@ class ClusterIdentityIT {
   }
 
   @Test
+  void clusterUpSucceedsAlthoughAnotherBrokerStopsWhileItWaits() throws Exception {
+    cluster.startCluster(directory, 3, NO_WARM_UP);
+    cluster.getBroker(0).kill();
+    cluster.getBroker(2).pause();
+
+    CompletableFuture<CommandResult> restart = CompletableFuture.supplyAsync(this::runClusterUp);
+    waitUntil("broker 0 is started", cluster.getBroker(0)::isRunning);
+    CommandResult.runCommand("topic", "list", "--bootstrap=" + cluster.getBroker(0).getAddress())
+        .requireSuccess();
+    cluster.getBroker(2).kill();
+
+    restart.get().requireSuccess();
+  }
+
+  @Test
   void secondClusterOnTheSamePortIsNeverTakenForTheFirst() throws Exception {
     cluster.startCluster(directory, 1, NO_WARM_UP);
     cluster.runCommand("topic create parcels");

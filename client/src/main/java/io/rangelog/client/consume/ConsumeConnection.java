@@ -12,6 +12,7 @@ import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -29,6 +30,9 @@ final class ConsumeConnection implements ConnectionHandler {
     void onRedirect(ConsumeConnection connection, Redirect redirect);
 
     void onSlowHandshake(ConsumeConnection connection);
+
+    /** Replaces {@link #onClose} if the broker had no resources for the connection. */
+    void onResourceExhausted(ConsumeConnection connection, String reason);
 
     void onClose(ConsumeConnection connection, String reason);
   }
@@ -120,7 +124,11 @@ final class ConsumeConnection implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {
     open = false;
-    listener.onClose(this, failure.getMessage());
+    if (failure.getCode() == StatusCode.RESOURCE_EXHAUSTED) {
+      listener.onResourceExhausted(this, failure.getMessage());
+    } else {
+      listener.onClose(this, failure.getMessage());
+    }
   }
 
   private void onDelivery(byte[] payload) {

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.Ticker;
@@ -35,6 +36,9 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   /** Credit cannot be revoked, so a connection's first grant leaves some for later connections. */
   private static final int MIN_INITIAL_SHARE_COUNT = 3;
 
+  /** Several for each replica, since connections that were just closed may still be counted. */
+  private static final int MAX_REFUSAL_COUNT = 9;
+
   /**
    * Where an interval is read.
    *
@@ -55,6 +59,8 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   private final ReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
   private long tickCount;
+  private int refusalCount;
+  private boolean hasConnected;
   private boolean stopped;
 
   Fetcher(
@@ -136,6 +142,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
 
   @Override
   public void onOpen(ConsumeConnection connection) {
+    hasConnected = true;
     context.brokers().markReachable(connection.getAddress());
     groupSources(IntervalSet.ALL, source -> source.connection() == connection)
         .forEach(
@@ -187,8 +194,25 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     moveToOtherReplicas(connection);
   }
 
+  @Override
+  public void onResourceExhausted(ConsumeConnection connection, String reason) {
+    // The broker is not suspected, which would make the client replace its control connection.
+    connections.remove(connection.getAddress());
+    reassignSources(connection);
+    // A consumer that was once admitted waits for a free connection instead.
+    if (!hasConnected && ++refusalCount == MAX_REFUSAL_COUNT) {
+      onFailure(
+          new RangelogException(
+              ErrorCode.RESOURCE_EXHAUSTED, connection.getAddress() + ": " + reason));
+    }
+  }
+
   private void moveToOtherReplicas(ConsumeConnection connection) {
     context.brokers().markSuspected(connection.getAddress());
+    reassignSources(connection);
+  }
+
+  private void reassignSources(ConsumeConnection connection) {
     groupSources(IntervalSet.ALL, source -> source.connection() == connection)
         .forEach(
             (source, intervals) ->

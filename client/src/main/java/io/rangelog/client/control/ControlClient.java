@@ -66,9 +66,10 @@ public final class ControlClient {
   private long nextRequestId = 1;
   private int slowHandshakeCount;
 
-  /** The TLS and token failures since a link last opened. */
+  /** The refused handshakes since a link last opened. */
   private int refusalCount;
 
+  private boolean hasConnected;
   private boolean closed;
 
   public ControlClient(LoopContext context) {
@@ -260,6 +261,7 @@ public final class ControlClient {
     public void onOpen() {
       open = true;
       refusalCount = 0;
+      hasConnected = true;
       suspicionCount = context.brokers().getSuspicionCount();
       if (!retired) {
         slowHandshakeCount = 0;
@@ -290,6 +292,8 @@ public final class ControlClient {
       boolean isFinal =
           switch (failure.getCode()) {
             case UNSUPPORTED_VERSION -> true;
+            // A client that is at work waits for a free connection instead.
+            case RESOURCE_EXHAUSTED -> !hasConnected && ++refusalCount >= FINAL_REFUSAL_COUNT;
             case WRONG_CLUSTER -> !context.brokers().hasAddresses();
             case UNAUTHENTICATED, TLS_FAILED -> ++refusalCount >= FINAL_REFUSAL_COUNT;
             default -> false;

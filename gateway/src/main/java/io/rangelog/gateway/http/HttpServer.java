@@ -2,20 +2,22 @@ package io.rangelog.gateway.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
+import io.rangelog.runtime.netty.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -31,9 +33,10 @@ public final class HttpServer implements AutoCloseable {
   /** Until then, an evicted connection keeps its unsent bytes. */
   private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
 
+  private final Transport transport = Transport.selectBest();
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("gateway-http", true), NioIoHandler.newFactory());
+          1, new DefaultThreadFactory("gateway-http", true), transport.createIoHandlerFactory());
   private final @Nullable TlsContext tls;
   private final HttpLimits limits;
   private final OriginPolicy originPolicy;
@@ -53,10 +56,11 @@ public final class HttpServer implements AutoCloseable {
     this.originPolicy = originPolicy;
     this.budgets = new ConnectionBudgets(limits);
     this.router = new Router(List.of(), originPolicy);
+    ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loop)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory(channelFactory)
             .option(ChannelOption.AUTO_READ, false)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
@@ -98,6 +102,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void addHandlers(SocketChannel channel) {
+    if (!SocketBudget.PROCESS.tryAddSocket(channel)
+        || channel.remoteAddress() == null
+        || !SocketBudget.PROCESS.tryAdmitClient(
+            channel, "HTTP " + channel.remoteAddress().getAddress())) {
+      var _ = channel.close();
+      return;
+    }
+    Transport.limitUnsentBytes(channel);
     if (tls != null) {
       SslHandler handler = tls.createServerHandler(channel.alloc());
       handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);

@@ -141,7 +141,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
     }
   }
 
-  private static boolean isClient(Hello hello) {
+  static boolean isClient(Hello hello) {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_RELAY -> true;
       case PEER_CONTROL,
@@ -161,6 +161,10 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
     if (isClient(hello)) {
       String clientName =
           accept.tokenName().isEmpty() ? "address " + host : "token '" + accept.tokenName() + "'";
+      if (!SocketBudget.PROCESS.tryAdmitClient(channel, hello.getKind() + " " + clientName)) {
+        sendRefusal(StatusCode.RESOURCE_EXHAUSTED, SocketBudget.PROCESS.describeShortage());
+        return;
+      }
       ClientAccounts.Lease lease =
           listener
               .accounts()

@@ -11,7 +11,7 @@ package io.rangelog.runtime.netty;
  */
 public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long maxBufferedBytes) {
   /** Bounds the payload of a frame from a client. */
-  static final int MAX_REQUEST_BYTES = 4 << 20;
+  public static final int MAX_REQUEST_BYTES = 4 << 20;
 
   public ClientLimits {
     if (maxHandshakeCount < 1 || maxConnectionCount < 1) {

@@ -75,7 +75,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     fail(reason);
   }
 
-  /** Starts the connecting side, which {@link #attachChannel} and {@link #sendHello} continue. */
+  /** Starts the connecting side, which {@link #sendHello} continues. */
   void startConnecting(ConnectionHandler connectionHandler, long timeoutNanos) {
     handler = connectionHandler;
     handshakeTimer =
@@ -83,13 +83,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             timeoutNanos, () -> fail("no handshake within " + timeoutNanos / 1_000_000 + " ms"));
   }
 
-  void attachChannel(Channel newChannel) {
+  /** Makes {@link #close} abort the attempt of {@code newChannel} to connect. */
+  void setConnectingChannel(Channel newChannel) {
+    channel = newChannel;
+  }
+
+  private void attachChannel(Channel newChannel) {
     channel = newChannel;
     newChannel.pipeline().addLast(this);
   }
 
   void sendHello(Hello hello) {
-    var unused = Objects.requireNonNull(channel).writeAndFlush(Handshake.encodeHello(hello));
+    Channel connectedChannel = Objects.requireNonNull(channel);
+    attachChannel(connectedChannel);
+    var unused = connectedChannel.writeAndFlush(Handshake.encodeHello(hello));
   }
 
   /** Starts the listening side, on a channel whose HELLO frame was accepted. */
@@ -98,6 +105,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       HelloResponse response,
       Function<Connection, ConnectionHandler> handlerFactory) {
     attachChannel(acceptedChannel);
+    if (lease != null) {
+      Transport.limitUnsentBytes(acceptedChannel);
+    }
     var unused = acceptedChannel.write(Handshake.encodeResponse(response));
     handshakeComplete = true;
     ConnectionHandler createdHandler = handlerFactory.apply(this);

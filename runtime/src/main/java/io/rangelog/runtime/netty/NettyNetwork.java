@@ -14,6 +14,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
@@ -23,7 +24,12 @@ import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +47,9 @@ final class NettyNetwork implements Network {
   private static final int MAX_CONCURRENT_RESOLUTIONS = 256;
   private static final int MIN_READ_BYTES = 1 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** For each address of a host name but the last. Below a client's silence timeout. */
+  private static final int ADDRESS_TIMEOUT_MILLIS = 300;
 
   /** With {@link #MAX_READ_BYTES}, bounds the share of a loop pass that one connection takes. */
   private static final int MAX_READS_PER_PASS = 8;
@@ -101,7 +110,10 @@ final class NettyNetwork implements Network {
             handshakeTimeoutNanos,
             tls,
             limits,
-            new PendingHandshakes(limits.maxHandshakeCount()),
+            new PendingHandshakes(
+                Math.min(
+                    limits.maxHandshakeCount(),
+                    SocketBudget.PROCESS.getMaxHandshakeCountPerHost())),
             new ClientAccounts(limits),
             log);
     ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
@@ -114,6 +126,12 @@ final class NettyNetwork implements Network {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (!SocketBudget.PROCESS.tryAddSocket(channel)) {
+                      log.logWarning(
+                          "Refused a connection: " + SocketBudget.PROCESS.describeShortage());
+                      TlsContext.closeChannel(channel);
+                      return;
+                    }
                     configureChannel(channel);
                     AcceptedChannelHandler.startHandshake(listener, channel);
                   }
@@ -158,30 +176,31 @@ final class NettyNetwork implements Network {
       return;
     }
     if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
-      openChannel(loop, connection, target, resolveAddress(target), hello);
+      openChannel(loop, connection, target, resolveAllAddresses(target, hello), hello);
       return;
     }
     try {
       resolver.execute(
           () -> {
-            InetSocketAddress socketAddress = resolveAddress(target);
-            loop.execute(() -> openChannel(loop, connection, target, socketAddress, hello));
+            List<InetAddress> candidates = resolveAllAddresses(target, hello);
+            loop.execute(() -> openChannel(loop, connection, target, candidates, hello));
           });
     } catch (RejectedExecutionException e) {
       connection.fail(MAX_CONCURRENT_RESOLUTIONS + " name resolutions are already in progress");
     }
   }
 
+  /** Connects to the first of {@code candidates} that accepts a TCP connection. */
   private void openChannel(
       NettyLoop loop,
       NettyConnection connection,
       HostAndPort address,
-      InetSocketAddress target,
+      List<InetAddress> candidates,
       Hello hello) {
     if (connection.isClosed()) {
       return;
     }
-    if (target.isUnresolved()) {
+    if (candidates.isEmpty()) {
       connection.fail("unknown host");
       return;
     }
@@ -196,20 +215,53 @@ final class NettyNetwork implements Network {
     configureChannel(channel);
     // Registration completes inline on the channel's own loop; if it fails, so does the connect.
     var unused = loop.getExecutor().register(channel);
-    if (tls != null) {
-      channel.pipeline().addLast(tls.createConnectingHandler(channel.alloc(), address));
+    if (!SocketBudget.PROCESS.tryAddSocket(channel)
+        || (AcceptedChannelHandler.isClient(hello)
+            && !SocketBudget.PROCESS.tryAdmitClient(channel, "outgoing " + hello.getKind()))) {
+      TlsContext.closeChannel(channel);
+      connection.fail(StatusCode.RESOURCE_EXHAUSTED, SocketBudget.PROCESS.describeShortage());
+      return;
     }
-    connection.attachChannel(channel);
+    List<InetAddress> remaining = candidates.subList(1, candidates.size());
+    if (!remaining.isEmpty()) {
+      channel.config().setConnectTimeoutMillis(ADDRESS_TIMEOUT_MILLIS);
+    }
+    connection.setConnectingChannel(channel);
     channel
-        .connect(target)
+        .connect(new InetSocketAddress(candidates.get(0), address.port()))
         .addListener(
             attempt -> {
               if (attempt.isSuccess()) {
+                if (tls != null) {
+                  channel.pipeline().addLast(tls.createConnectingHandler(channel.alloc(), address));
+                }
                 connection.sendHello(hello);
-              } else {
+              } else if (remaining.isEmpty() || loop.isStopping()) {
                 connection.fail(String.valueOf(attempt.cause().getMessage()));
+              } else {
+                TlsContext.closeChannel(channel);
+                openChannel(loop, connection, address, remaining, hello);
               }
             });
+  }
+
+  /** Returns the addresses in the order in which to try them, or none for an unknown host. */
+  private static List<InetAddress> resolveAllAddresses(HostAndPort target, Hello hello) {
+    List<InetAddress> addresses;
+    try {
+      addresses = Arrays.asList(InetAddress.getAllByName(target.host()));
+    } catch (UnknownHostException e) {
+      return List.of();
+    }
+    if (hello.getKind() == ConnectionKind.CLIENT_CONTROL) {
+      // A bootstrap name may stand for several brokers, and one that hangs still accepts
+      // connections.
+      int preferredLength = addresses.get(0).getAddress().length;
+      Collections.shuffle(addresses);
+      addresses.sort(
+          Comparator.comparing(address -> address.getAddress().length != preferredLength));
+    }
+    return addresses;
   }
 
   private static void configureChannel(Channel channel) {

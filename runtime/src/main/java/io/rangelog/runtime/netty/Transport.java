@@ -12,13 +12,26 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** The operating system interface. NIO rounds timers up to whole milliseconds; epoll does not. */
-enum Transport {
+public enum Transport {
   EPOLL,
   NIO;
 
   private static final int FIRST_JDK_WITH_JNI_WARNING = 24;
 
-  static Transport selectBest() {
+  private static final long MAX_UNSENT_BYTES = 128 << 10;
+
+  /**
+   * Keeps a client that stops reading from filling a send buffer of several MiB in the kernel.
+   * Unlike a smaller buffer, this does not limit the bytes in flight. It has no effect on NIO
+   * channels.
+   */
+  public static void limitUnsentBytes(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+    }
+  }
+
+  public static Transport selectBest() {
     return isNativeAccessEnabled() && Epoll.isAvailable() ? EPOLL : NIO;
   }
 
@@ -35,7 +48,7 @@ enum Transport {
     }
   }
 
-  IoHandlerFactory createIoHandlerFactory() {
+  public IoHandlerFactory createIoHandlerFactory() {
     return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
@@ -43,7 +56,7 @@ enum Transport {
     return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  ServerChannel createServerChannel() {
+  public ServerChannel createServerChannel() {
     return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 }

@@ -1,0 +1,62 @@
+package io.rangelog.cli.broker;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * What the JVM and the operating system allow a broker process, and the budgets that follow.
+ *
+ * @param directBytes the limit of off-heap memory, which holds the tail cache and network buffers
+ */
+record ProcessLimits(long heapBytes, long directBytes, long descriptorCount) {
+  private static final int MIN_DESCRIPTOR_COUNT = 512;
+
+  /** Jars, event loops, and the files that storage opens for one read, write or checkpoint. */
+  private static final int FIXED_DESCRIPTOR_COUNT = 224;
+
+  /**
+   * Storage keeps files open until they are synced, and deleted ones until their space is freed.
+   */
+  private static final int STORAGE_DESCRIPTOR_SIXTEENTHS = 5;
+
+  static ProcessLimits readCurrent() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long directBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+    long descriptorCount =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return new ProcessLimits(
+        heapBytes, directBytes == 0 ? heapBytes : directBytes, descriptorCount);
+  }
+
+  /** Returns the descriptors that neither the JVM nor storage needs. */
+  int computeMaxSocketCount() {
+    if (descriptorCount < MIN_DESCRIPTOR_COUNT) {
+      throw new IllegalArgumentException(
+          "the limit of open files is %d, but a broker needs at least %d: raise it with ulimit -n or LimitNOFILE"
+              .formatted(descriptorCount, MIN_DESCRIPTOR_COUNT));
+    }
+    long storageCount = descriptorCount / 16 * STORAGE_DESCRIPTOR_SIXTEENTHS;
+    return Math.clamp(
+        descriptorCount - storageCount - FIXED_DESCRIPTOR_COUNT, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the off-heap memory that the tail cache and all clients' buffers share. The last
+   * quarter is for replication and disk I/O.
+   */
+  long computeSharedDirectBytes() {
+    return directBytes / 4 * 3;
+  }
+
+  String describeMemory() {
+    return "the heap limit (-Xmx) is %d MiB, and the off-heap limit (-XX:MaxDirectMemorySize, by default the same) is %d MiB"
+        .formatted(heapBytes >> 20, directBytes >> 20);
+  }
+}

@@ -1,0 +1,131 @@
+package io.rangelog.cli.integration;
+
+import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
+import static io.rangelog.cli.integration.NumberedRecords.createInput;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.bench.cluster.LoopbackAddresses;
+import io.rangelog.cli.CommandResult;
+import io.rangelog.cli.Main;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * One broker that {@code broker run} and {@code cluster init} start, under a low {@code ulimit}.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BrokerProcessIT {
+  private static final int DESCRIPTOR_LIMIT = 512;
+
+  @TempDir static Path directory;
+  private static String address;
+  private static Process broker;
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    // The broker listens only on the last address.
+    Files.writeString(
+        directory.resolve("hosts"), "127.0.0.2 brokers\n127.0.0.3 brokers\n127.0.0.1 brokers\n");
+    address = LoopbackAddresses.findFreeAddress(List.of());
+    broker =
+        startProcess(
+            "broker.log",
+            "broker run --data-dir=data --warm-up=0s --http-listen=off --listen=" + address);
+    runCommand("cluster init --timeout=90s", "");
+    runCommand("topic create parcels", "");
+  }
+
+  @AfterAll
+  static void killBroker() throws InterruptedException {
+    broker.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void leakedConsumersAreRefusedWhileStorageAndOtherRequestsContinue() throws IOException {
+    runCommand("produce parcels", createInput(0, 1));
+    try (RangelogClient leakingClient = RangelogClient.connect(address)) {
+      assertThatThrownBy(
+              () -> {
+                for (int count = 0; count < DESCRIPTOR_LIMIT; count++) {
+                  assertThat(
+                          leakingClient
+                              .createConsumer("parcels", StartPosition.earliest())
+                              .poll(Duration.ofSeconds(30)))
+                      .isNotEmpty();
+                }
+              })
+          .hasMessageStartingWith("RESOURCE_EXHAUSTED")
+          .hasMessageContaining("file descriptors");
+
+      for (int index = 0; index < 10; index++) {
+        runCommand("topic create orders-" + index, "");
+        runCommand("produce orders-" + index, createInput(0, 100));
+      }
+    }
+
+    assertExactRecords(runCommand("consume orders-9 --until-end", ""), 0, 100);
+    assertThat(Files.readString(directory.resolve("broker.log")))
+        .contains("short of file descriptors")
+        .doesNotContain("Too many open files");
+  }
+
+  @Test
+  void clientTriesAllAddressesOfAHostName() throws Exception {
+    Process client =
+        startProcess(
+            "client.log", "topic list --bootstrap=" + address.replace("127.0.0.1", "brokers"));
+
+    assertThat(client.waitFor()).isZero();
+    assertThat(Files.readString(directory.resolve("client.log"))).contains("parcels");
+  }
+
+  /** systemd does not restart a broker that exits with 2. */
+  @Test
+  void unresolvedListenHostIsNoConfigurationError() throws Exception {
+    Process process =
+        startProcess("unresolved.log", "broker run --data-dir=unused --listen=missing:7400");
+
+    assertThat(process.waitFor()).isEqualTo(1);
+    assertThat(Files.readString(directory.resolve("unresolved.log")))
+        .contains("IO_ERROR: cannot listen on missing:7400: unknown host");
+  }
+
+  private static String runCommand(String commandLine, String input) {
+    return CommandResult.runCommand(
+            input, List.of((commandLine + " --bootstrap=" + address).split(" ", -1)))
+        .requireSuccess()
+        .output();
+  }
+
+  private static Process startProcess(String logFileName, String commandLine) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of("sh", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "sh"));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-Xmx512m",
+            "-XX:TieredStopAtLevel=1",
+            "-Djdk.net.hosts.file=hosts",
+            "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of(commandLine.split(" ", -1)));
+    return new ProcessBuilder(command)
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve(logFileName).toFile())
+        .start();
+  }
+}
