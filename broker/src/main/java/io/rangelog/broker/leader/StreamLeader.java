@@ -72,6 +72,7 @@ public final class StreamLeader implements ReplicaRole {
   private boolean attached;
   private boolean flushRequested;
   private boolean commitUnsent;
+  private DiskAdmission diskAdmission = DiskAdmission.APPEND;
   private boolean stalled;
   private boolean stopped;
 
@@ -159,6 +160,9 @@ public final class StreamLeader implements ReplicaRole {
       sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
     } else if (status == SequenceStatus.STALE) {
       sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
+    } else if (diskAdmission == DiskAdmission.REFUSE
+        && !pendingSequences.contains(producerId, record.sequence)) {
+      sender.acknowledge(ProduceOutcome.DISK_FULL, record.serial);
     } else if (status == SequenceStatus.UNKNOWN_PRODUCER
         && !canAdmitProducer(record.producer)
         && !pendingSequences.containsProducer(producerId)) {
@@ -394,8 +398,12 @@ public final class StreamLeader implements ReplicaRole {
     boolean backlogged =
         nanosSinceCommit > DataPlaneConfig.TICK_NANOS
             && uncommittedBytes > context.config().maxBufferedBytes() / 2;
+    diskAdmission =
+        DiskAdmission.evaluateReplicas(
+            context.storage().getDiskSpace(), followers, getMajoritySize());
     setStalled(
         reachableCount < getMajoritySize()
+            || diskAdmission == DiskAdmission.STALL
             || nanosSinceCommit >= context.config().stallTimeoutNanos()
             || backlogged);
   }

@@ -12,9 +12,11 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
 import io.rangelog.gateway.json.HealthReports;
+import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
@@ -66,6 +68,14 @@ final class BrokerMetrics {
         "write_delay_seconds",
         "Mean time until a write is durable, over the last second.",
         data.writeDelayNanos() / 1e9);
+    addGauge(
+        "disk_low",
+        "1 while repair onto this broker is paused for lack of space.",
+        data.diskSpace() == DiskSpace.SUFFICIENT ? 0 : 1);
+    addGauge(
+        "disk_full",
+        "1 while this broker has no space for new records.",
+        DiskSpaces.isFull(data.diskSpace()) ? 1 : 0);
     addGauge("led_streams", "Open streams that this broker leads.", data.ledStreamCount());
     addGauge(
         "active_streams",
@@ -134,6 +144,7 @@ final class BrokerMetrics {
     addFindings(health, "unavailable", Finding.Kind.KEYS_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.HISTORY_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.METADATA_UNAVAILABLE);
+    addFindings(health, "unavailable", Finding.Kind.DISK_FULL);
     addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
