@@ -17,6 +17,10 @@
       <artifactId>rangelog-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.rangelog</groupId>
       <artifactId>rangelog-simulated-runtime</artifactId>
       <scope>test</scope>

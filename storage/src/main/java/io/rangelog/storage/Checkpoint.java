@@ -4,11 +4,13 @@ import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Manifest;
+import io.rangelog.storage.stream.CompactStream;
 import io.rangelog.storage.stream.StoredStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ final class Checkpoint {
   private EntryFile.@Nullable Append catalogAppend;
 
   /** A stream, and its state at the checkpoint's group. */
-  record StreamChange(StoredStream stream, CatalogEntry entry) {}
+  record StreamChange(StoredStream stream, CatalogEntry entry, long metadataVersion) {}
 
   Checkpoint(
       Manifest header,
@@ -82,12 +84,12 @@ final class Checkpoint {
     }
   }
 
-  /** Tells the streams with a data file that this checkpoint is durable. */
-  void markStreamsCheckpointed() {
+  /** Tells the streams that this checkpoint is durable. */
+  void markStreamsCheckpointed(StreamCatalog catalog) {
     for (StreamChange change : streamChanges) {
-      if (change.entry().getSizeBytes() > 0) {
-        change.stream().markCheckpointed();
-      }
+      CompactStream entry =
+          Objects.requireNonNull(catalog.findStream(change.entry().getStreamId()));
+      change.stream().markCheckpointed(entry, change.metadataVersion());
     }
   }
 

@@ -145,7 +145,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
   }
 
   private void finishCheckpoint(Checkpoint checkpoint) {
-    checkpoint.markStreamsCheckpointed();
+    checkpoint.markStreamsCheckpointed(state.getCatalog());
     log.releaseSegments(checkpoint.getGroupNumber());
     synchronized (this) {
       running = false;

@@ -77,8 +77,8 @@ final class DurableState {
     }
   }
 
-  void putStreamMetadata(StoredStream stream, ByteString metadata) {
-    stream.setDurableMetadata(metadata);
+  void putStreamMetadata(StoredStream stream, ByteString metadata, int sharedBytes) {
+    stream.setDurableMetadata(metadata, sharedBytes);
     markChanged(stream);
   }
 
@@ -115,7 +115,10 @@ final class DurableState {
             .toList();
     List<Checkpoint.StreamChange> changes =
         changedStreams.stream()
-            .map(stream -> new Checkpoint.StreamChange(stream, stream.createCatalogEntry()))
+            .map(
+                stream ->
+                    new Checkpoint.StreamChange(
+                        stream, stream.createCatalogEntry(), stream.getDurableMetadataVersion()))
             .toList();
     deletedStreams.clear();
     changedStreams.forEach(stream -> stream.setChanged(false));

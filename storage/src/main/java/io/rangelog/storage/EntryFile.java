@@ -1,15 +1,16 @@
 package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -69,48 +70,73 @@ final class EntryFile {
    * @throws IOException also for an unknown version, which must not be treated as damage
    */
   static Contents read(Disk disk, String fileName, long sizeBytes) throws IOException {
+    List<ByteString> entries = new ArrayList<>();
+    return new Contents(entries, scanEntries(disk, fileName, sizeBytes, entries::add));
+  }
+
+  /** Reads like {@link #read}, in bounded memory, and returns whether all entries are intact. */
+  static boolean scanEntries(
+      Disk disk, String fileName, long sizeBytes, Consumer<ByteString> consumer)
+      throws IOException {
     if (sizeBytes == 0) {
-      return new Contents(List.of(), true);
+      return true;
     }
-    byte[] bytes;
     try (DiskFile file = disk.open(fileName, Disk.OpenMode.EXISTING)) {
       long fileBytes = file.getSizeBytes();
-      long readBytes = sizeBytes == WHOLE_FILE ? fileBytes : Math.clamp(sizeBytes, 0, fileBytes);
-      bytes = new byte[Math.toIntExact(readBytes)];
-      for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
-        file.read(wrapTransfer(bytes, offset, bytes.length), offset);
+      long endOffset = sizeBytes == WHOLE_FILE ? fileBytes : Math.clamp(sizeBytes, 0, fileBytes);
+      boolean intact = sizeBytes == WHOLE_FILE || sizeBytes == endOffset;
+      ByteBuffer window = ByteBuffer.allocate(0);
+      long offset = 0;
+      while (endOffset - offset >= HEADER_BYTES) {
+        window = fillWindow(window, HEADER_BYTES, file, offset, endOffset);
+        int length = window.getInt(window.position() + Integer.BYTES);
+        if (length < 0 || length > Math.min(endOffset - offset, Integer.MAX_VALUE) - HEADER_BYTES) {
+          return false;
+        }
+        window = fillWindow(window, HEADER_BYTES + length, file, offset, endOffset);
+        // After a wrong checksum the size is probably intact, so later entries are still salvaged.
+        intact &= decodeEntry(window, fileName, consumer);
+        offset += HEADER_BYTES + length;
       }
+      return intact && offset == endOffset;
     } catch (NoSuchFileException e) {
-      return new Contents(List.of(), false);
+      return false;
     }
-    List<ByteString> entries = new ArrayList<>();
-    boolean intact = sizeBytes == WHOLE_FILE || sizeBytes == bytes.length;
-    WireReader reader = new WireReader(bytes);
-    while (reader.getRemaining() >= HEADER_BYTES) {
-      int start = reader.getOffset();
-      int checksum = reader.readInt();
-      int length = reader.readInt();
-      byte version = reader.readByte();
-      if (length < 0 || length > reader.getRemaining()) {
-        return new Contents(entries, false);
-      }
-      int bodyOffset = reader.skip(length);
-      if (checksum != computeChecksum(bytes, start, length)) {
-        // The size is probably intact, so later entries may still be salvaged.
-        intact = false;
-      } else if (version != VERSION) {
-        throw new IOException(
-            fileName
-                + " has format version "
-                + version
-                + ", but only "
-                + VERSION
-                + " is supported");
-      } else {
-        entries.add(ByteString.copyFrom(bytes, bodyOffset, length));
-      }
+  }
+
+  /** Returns a buffer of at least {@code minBytes} from {@code offset}, where {@code window} is. */
+  private static ByteBuffer fillWindow(
+      ByteBuffer window, int minBytes, DiskFile file, long offset, long endOffset)
+      throws IOException {
+    if (window.remaining() >= minBytes) {
+      return window;
     }
-    return new Contents(entries, intact && !reader.hasRemaining());
+    byte[] bytes =
+        new byte[(int) Math.min(Math.max(minBytes, MAX_TRANSFER_BYTES), endOffset - offset)];
+    for (int index = 0; index < bytes.length; index += MAX_TRANSFER_BYTES) {
+      file.read(wrapTransfer(bytes, index, bytes.length), offset + index);
+    }
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Consumes one entry of {@code window}, and returns whether it matches its checksum. */
+  private static boolean decodeEntry(
+      ByteBuffer window, String fileName, Consumer<ByteString> consumer) throws IOException {
+    int start = window.position();
+    int checksum = window.getInt();
+    int length = window.getInt();
+    byte version = window.get();
+    window.position(start + HEADER_BYTES + length);
+    if (checksum != computeChecksum(window.array(), window.arrayOffset() + start, length)) {
+      return false;
+    }
+    if (version != VERSION) {
+      throw new IOException(
+          "%s has format version %d, but only %d is supported"
+              .formatted(fileName, version, VERSION));
+    }
+    consumer.accept(ByteString.copyFrom(window.slice(start + HEADER_BYTES, length)));
+    return true;
   }
 
   /** Two data directories that appended to one shared file would overwrite each other's entries. */

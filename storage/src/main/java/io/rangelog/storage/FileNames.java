@@ -11,6 +11,8 @@ final class FileNames {
   static final String COPY_SUFFIX = ".copy";
   static final Pattern CATALOG = Pattern.compile("catalog-(\\d{1,18})");
   static final Pattern STREAM_DATA = Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.data");
+  static final Pattern STREAM_FILE =
+      Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.(?:data|index)");
 
   /** Matches the catalog, state and stream files, and captures the file number. */
   private static final Pattern NUMBERED =

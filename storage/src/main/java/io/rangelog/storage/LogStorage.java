@@ -8,7 +8,6 @@ import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;
-import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamScrubber;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,6 @@ public final class LogStorage implements Storage {
   private final StateLogs stateLogs;
   private final StreamScrubber scrubber;
   private final SpaceMonitor spaceMonitor;
-  private final List<RecoveredStream> recoveredStreams;
   private final List<String> recoveredStateLogNames;
   private final List<StoredStream> deletedStreams = new ArrayList<>();
 
@@ -83,7 +82,6 @@ public final class LogStorage implements Storage {
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
     this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
     this.spaceMonitor = new SpaceMonitor(config, disk, reserve, streams, log);
-    this.recoveredStreams = streams.listStreams().stream().map(LogStorage::describeStream).toList();
     this.recoveredStateLogNames = List.copyOf(result.stateEntriesByName().keySet());
   }
 
@@ -163,17 +161,25 @@ public final class LogStorage implements Storage {
 
   @Override
   public List<RecoveredStream> getRecoveredStreams() {
-    return recoveredStreams;
+    long[] streamIds = streams.listStreamIds();
+    return new ComputedList<>(
+        streamIds.length, index -> Objects.requireNonNull(findStream(streamIds[index])));
   }
 
   @Override
-  public void putStreamMetadata(long streamId, byte[] metadata) {
+  public @Nullable RecoveredStream findStream(long streamId) {
+    return streams.describeStream(streamId);
+  }
+
+  @Override
+  public void putStreamMetadata(long streamId, byte[] metadata, int sharedBytes) {
     StoredStream stream = streams.getStream(streamId);
     Mutation.PutStreamMetadata.Builder put =
         Mutation.PutStreamMetadata.newBuilder()
             .setStreamId(streamId)
             .setFileNumber(stream == null ? fileNames.allocateNumber() : stream.getFileNumber())
-            .setMetadata(ByteString.copyFrom(metadata));
+            .setMetadata(ByteString.copyFrom(metadata))
+            .setSharedMetadataBytes(sharedBytes);
     log.append(mutations.applyMutation(Mutation.newBuilder().setPutStreamMetadata(put).build()));
   }
 
@@ -197,10 +203,7 @@ public final class LogStorage implements Storage {
 
   @Override
   public void releaseStream(long streamId) {
-    StoredStream stream = streams.getStream(streamId);
-    if (stream != null) {
-      streams.releaseStream(stream);
-    }
+    streams.releaseStream(streamId);
   }
 
   @Override
@@ -247,10 +250,14 @@ public final class LogStorage implements Storage {
   @Override
   public void overwriteBlocks(
       long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
-    streams
-        .getFlusher()
-        .overwriteBlocks(
-            getExistingStream(streamId), start, blocks, () -> dataLoop.execute(onDurable));
+    StoredStream stream = getExistingStream(streamId);
+    Runnable unpin = streams.pinStream(stream);
+    Runnable onComplete =
+        () -> {
+          unpin.run();
+          onDurable.run();
+        };
+    streams.getFlusher().overwriteBlocks(stream, start, blocks, () -> dataLoop.execute(onComplete));
   }
 
   @Override
@@ -296,16 +303,6 @@ public final class LogStorage implements Storage {
     return stream;
   }
 
-  private static RecoveredStream describeStream(StoredStream stream) {
-    CatalogEntry entry = stream.createCatalogEntry();
-    return new RecoveredStream(
-        entry.getStreamId(),
-        entry.getMetadata(),
-        entry.getLastPosition(),
-        entry.getLastRecordPosition(),
-        entry.getDamaged());
-  }
-
   private void startTimers(StorageConfig config) {
     scrubber.schedulePass();
     dataLoop.scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -322,6 +319,7 @@ public final class LogStorage implements Storage {
     log.decaySegmentDemand();
     spaceMonitor.runMaintenance();
     streams.releaseEvictedStreams();
+    streams.unloadReleasedStreams();
     deletedStreams.removeIf(StoredStream::isDiscarded);
     // On a full disk the deletion cannot become durable until its own space is free. If a crash
     // comes first, recovery finds the data file missing and reports the stream as damaged.

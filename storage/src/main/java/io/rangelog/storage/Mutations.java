@@ -129,6 +129,7 @@ final class Mutations {
                     .setFileNumber(put.getFileNumber())
                     .build());
     ByteString metadata = put.getMetadata();
-    return () -> state.putStreamMetadata(stream, metadata);
+    stream.onMetadataAppended(metadata);
+    return () -> state.putStreamMetadata(stream, metadata, put.getSharedMetadataBytes());
   }
 }

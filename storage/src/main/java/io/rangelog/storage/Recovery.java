@@ -10,6 +10,7 @@ import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Manifest;
 import io.rangelog.storage.proto.StateFile;
+import io.rangelog.storage.stream.CompactStream;
 import io.rangelog.storage.stream.ExtentReader;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamTable;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -104,8 +106,8 @@ final class Recovery {
       state.getStateFiles().replace(file.getName(), file.getExtent(), List.of());
     }
     readCatalog(manifest);
-    for (CatalogEntry entry : state.getCatalog().getEntries()) {
-      loadStream(entry);
+    for (CompactStream stream : state.getCatalog().listStreams()) {
+      loadStream(stream);
     }
     RecoveredLog log =
         RecoveredLog.scan(
@@ -139,9 +141,9 @@ final class Recovery {
     if (problems.isEmpty()) {
       FileExtent extent = manifest.getCatalog();
       String name = FileNames.getCatalogName(extent.getFileNumber());
-      EntryFile.Contents contents = EntryFile.read(disk, name, extent.getSizeBytes());
-      state.getCatalog().load(contents.entries(), extent);
-      if (!contents.intact()) {
+      state.getCatalog().setExtent(extent);
+      if (!EntryFile.scanEntries(
+          disk, name, extent.getSizeBytes(), state.getCatalog()::loadEntry)) {
         problems.add(name + " is damaged");
       }
       return;
@@ -149,16 +151,17 @@ final class Recovery {
     // Without a manifest, any catalog still supplies stream metadata and saves scanning.
     for (String name : listNamesByNumber()) {
       if (FileNames.CATALOG.matcher(name).matches()) {
-        List<ByteString> entries = EntryFile.read(disk, name, EntryFile.WHOLE_FILE).entries();
-        state.getCatalog().load(entries, FileExtent.getDefaultInstance());
+        EntryFile.scanEntries(disk, name, EntryFile.WHOLE_FILE, state.getCatalog()::loadEntry);
       }
     }
   }
 
   /** Checks the size before replay writes to the file, which would hide missing bytes. */
-  private void loadStream(CatalogEntry entry) throws IOException {
+  private void loadStream(CompactStream stream) throws IOException {
+    CatalogEntry entry = stream.createCatalogEntry();
+    streams.addUnloadedStream(stream);
     state.getFileNames().reserveNumber(entry.getFileNumber());
-    if (!streams.isFileComplete(streams.putStream(entry))) {
+    if (!streams.isFileComplete(entry)) {
       truncatedStreams.add(
           streams.salvageStream(
               entry.toBuilder()
@@ -251,10 +254,11 @@ final class Recovery {
         adoptDataFile(HexFormat.fromHexDigitsToLong(matcher.group(1)), FileNames.parseNumber(name));
       }
     }
-    for (StoredStream stream : streams.listStreams()) {
+    for (long streamId : streams.listStreamIds()) {
+      StoredStream stream = Objects.requireNonNull(streams.getStream(streamId));
       state.markChanged(streams.salvageStream(stream.createCatalogEntry()));
     }
-    state.getCatalog().load(List.of(), FileExtent.getDefaultInstance());
+    state.getCatalog().setExtent(FileExtent.getDefaultInstance());
     return Manifest.newBuilder()
         .setDiskId(random.nextLong(1, Long.MAX_VALUE))
         .setLogSalt(random.nextLong(1, Long.MAX_VALUE))
@@ -288,15 +292,18 @@ final class Recovery {
     for (StateFile file : state.getStateFiles().listFiles()) {
       usedNames.add(FileNames.getStateFileName(file.getName(), file.getExtent().getFileNumber()));
     }
-    for (StoredStream stream : streams.listStreams()) {
-      usedNames.add(stream.getDataFileName());
-      usedNames.add(stream.getIndexFileName());
-    }
     for (String name : existingNames) {
-      if (!usedNames.contains(name) && FileNames.parseNumber(name) > 0) {
+      if (!usedNames.contains(name) && !isStreamFile(name) && FileNames.parseNumber(name) > 0) {
         disk.delete(name);
       }
     }
+  }
+
+  private boolean isStreamFile(String name) {
+    Matcher matcher = FileNames.STREAM_FILE.matcher(name);
+    return matcher.matches()
+        && streams.getFileNumber(HexFormat.fromHexDigitsToLong(matcher.group(1)))
+            == Long.parseLong(matcher.group(2));
   }
 
   private List<String> listNamesByNumber() throws IOException {

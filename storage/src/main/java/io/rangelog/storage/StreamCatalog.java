@@ -4,10 +4,15 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Messages;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
+import io.rangelog.storage.stream.CompactStream;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +23,12 @@ final class StreamCatalog {
   /** The file is rewritten when it has this many entries more than twice the live ones. */
   private static final int SLACK_ENTRY_COUNT = 64;
 
+  /** A full table starts again, which costs memory for some duplicates and nothing else. */
+  private static final int MAX_SHARED_PREFIX_COUNT = 1 << 14;
+
   private final FileNames fileNames;
-  private final Map<Long, CatalogEntry> entries = new TreeMap<>();
+  private final Long2ObjectHashMap<CompactStream> entries = new Long2ObjectHashMap<>();
+  private final Map<ByteString, ByteString> sharedPrefixes = new HashMap<>();
   private FileExtent extent = FileExtent.getDefaultInstance();
   private long fileEntryCount;
 
@@ -31,33 +40,45 @@ final class StreamCatalog {
     return extent;
   }
 
-  Collection<CatalogEntry> getEntries() {
-    return entries.values();
+  List<CompactStream> listStreams() {
+    List<CompactStream> streams = new ArrayList<>(entries.values());
+    streams.sort(Comparator.comparingLong(CompactStream::getStreamId));
+    return streams;
   }
 
-  @Nullable CatalogEntry getEntry(long streamId) {
+  @Nullable CompactStream findStream(long streamId) {
     return entries.get(streamId);
   }
 
-  /** Applies the entries of a file. With an empty {@code fileExtent}, changes go to a new file. */
-  void load(List<ByteString> fileEntries, FileExtent fileExtent) {
-    fileEntries.forEach(entry -> apply(Messages.parse(CatalogEntry.parser(), entry.toByteArray())));
+  @Nullable CatalogEntry getEntry(long streamId) {
+    CompactStream stream = findStream(streamId);
+    return stream == null ? null : stream.createCatalogEntry();
+  }
+
+  void loadEntry(ByteString fileEntry) {
+    apply(Messages.parse(CatalogEntry.parser(), fileEntry.toByteArray()));
+  }
+
+  /** With an empty {@code fileExtent}, changes go to a new file. */
+  void setExtent(FileExtent fileExtent) {
     extent = fileExtent;
   }
 
   /** Applies {@code changes}, and returns the write that makes the file match the new extent. */
   EntryFile.Append applyChanges(Collection<CatalogEntry> changes) {
     changes.forEach(this::apply);
+    List<ByteString> fileEntries = changes.stream().map(CatalogEntry::toByteString).toList();
     if (extent.getSizeBytes() == 0 || fileEntryCount > 2L * entries.size() + SLACK_ENTRY_COUNT) {
       extent = FileExtent.newBuilder().setFileNumber(fileNames.allocateNumber()).build();
       fileEntryCount = entries.size();
-      changes = entries.values();
+      List<CompactStream> streams = listStreams();
+      fileEntries =
+          new ComputedList<>(
+              streams.size(), index -> streams.get(index).createCatalogEntry().toByteString());
     }
     EntryFile.Append append =
         new EntryFile.Append(
-            FileNames.getCatalogName(extent.getFileNumber()),
-            extent.getSizeBytes(),
-            changes.stream().map(CatalogEntry::toByteString).toList());
+            FileNames.getCatalogName(extent.getFileNumber()), extent.getSizeBytes(), fileEntries);
     extent = extent.toBuilder().setSizeBytes(append.getEndOffset()).build();
     return append;
   }
@@ -67,7 +88,14 @@ final class StreamCatalog {
     if (entry.getDeleted()) {
       entries.remove(entry.getStreamId());
     } else {
-      entries.put(entry.getStreamId(), entry);
+      entries.put(entry.getStreamId(), new CompactStream(entry, this::internPrefix));
     }
+  }
+
+  private ByteString internPrefix(ByteString prefix) {
+    if (sharedPrefixes.size() == MAX_SHARED_PREFIX_COUNT) {
+      sharedPrefixes.clear();
+    }
+    return sharedPrefixes.computeIfAbsent(prefix, Function.identity());
   }
 }

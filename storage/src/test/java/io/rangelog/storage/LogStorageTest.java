@@ -195,6 +195,30 @@ final class LogStorageTest {
   }
 
   @Test
+  void releasedStreamIsUnloadedOnlyOnceItsWritesAreCheckpointed() {
+    List<Block> blocks = fixture.writeStream(1, 3, 10);
+    fixture.waitForCheckpoint();
+    List<Runnable> writes =
+        List.of(
+            () -> storage.putStreamMetadata(1, new byte[] {7, 8}, /* sharedBytes= */ 1),
+            () -> fixture.appendBlock(1, blocks, 10));
+    for (Runnable write : writes) {
+      fixture.disk.setHung(true);
+      write.run();
+      RecoveredStream expected = storage.findStream(1);
+      storage.releaseStream(1);
+      fixture.scheduler.runFor(3 * SECOND_NANOS);
+      assertThat(storage.findStream(1)).isEqualTo(expected);
+      fixture.disk.setHung(false);
+      fixture.waitForCheckpoint();
+      assertThat(storage.readCached(1, blocks.getLast().getPreviousPosition(), Long.MAX_VALUE, 1))
+          .isNull();
+      assertThat(storage.findStream(1)).isEqualTo(expected);
+      fixture.assertStreamEquals(1, blocks);
+    }
+  }
+
+  @Test
   void refusesInvalidArguments() {
     assertThatThrownBy(() -> fixture.appendBlock(1, new ArrayList<>(), 10))
         .hasMessageContaining("does not exist");

@@ -68,8 +68,8 @@ final class StorageModel {
 
   /**
    * Allows the loss of exactly those writes whose acknowledgement carried a higher sync counter
-   * than the recovered one, since peers detect no other loss (I8). A lost deletion may have freed
-   * its file.
+   * than the recovered one, since no other loss starts a new lineage. A lost deletion may have
+   * freed its file.
    */
   void allowRollback() {
     observedSyncCounter = fixture.storage.getSyncCounter();
@@ -185,13 +185,15 @@ final class StorageModel {
             ? damagedStreamIds.contains(actual.streamId())
                 || (stalled && deletedGenerations.contains(expected.generation()))
             : actual.lastPosition() == expected.getLastPosition()
-                && actual.lastRecordPosition() == expected.getLastPosition();
+                && actual.lastRecordPosition() == expected.getLastPosition()
+                && actual.sizeBytes()
+                    == expected.blocks().stream().mapToLong(Block::getSizeBytes).sum();
     return positionsMatch && actual.metadata().equals(expected.metadata());
   }
 
   private void putMetadata(long streamId, ModelStream stream) {
     byte[] metadata = TestBlocks.createBytes(random.nextInt(8, 100), random);
-    fixture.storage.putStreamMetadata(streamId, metadata);
+    fixture.storage.putStreamMetadata(streamId, metadata, metadata.length % 8);
     updateStream(
         streamId,
         new ModelStream(stream.generation(), ByteString.copyFrom(metadata), stream.blocks()));

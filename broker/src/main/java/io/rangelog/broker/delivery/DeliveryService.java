@@ -7,6 +7,7 @@ import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
@@ -31,6 +32,16 @@ public final class DeliveryService {
 
   public void publishView(long streamId, StreamView view) {
     views.setView(streamId, view);
+  }
+
+  /** Sets what publishes a released view again when its stream gets a subscriber. */
+  public void setViewLoader(LongConsumer loader) {
+    views.setLoader(loader);
+  }
+
+  /** Frees the memory of a final view once it has no subscriber. */
+  public void releaseView(long streamId) {
+    views.releaseView(streamId);
   }
 
   public void removeView(long streamId) {

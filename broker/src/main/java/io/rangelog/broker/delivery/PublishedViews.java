@@ -3,20 +3,28 @@ package io.rangelog.broker.delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The latest view of each stream, and who listens to it. Only the data loop uses this. */
 final class PublishedViews {
   private static final class Entry {
     StreamView view = StreamView.UNKNOWN;
+    boolean released = true;
     final List<Consumer<StreamView>> listeners = new ArrayList<>(0);
   }
 
   private final Long2ObjectHashMap<Entry> entriesByStreamId = new Long2ObjectHashMap<>();
+  private LongConsumer loader = _ -> {};
+
+  void setLoader(LongConsumer newLoader) {
+    loader = newLoader;
+  }
 
   void setView(long streamId, StreamView view) {
     Entry entry = getOrCreateEntry(streamId);
     entry.view = view;
+    entry.released = false;
     for (int i = 0; i < entry.listeners.size(); i++) {
       entry.listeners.get(i).accept(view);
     }
@@ -24,11 +32,18 @@ final class PublishedViews {
 
   void removeView(long streamId) {
     setView(streamId, StreamView.UNKNOWN);
+    releaseView(streamId);
+  }
+
+  /** Keeps the view only while it has listeners. */
+  void releaseView(long streamId) {
+    getOrCreateEntry(streamId).released = true;
     removeIfUnused(streamId);
   }
 
   /** Calls {@code listener} with the current view, and with each later one. */
   void addListener(long streamId, Consumer<StreamView> listener) {
+    loader.accept(streamId);
     Entry entry = getOrCreateEntry(streamId);
     entry.listeners.add(listener);
     listener.accept(entry.view);
@@ -45,7 +60,7 @@ final class PublishedViews {
 
   private void removeIfUnused(long streamId) {
     Entry entry = getOrCreateEntry(streamId);
-    if (entry.listeners.isEmpty() && entry.view.equals(StreamView.UNKNOWN)) {
+    if (entry.listeners.isEmpty() && entry.released) {
       entriesByStreamId.remove(streamId);
     }
   }

@@ -74,13 +74,14 @@ final class BlockFetcher {
         || !hasBudget()) {
       return;
     }
-    List<String> sources = replica.listSourceAddresses();
+    List<String> sources = ReplicaSources.listAddresses(replica, store.getContext().getBrokerId());
     if (sources.isEmpty()) {
       return;
     }
     awaitingProgress = true;
     waitedNanos = 0;
-    TransferRequest.Builder request = replica.createFetchRequest(afterPosition, targetPosition);
+    TransferRequest.Builder request =
+        ReplicaSources.createFetchRequest(replica.getStreamId(), afterPosition, targetPosition);
     String address = sources.get(sourceIndex % sources.size());
     store.getTransferClient().send(address, request, response -> onResponse(response, sources));
   }

@@ -100,7 +100,7 @@ final class BlockRepair {
       finishUnlessReported();
     } else if (verification.next() == Verification.Next.DAMAGED_BLOCK) {
       replica.onBlockUnreadable();
-      fetchFrom(replica.listSourceAddresses());
+      fetchFrom(ReplicaSources.listAddresses(replica, store.getContext().getBrokerId()));
     } else {
       finishStep();
     }
@@ -129,7 +129,8 @@ final class BlockRepair {
         .getTransferClient()
         .send(
             addresses.getFirst(),
-            replica.createFetchRequest(boundary.position(), replica.getEndPosition()),
+            ReplicaSources.createFetchRequest(
+                replica.getStreamId(), boundary.position(), replica.getEndPosition()),
             response -> onResponse(response, addresses.subList(1, addresses.size())));
   }
 

@@ -18,9 +18,12 @@ final class ClosedStreamReplay {
   private final StreamClosure closure;
   private final DataContext context;
   private final ProducerState producerState;
+  private final Runnable onFinished;
   private long startPosition = Long.MAX_VALUE;
 
-  ClosedStreamReplay(StreamReplica replica, StreamClosure closure, DataContext context) {
+  ClosedStreamReplay(
+      StreamReplica replica, StreamClosure closure, DataContext context, Runnable onFinished) {
+    this.onFinished = onFinished;
     this.replica = replica;
     this.closure = closure;
     this.context = context;
@@ -39,6 +42,8 @@ final class ClosedStreamReplay {
     }
     if (startPosition != Long.MAX_VALUE) {
       replayAfter(startPosition);
+    } else {
+      onFinished.run();
     }
   }
 
@@ -51,6 +56,7 @@ final class ClosedStreamReplay {
             Math.max(run.getStartPosition(), startPosition),
             run.getEndPosition());
       }
+      onFinished.run();
       return;
     }
     context
@@ -69,6 +75,8 @@ final class ClosedStreamReplay {
     if (!blocks.isEmpty() && !replica.isDeleted()) {
       blocks.forEach(producerState::addBlock);
       replayAfter(blocks.getLast().getLastPosition());
+    } else {
+      onFinished.run();
     }
   }
 }

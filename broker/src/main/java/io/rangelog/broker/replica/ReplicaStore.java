@@ -15,21 +15,24 @@ import io.rangelog.protocol.ShardIds;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** All stream copies of a broker, and the one sync per loop pass that they share. */
+/**
+ * All stream copies of a broker, and the one sync per loop pass that they share. A complete copy is
+ * <i>unloaded</i>: only the storage describes it, until a command, a transfer or a subscriber needs
+ * it.
+ */
 public final class ReplicaStore {
   /** Complete copies are reported in turn, so that a Delete that was lost is sent again. */
   private static final long INVENTORY_INTERVAL_NANOS = 10_000_000_000L;
@@ -43,14 +46,19 @@ public final class ReplicaStore {
   private final TransferClient transferClient;
   private final ReportSender reportSender;
   private final DeletionFloors deletionFloors;
-  private final Map<Long, StreamReplica> replicasByStreamId = new HashMap<>();
+  private final Map<Long, StreamReplica> loadedReplicasById = new LinkedHashMap<>();
 
   /** Damaged streams whose metadata was lost. The next command about one supplies it again. */
   private final Map<Long, RecoveredStream> unidentifiedStreamsById = new LinkedHashMap<>();
 
   private final Map<Long, Integer> streamCountsByTopicId = new HashMap<>();
-  private final Set<StreamReplica> incompleteReplicas = new LinkedHashSet<>();
-  private final Queue<StreamReplica> completeReplicas = new ArrayDeque<>();
+
+  /** The streams that were ever unloaded, in reporting order. A deleted one leaves at its turn. */
+  private final LongArrayQueue inventoryIds = new LongArrayQueue();
+
+  /** The loaded streams that are in the inventory already. */
+  private final Set<Long> reloadedIds = new HashSet<>();
+
   private final List<StreamReplica> unsyncedReplicas = new ArrayList<>();
   private final CoalescedTask syncTask;
   private @Nullable AccessControl accessControl;
@@ -82,6 +90,7 @@ public final class ReplicaStore {
   /** Loads the streams on disk, and reports the open ones so that their recovery starts. */
   public void recoverStreams() {
     context.storage().setDamageListener(this::onDamageSuspected);
+    delivery.setViewLoader(this::find);
     for (RecoveredStream stream : context.storage().getRecoveredStreams()) {
       if (stream.damaged() && stream.metadata().isEmpty()) {
         unidentifiedStreamsById.put(stream.streamId(), stream);
@@ -90,13 +99,19 @@ public final class ReplicaStore {
       StreamReplica replica = register(StreamReplica.recover(this, stream));
       if (!replica.isClosed()) {
         replica.reportStatus();
+      } else if (replica.isUnloadable()) {
+        unloadReplica(replica);
       }
     }
     producerStates.deleteStoredTopicsExcept(streamCountsByTopicId.keySet());
   }
 
+  /** Returns a copy, after loading it if needed. A complete one is valid until the next tick. */
   public @Nullable StreamReplica find(long streamId) {
-    return replicasByStreamId.get(streamId);
+    StreamReplica replica = loadedReplicasById.get(streamId);
+    return replica != null || unidentifiedStreamsById.containsKey(streamId)
+        ? replica
+        : reloadReplica(streamId);
   }
 
   /** Returns the copy of a stream. An unknown stream is created fenced. */
@@ -143,28 +158,32 @@ public final class ReplicaStore {
    */
   public void fenceShard(long floorId) {
     deletionFloors.raiseFloor(floorId);
-    List<StreamReplica> fenced =
-        replicasByStreamId.values().stream()
-            .filter(
-                replica ->
-                    ShardIds.getShard(replica.getStreamId()) == ShardIds.getShard(floorId)
-                        && replica.getStreamId() < floorId)
-            .sorted(Comparator.comparingLong(StreamReplica::getStreamId))
-            .toList();
-    fenced.forEach(StreamReplica::fence);
+    LongPredicate isAffected =
+        id -> ShardIds.getShard(id) == ShardIds.getShard(floorId) && id < floorId;
+    long lastPosition = 0;
+    for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
+      if (isAffected.test(replica.getStreamId())) {
+        replica.fence();
+        lastPosition = Math.max(lastPosition, replica.getLastPosition());
+      }
+    }
+    for (long streamId : inventoryIds) {
+      RecoveredStream stream =
+          isAffected.test(streamId) ? context.storage().findStream(streamId) : null;
+      lastPosition = Math.max(lastPosition, stream == null ? 0 : stream.lastPosition());
+    }
     ReplicaStatus status =
         ReplicaStatus.newBuilder()
             .setStreamId(floorId)
             .setState(ReplicaStatus.State.FENCED)
-            .setLastPosition(
-                fenced.stream().mapToLong(StreamReplica::getLastPosition).max().orElse(0))
+            .setLastPosition(lastPosition)
             .build();
     context.storage().sync(() -> reportSender.send(status));
   }
 
   private void delete(long streamId) {
     deletionFloors.raiseFloor(streamId);
-    StreamReplica replica = replicasByStreamId.remove(streamId);
+    StreamReplica replica = find(streamId);
     if (replica == null) {
       unidentifiedStreamsById.remove(streamId);
       context.storage().deleteStream(streamId);
@@ -174,7 +193,8 @@ public final class ReplicaStore {
     if (accessControl != null) {
       accessControl.removeStream(streamId);
     }
-    incompleteReplicas.remove(replica);
+    loadedReplicasById.remove(streamId);
+    reloadedIds.remove(streamId);
     if (streamCountsByTopicId.merge(replica.getTopicId(), -1, Integer::sum) == 0) {
       streamCountsByTopicId.remove(replica.getTopicId());
       producerStates.deleteTopic(replica.getTopicId());
@@ -183,11 +203,13 @@ public final class ReplicaStore {
   }
 
   public long countActiveReplicas() {
-    return incompleteReplicas.stream().filter(replica -> replica.getRole() != null).count();
+    return loadedReplicasById.values().stream()
+        .filter(replica -> replica.getRole() != null)
+        .count();
   }
 
   public int getReplicaCount() {
-    return replicasByStreamId.size();
+    return streamCountsByTopicId.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   public long getAppendedBytes() {
@@ -199,17 +221,16 @@ public final class ReplicaStore {
         context.config().repairBytesPerSecond()
             / (TimeUnit.SECONDS.toNanos(1) / DataPlaneConfig.TICK_NANOS);
     repairBudgetBytes = Math.min(repairBudgetBytes + tickBudgetBytes, tickBudgetBytes);
-    for (StreamReplica replica : List.copyOf(incompleteReplicas)) {
-      if (replica.isComplete() && !replica.isRepairing()) {
-        incompleteReplicas.remove(replica);
-        completeReplicas.add(replica);
+    for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
+      if (replica.isUnloadable()) {
+        unloadReplica(replica);
       } else {
         replica.onTick();
       }
     }
     TickSpreader.runInGroups(
         context.loop(),
-        incompleteReplicas.stream().filter(StreamReplica::hasUncoveredBlocks).toList(),
+        loadedReplicasById.values().stream().filter(StreamReplica::hasUncoveredBlocks).toList(),
         COVERAGE_UPDATES_PER_TASK,
         StreamReplica::updateCoverage);
     nanosSinceInventory += DataPlaneConfig.TICK_NANOS;
@@ -261,19 +282,36 @@ public final class ReplicaStore {
     StreamReplica replica = find(streamId);
     if (replica != null) {
       replica.suspectDamage(boundary);
-      if (incompleteReplicas.add(replica)) {
-        completeReplicas.remove(replica);
-      }
     }
   }
 
   private StreamReplica register(StreamReplica replica) {
-    replicasByStreamId.put(replica.getStreamId(), replica);
+    loadedReplicasById.put(replica.getStreamId(), replica);
     streamCountsByTopicId.merge(replica.getTopicId(), 1, Integer::sum);
     if (accessControl != null) {
       accessControl.addStream(replica.getStreamId(), replica.getTopicId());
     }
-    incompleteReplicas.add(replica);
+    return replica;
+  }
+
+  private void unloadReplica(StreamReplica replica) {
+    long streamId = replica.getStreamId();
+    loadedReplicasById.remove(streamId);
+    delivery.releaseView(streamId);
+    if (!reloadedIds.remove(streamId)) {
+      inventoryIds.addLong(streamId);
+    }
+  }
+
+  private @Nullable StreamReplica reloadReplica(long streamId) {
+    RecoveredStream stream = context.storage().findStream(streamId);
+    if (stream == null) {
+      return null;
+    }
+    StreamReplica replica = StreamReplica.load(this, stream);
+    loadedReplicasById.put(streamId, replica);
+    reloadedIds.add(streamId);
+    replica.publishClosedView();
     return replica;
   }
 
@@ -297,11 +335,14 @@ public final class ReplicaStore {
                         .setStreamId(streamId)
                         .setState(ReplicaStatus.State.UNKNOWN)
                         .build()));
-    completeReplicas.removeIf(StreamReplica::isDeleted);
-    for (int i = Math.min(INVENTORY_BATCH_SIZE, completeReplicas.size()); i > 0; i--) {
-      StreamReplica replica = completeReplicas.remove();
-      replica.reportStatus();
-      completeReplicas.add(replica);
+    int reportCount = 0;
+    for (int i = inventoryIds.size(); i > 0 && reportCount < INVENTORY_BATCH_SIZE; i--) {
+      StreamReplica replica = find(inventoryIds.pollLong());
+      if (replica != null && replica.isClosed()) {
+        replica.reportStatus();
+        inventoryIds.addLong(replica.getStreamId());
+        reportCount++;
+      }
     }
   }
 }

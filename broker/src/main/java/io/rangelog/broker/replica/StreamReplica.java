@@ -5,36 +5,25 @@ import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
 import io.rangelog.broker.delivery.StreamView;
 import io.rangelog.broker.producerstate.ProducerState;
-import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
-import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.replica.ReplicaState.Active;
+import io.rangelog.broker.replica.ReplicaState.Closed;
+import io.rangelog.broker.replica.ReplicaState.Created;
+import io.rangelog.broker.replica.ReplicaState.Deleted;
+import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
-import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One copy of one stream.
- *
- * <pre>
- * active --fence--> fenced --close--> closed --delete--> deleted
- * </pre>
- *
- * <p>States may be skipped but never revisited. A copy that is found on disk starts fenced or
- * closed.
- */
+/** One copy of one stream. {@link ReplicaState} defines its life cycle. */
 public final class StreamReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReplica.class);
-  private static final int FORMAT_VERSION = 1;
   private static final long MIN_REPORT_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
 
@@ -42,18 +31,18 @@ public final class StreamReplica {
   private final DataContext context;
   private final long streamId;
   private final BlockFetcher fetcher;
-  private final CommittedPrefix committed;
+  private final ProducerState producerState;
   private StoredStream metadata;
-  private @Nullable ReplicaRole role;
+  private ReplicaState state = new Created();
   private @Nullable BlockRepair repair;
-  private boolean deleted;
+  private int runningReplayCount;
   private boolean syncRequested;
 
   private long lastPosition;
   private long lastRecordPosition;
   private long durablePosition;
   private long durableRecordPosition;
-  private boolean advancing = true;
+  private long sizeBytes;
 
   // The coordinator is told of a fence or closure only once the writes before it are durable.
   private int stateNumber;
@@ -67,13 +56,12 @@ public final class StreamReplica {
     this.metadata = metadata;
     this.streamId = metadata.getStream().getStreamId();
     this.fetcher = new BlockFetcher(this, store);
-    this.committed =
-        new CommittedPrefix(store.getProducerStates().openTopic(getTopicId()).getState());
+    this.producerState = store.getProducerStates().openTopic(getTopicId()).getState();
   }
 
   /** Creates an empty copy, which is fenced unless it is given a role at once. */
   static StreamReplica create(ReplicaStore store, StreamDescriptor descriptor) {
-    StoredStream metadata = createMetadata(descriptor);
+    StoredStream metadata = ReplicaMetadata.createMetadata(descriptor);
     StreamReplica replica = new StreamReplica(store, metadata);
     replica.storeMetadata(metadata);
     return replica;
@@ -86,28 +74,17 @@ public final class StreamReplica {
         store,
         new RecoveredStream(
             stream.streamId(),
-            createMetadata(descriptor).toByteString(),
+            ReplicaMetadata.createMetadata(descriptor).toByteString(),
             stream.lastPosition(),
             stream.lastRecordPosition(),
+            stream.sizeBytes(),
             /* damaged= */ true));
   }
 
-  private static StoredStream createMetadata(StreamDescriptor descriptor) {
-    return StoredStream.newBuilder().setFormatVersion(FORMAT_VERSION).setStream(descriptor).build();
-  }
-
+  /** Loads a copy at start-up, and resumes its repair or the replay of its producer state. */
   static StreamReplica recover(ReplicaStore store, RecoveredStream stream) {
-    StoredStream metadata = Messages.parse(StoredStream.parser(), stream.metadata().toByteArray());
-    if (metadata.getFormatVersion() != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "stream %016x has unsupported metadata version %d"
-              .formatted(stream.streamId(), metadata.getFormatVersion()));
-    }
-    StreamReplica replica = new StreamReplica(store, metadata);
-    replica.lastPosition = stream.lastPosition();
-    replica.durablePosition = stream.lastPosition();
-    replica.lastRecordPosition = stream.lastRecordPosition();
-    replica.durableRecordPosition = stream.lastRecordPosition();
+    StreamReplica replica = load(store, stream);
+    StoredStream metadata = replica.metadata;
     if (stream.damaged() && !metadata.getDamaged()) {
       replica.storeMetadata(metadata.toBuilder().setDamaged(true).build());
     }
@@ -117,6 +94,19 @@ public final class StreamReplica {
     if (replica.isClosed()) {
       replica.applyClosure();
     }
+    return replica;
+  }
+
+  /** Creates the object for a copy whose writes are all durable. It has no other effect. */
+  static StreamReplica load(ReplicaStore store, RecoveredStream stream) {
+    StoredStream metadata = ReplicaMetadata.parseMetadata(stream);
+    StreamReplica replica = new StreamReplica(store, metadata);
+    replica.setState(metadata.hasClosure() ? new Closed(metadata.getClosure()) : new Fenced(0));
+    replica.lastPosition = stream.lastPosition();
+    replica.durablePosition = stream.lastPosition();
+    replica.lastRecordPosition = stream.lastRecordPosition();
+    replica.durableRecordPosition = stream.lastRecordPosition();
+    replica.sizeBytes = stream.sizeBytes();
     return replica;
   }
 
@@ -133,7 +123,7 @@ public final class StreamReplica {
   }
 
   public ProducerState getProducerState() {
-    return committed.getProducerState();
+    return producerState;
   }
 
   public long getLastPosition() {
@@ -149,12 +139,17 @@ public final class StreamReplica {
   }
 
   public long getCommittedPosition() {
-    return committed.getPosition();
+    return switch (state) {
+      case Active active -> active.committed().getPosition();
+      case Fenced fenced -> fenced.committedPosition();
+      case Closed closed -> Math.min(lastPosition, closed.closure().getEndPosition());
+      case Created _, Deleted _ -> 0;
+    };
   }
 
   /** Returns the leader or follower, or null once the copy is not active. */
   public @Nullable ReplicaRole getRole() {
-    return role;
+    return state instanceof Active active ? active.role() : null;
   }
 
   /** Appends the next block. It becomes durable with the other writes of this loop pass. */
@@ -162,8 +157,9 @@ public final class StreamReplica {
     context.storage().append(block);
     lastPosition = block.getLastPosition();
     lastRecordPosition = block.getLastRecordPosition();
-    if (role != null) {
-      committed.addUncommitted(block);
+    sizeBytes += block.getSizeBytes();
+    if (state instanceof Active active) {
+      active.committed().addUncommitted(block);
     }
     store.addAppendedBytes(block.getSizeBytes());
     requestSync();
@@ -171,31 +167,33 @@ public final class StreamReplica {
 
   /** Applies and publishes the held blocks through a position that the leader has committed. */
   public void commit(long position) {
-    if (committed.advance(position)) {
-      publishView();
+    if (state instanceof Active active && active.committed().advance(position)) {
+      publishView(active.committed(), active.advancing());
     }
   }
 
   /** Adds all committed blocks to the producer table, which may otherwise lag by a tick. */
   public void updateProducerTable() {
-    committed.updateProducerTable();
+    if (state instanceof Active active) {
+      active.committed().updateProducerTable();
+    }
   }
 
   /** Sets whether subscribers can expect further commits from this copy. */
   public void setAdvancing(boolean value) {
-    if (advancing != value) {
-      advancing = value;
-      publishView();
+    if (state instanceof Active active && active.advancing() != value) {
+      setState(new Active(active.role(), active.committed(), value));
+      publishView(active.committed(), value);
     }
   }
 
   /** Stops acknowledging, and reports the last position once it is durable. */
   public void fence() {
-    if (role != null) {
+    if (state instanceof Active active) {
       stopRole();
       stateNumber++;
       requestSync();
-      publishView();
+      publishView(active.committed(), /* advancing= */ false);
     }
   }
 
@@ -224,13 +222,14 @@ public final class StreamReplica {
       storeMetadata(metadata.toBuilder().setStream(descriptor).setClosure(closure).build());
     }
     if (!wasClosed) {
+      setState(new Closed(closure));
       applyClosure();
     }
   }
 
   /** Reports the state of a copy that is not active, now or as soon as that state is durable. */
   public void reportStatus() {
-    if (role != null || deleted || durableStateNumber != stateNumber) {
+    if (state instanceof Active || isDeleted() || durableStateNumber != stateNumber) {
       return;
     }
     ReplicaStatus.Builder status = createStatus(getReportedState());
@@ -244,24 +243,23 @@ public final class StreamReplica {
           .setLastPosition(position)
           .setLastRecordPosition(Math.min(position, durableRecordPosition))
           .setLineageId(context.storage().getLineage().getId());
-    }
-    if (isClosed()) {
-      status.setLastPosition(Math.min(durablePosition, getEndPosition()));
+    } else {
+      status.setLastPosition(Math.min(durablePosition, getEndPosition())).setSizeBytes(sizeBytes);
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());
   }
 
   void setRole(ReplicaRole newRole) {
-    role = newRole;
+    setState(new Active(newRole, new CommittedPrefix(producerState), /* advancing= */ true));
   }
 
   boolean isClosed() {
-    return metadata.hasClosure();
+    return state instanceof Closed;
   }
 
   boolean isDeleted() {
-    return deleted;
+    return state instanceof Deleted;
   }
 
   /** Returns whether the copy is closed and, as far as is known, whole. */
@@ -269,34 +267,30 @@ public final class StreamReplica {
     return isClosed() && durablePosition >= getEndPosition() && !metadata.getBlockUnreadable();
   }
 
-  boolean isRepairing() {
-    return repair != null;
+  /** Returns whether the copy is complete, and the storage has everything that this object has. */
+  boolean isUnloadable() {
+    return isComplete()
+        && repair == null
+        && runningReplayCount == 0
+        && durableStateNumber == stateNumber
+        && durablePosition == lastPosition;
+  }
+
+  void publishClosedView() {
+    StreamClosure closure = metadata.getClosure();
+    boolean holdsAll = lastPosition >= closure.getEndPosition();
+    StreamView view =
+        new StreamView(
+            Ownership.fromSealedRuns(closure.getRunsList()),
+            Math.min(lastPosition, closure.getEndPosition()),
+            /* complete= */ holdsAll,
+            /* advancing= */ holdsAll);
+    store.getDelivery().publishView(streamId, view);
   }
 
   /** Returns the position through which this copy's blocks matter. */
   long getEndPosition() {
     return isClosed() ? metadata.getClosure().getEndPosition() : lastPosition;
-  }
-
-  /**
-   * Lists the other replicas. The leader comes last, because its failure causes most recoveries.
-   */
-  List<String> listSourceAddresses() {
-    return getDescriptor().getReplicasList().reversed().stream()
-        .map(Replica::getEndpoint)
-        .filter(endpoint -> endpoint.getBrokerId() != context.getBrokerId())
-        .map(BrokerEndpoint::getAddress)
-        .toList();
-  }
-
-  TransferRequest.Builder createFetchRequest(long afterPosition, long throughPosition) {
-    TransferRequest.Builder request = TransferRequest.newBuilder();
-    request
-        .getFetchBlocksBuilder()
-        .setStreamId(streamId)
-        .setAfterPosition(afterPosition)
-        .setThroughPosition(throughPosition);
-    return request;
   }
 
   /** Has the copy verified from {@code boundary}, and repaired, beginning with the next tick. */
@@ -349,26 +343,28 @@ public final class StreamReplica {
 
   void delete() {
     stopRole();
-    deleted = true;
+    setState(new Deleted());
     context.storage().deleteStream(streamId);
     store.getDelivery().removeView(streamId);
   }
 
   boolean hasUncoveredBlocks() {
-    return committed.hasUncoveredBlocks();
+    return state instanceof Active active && active.committed().hasUncoveredBlocks();
   }
 
   /** Does nothing once the copy is not active, since it was covered when it stopped. */
   void updateCoverage() {
-    committed.addOpenCoverage();
+    if (state instanceof Active active) {
+      active.committed().addOpenCoverage();
+    }
   }
 
   void onTick() {
     if (repair != null) {
       repair.onTick();
     }
-    if (role != null) {
-      role.onTick();
+    if (state instanceof Active active) {
+      active.role().onTick();
       return;
     }
     fetcher.onTick();
@@ -381,7 +377,7 @@ public final class StreamReplica {
   }
 
   private void onSynced(long position, long recordPosition, int syncedStateNumber) {
-    if (deleted) {
+    if (isDeleted()) {
       return;
     }
     boolean advanced = position > durablePosition;
@@ -389,9 +385,9 @@ public final class StreamReplica {
     durablePosition = position;
     durableRecordPosition = recordPosition;
     durableStateNumber = syncedStateNumber;
-    if (role != null) {
+    if (state instanceof Active active) {
       if (advanced) {
-        role.onDurable(position);
+        active.role().onDurable(position);
       }
       return;
     }
@@ -418,44 +414,42 @@ public final class StreamReplica {
 
   /** Serves what a closed copy holds, and fetches the rest or completes the producer state. */
   private void applyClosure() {
-    StreamClosure closure = metadata.getClosure();
-    boolean holdsAll = lastPosition >= closure.getEndPosition();
-    StreamView view =
-        new StreamView(
-            Ownership.fromSealedRuns(closure.getRunsList()),
-            Math.min(lastPosition, closure.getEndPosition()),
-            /* complete= */ holdsAll,
-            /* advancing= */ holdsAll);
-    store.getDelivery().publishView(streamId, view);
-    fetcher.fetchThrough(closure.getEndPosition());
-    if (holdsAll) {
-      new ClosedStreamReplay(this, closure, context).start();
+    publishClosedView();
+    fetcher.fetchThrough(getEndPosition());
+    if (lastPosition >= getEndPosition()) {
+      runningReplayCount++;
+      new ClosedStreamReplay(this, metadata.getClosure(), context, () -> runningReplayCount--)
+          .start();
       context.storage().releaseStream(streamId);
     }
   }
 
-  private void publishView() {
+  private void publishView(CommittedPrefix committed, boolean advancing) {
     StreamView view =
         new StreamView(
-            committed.getOwnership(),
-            committed.getPosition(),
-            /* complete= */ false,
-            /* advancing= */ advancing && role != null);
+            committed.getOwnership(), committed.getPosition(), /* complete= */ false, advancing);
     store.getDelivery().publishView(streamId, view);
   }
 
   private void stopRole() {
-    ReplicaRole stoppedRole = role;
-    role = null;
-    if (stoppedRole != null) {
-      committed.stop();
-      stoppedRole.onStopped();
+    if (state instanceof Active active) {
+      setState(new Fenced(active.committed().getPosition()));
+      active.committed().stop();
+      active.role().onStopped();
     }
+  }
+
+  private void setState(ReplicaState next) {
+    if (!state.allowsTransition(next)) {
+      throw new IllegalStateException(
+          "stream %016x cannot go from %s to %s".formatted(streamId, state, next));
+    }
+    state = next;
   }
 
   private void storeMetadata(StoredStream newMetadata) {
     metadata = newMetadata;
-    context.storage().putStreamMetadata(streamId, metadata.toByteArray());
+    ReplicaMetadata.writeMetadata(context.storage(), metadata);
     stateNumber++;
     requestSync();
   }

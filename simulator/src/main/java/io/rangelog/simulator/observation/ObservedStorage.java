@@ -103,13 +103,18 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public @Nullable RecoveredStream findStream(long streamId) {
+    return delegate.findStream(streamId);
+  }
+
+  @Override
   public List<RecoveredStream> getRecoveredStreams() {
     return delegate.getRecoveredStreams();
   }
 
   @Override
-  public void putStreamMetadata(long streamId, byte[] metadata) {
-    delegate.putStreamMetadata(streamId, metadata);
+  public void putStreamMetadata(long streamId, byte[] metadata, int sharedBytes) {
+    delegate.putStreamMetadata(streamId, metadata, sharedBytes);
   }
 
   @Override

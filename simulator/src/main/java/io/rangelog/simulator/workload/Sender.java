@@ -51,6 +51,7 @@ public final class Sender {
         ErrorCode.BUFFER_FULL,
         ErrorCode.KEY_UNAVAILABLE,
         ErrorCode.STALE_SEQUENCE,
+        ErrorCode.RESOURCE_EXHAUSTED,
         ErrorCode.TOO_MANY_PRODUCERS);
   }
 

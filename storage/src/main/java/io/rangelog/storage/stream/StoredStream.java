@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stream from its creation to its deletion; creating it again gives it a new file number. Its
@@ -31,9 +33,17 @@ public final class StoredStream {
   // Appended. The data loop writes these.
   volatile CachedBlocks cachedBlocks;
   long appendedBytes;
+  long appendedRecordPosition;
+  private ByteString appendedMetadata;
+  private long metadataVersion;
+
+  /** Counts the verifications and overwrites in progress, which keep the stream loaded. */
+  int pinCount;
 
   // Durable. The log's listener writes these.
   private ByteString metadata;
+  private int sharedMetadataBytes;
+  private long durableMetadataVersion;
   private final AtomicLongArray durableEnd = new AtomicLongArray(DURABLE_END_LENGTH);
   private boolean changed;
 
@@ -41,6 +51,7 @@ public final class StoredStream {
   volatile long syncedPosition;
 
   private volatile boolean checkpointed;
+  private volatile @Nullable CheckpointedState checkpointedState;
 
   /** Is held to write or delete the data file. A commit only tries it, and so never waits. */
   final ReentrantLock fileLock = new ReentrantLock();
@@ -53,6 +64,8 @@ public final class StoredStream {
   /** Set before the files are deleted. */
   volatile boolean discarded;
 
+  private record CheckpointedState(CompactStream entry, long metadataVersion) {}
+
   /** The data file must hold all blocks that {@code entry} counts. */
   StoredStream(CatalogEntry entry) {
     this.streamId = entry.getStreamId();
@@ -60,6 +73,9 @@ public final class StoredStream {
     this.damaged = entry.getDamaged();
     this.cachedBlocks = new CachedBlocks(entry.getLastPosition(), 0);
     this.metadata = entry.getMetadata();
+    this.appendedMetadata = metadata;
+    this.appendedRecordPosition = entry.getLastRecordPosition();
+    this.sharedMetadataBytes = entry.getSharedMetadataBytes();
     this.appendedBytes = entry.getSizeBytes();
     setDurableEnd(entry.getSizeBytes(), entry.getLastRecordPosition(), entry.getLastPosition());
     this.checkpointed = entry.getSizeBytes() > 0;
@@ -98,8 +114,20 @@ public final class StoredStream {
     return checkpointed;
   }
 
-  public void markCheckpointed() {
-    checkpointed = true;
+  /** Records that a durable checkpoint has {@code entry}, with that version of the metadata. */
+  public void markCheckpointed(CompactStream entry, long checkpointedMetadataVersion) {
+    checkpointed = entry.getSizeBytes() > 0;
+    checkpointedState = new CheckpointedState(entry, checkpointedMetadataVersion);
+  }
+
+  /** Returns null unless a checkpoint has all writes, so that no disk work refers to the stream. */
+  @Nullable CompactStream findCurrentCheckpoint() {
+    CheckpointedState state = checkpointedState;
+    return state != null
+            && state.metadataVersion() == metadataVersion
+            && state.entry().getLastPosition() == getLastPosition()
+        ? state.entry()
+        : null;
   }
 
   /** Returns whether the next checkpoint lists the stream already. */
@@ -118,10 +146,34 @@ public final class StoredStream {
   /** Records, during recovery, that blocks may be missing. */
   public void markDamaged() {
     damaged = true;
+    checkpointedState = null;
   }
 
-  public void setDurableMetadata(ByteString newMetadata) {
+  /** Each call is followed by one of {@link #setDurableMetadata}. */
+  public void onMetadataAppended(ByteString newMetadata) {
+    appendedMetadata = newMetadata;
+    metadataVersion++;
+  }
+
+  public void setDurableMetadata(ByteString newMetadata, int sharedBytes) {
     metadata = newMetadata;
+    sharedMetadataBytes = sharedBytes;
+    durableMetadataVersion++;
+  }
+
+  public long getDurableMetadataVersion() {
+    return durableMetadataVersion;
+  }
+
+  /** Returns the appended state. Called on the data loop. */
+  RecoveredStream describeStream() {
+    return new RecoveredStream(
+        streamId,
+        appendedMetadata,
+        getLastPosition(),
+        appendedRecordPosition,
+        appendedBytes,
+        damaged);
   }
 
   /** Returns the durable state. */
@@ -130,6 +182,7 @@ public final class StoredStream {
         .setStreamId(streamId)
         .setFileNumber(fileNumber)
         .setMetadata(metadata)
+        .setSharedMetadataBytes(sharedMetadataBytes)
         .setSizeBytes(durableEnd.get(DURABLE_BYTES))
         .setLastPosition(getDurablePosition())
         .setLastRecordPosition(durableEnd.get(DURABLE_RECORD_POSITION))

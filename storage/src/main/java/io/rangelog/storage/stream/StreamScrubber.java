@@ -6,13 +6,12 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.Verification;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Verifies data files and their indexes, on request and in paced passes over all streams, so that
@@ -24,7 +23,7 @@ public final class StreamScrubber {
   private final StreamTable streams;
   private final StreamFileReader reader;
   private final DiskQueue queue;
-  private final ArrayDeque<StoredStream> remainingStreams = new ArrayDeque<>();
+  private final LongArrayList remainingStreamIds = new LongArrayList();
 
   public StreamScrubber(StorageConfig config, Disk disk, EventLoop loop, StreamTable streams) {
     this.config = config;
@@ -39,10 +38,9 @@ public final class StreamScrubber {
     loop.schedule(
         config.scrubIntervalNanos(),
         () -> {
-          List<StoredStream> shuffled = new ArrayList<>(streams.listStreams());
+          LongStream.of(streams.listStreamIds()).forEach(remainingStreamIds::addLong);
           // In a fixed order, restarts would keep a pass from ever reaching the last streams.
-          Collections.shuffle(shuffled, loop.getRandom());
-          remainingStreams.addAll(shuffled);
+          Collections.shuffle(remainingStreamIds, loop.getRandom());
           scrubNextStream();
         });
   }
@@ -50,6 +48,7 @@ public final class StreamScrubber {
   /** Implements {@code Storage.verify}. */
   public void verify(StoredStream stream, BlockBoundary start, Consumer<Verification> callback) {
     AtomicReference<Verification> result = new AtomicReference<>();
+    Runnable unpin = streams.pinStream(stream);
     queue.submit(
         () ->
             streams
@@ -58,23 +57,30 @@ public final class StreamScrubber {
         () -> {
           Verification verification = result.get();
           loop.execute(
-              () ->
-                  callback.accept(
-                      verification == null || stream.discarded
-                          ? new Verification(start, Verification.Next.NOTHING)
-                          : verification));
+              () -> {
+                unpin.run();
+                callback.accept(
+                    verification == null || stream.discarded
+                        ? new Verification(start, Verification.Next.NOTHING)
+                        : verification);
+              });
         });
   }
 
   private void scrubNextStream() {
-    if (remainingStreams.isEmpty()) {
+    if (remainingStreamIds.isEmpty()) {
       schedulePass();
     } else {
-      scrubFrom(remainingStreams.remove(), BlockBoundary.START);
+      scrubFrom(remainingStreamIds.popLong(), BlockBoundary.START);
     }
   }
 
-  private void scrubFrom(StoredStream stream, BlockBoundary start) {
+  private void scrubFrom(long streamId, BlockBoundary start) {
+    StoredStream stream = streams.getStream(streamId);
+    if (stream == null) {
+      loop.execute(this::scrubNextStream);
+      return;
+    }
     verify(
         stream,
         start,
@@ -89,7 +95,7 @@ public final class StreamScrubber {
           loop.schedule(
               TimeUnit.SECONDS.toNanos(costBytes) / config.scrubBytesPerSecond(),
               verification.next() == Verification.Next.UNVERIFIED_BLOCK
-                  ? () -> scrubFrom(stream, end)
+                  ? () -> scrubFrom(streamId, end)
                   : this::scrubNextStream);
         });
   }

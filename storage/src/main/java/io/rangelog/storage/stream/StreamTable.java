@@ -5,12 +5,12 @@ import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
+import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +19,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The streams as appended, durable or not. The data loop changes them; any thread reads them. */
+/**
+ * The streams as appended, durable or not. The data loop changes them; any thread reads them. A
+ * stream is either <i>loaded</i>, as a {@link StoredStream}, or just a {@link CompactStream}.
+ */
 public final class StreamTable {
   private static final int MAX_CACHED_READ_BYTES = 1 << 30;
 
   // By computeKey of the stream ID.
   private final Map<Long, StoredStream> streams = new ConcurrentHashMap<>();
   private final Set<StoredStream> cachedStreams = new LinkedHashSet<>();
+  private final Set<StoredStream> releasedStreams = new LinkedHashSet<>();
+
+  /** Its lock is held to move a stream between the maps, and to read it off the data loop. */
+  private final Long2ObjectHashMap<CompactStream> unloadedStreams = new Long2ObjectHashMap<>();
+
   private final TailCache cache;
   private final StreamFlusher flusher;
   private final StreamFileWriter commitWriter;
@@ -69,35 +79,80 @@ public final class StreamTable {
     return cache.getUnwrittenBytes();
   }
 
+  /** Returns a stream for writing, after loading it if needed. Called on the data loop. */
   public @Nullable StoredStream getStream(long streamId) {
-    return streams.get(computeKey(streamId));
+    StoredStream stream = streams.get(computeKey(streamId));
+    return stream != null ? stream : loadStream(streamId);
   }
 
-  /** Returns all streams in stream ID order. */
-  public List<StoredStream> listStreams() {
-    return streams.values().stream()
-        .sorted(Comparator.comparingLong(StoredStream::getStreamId))
-        .toList();
+  /** Returns the appended state of a stream without loading it. Called on the data loop. */
+  public @Nullable RecoveredStream describeStream(long streamId) {
+    StoredStream stream = streams.get(computeKey(streamId));
+    if (stream != null) {
+      return stream.describeStream();
+    }
+    CompactStream unloaded = unloadedStreams.get(streamId);
+    return unloaded == null ? null : unloaded.describeStream();
+  }
+
+  /** Returns the number in the stream's file names, or 0. Called on the data loop. */
+  public long getFileNumber(long streamId) {
+    StoredStream stream = streams.get(computeKey(streamId));
+    if (stream != null) {
+      return stream.getFileNumber();
+    }
+    CompactStream unloaded = unloadedStreams.get(streamId);
+    return unloaded == null ? 0 : unloaded.getFileNumber();
+  }
+
+  /** Returns the IDs of all streams, sorted. Called on the data loop. */
+  public long[] listStreamIds() {
+    LongStream.Builder streamIds = LongStream.builder();
+    streams.values().forEach(stream -> streamIds.add(stream.getStreamId()));
+    unloadedStreams.forEachLong((streamId, _) -> streamIds.add(streamId));
+    return streamIds.build().sorted().toArray();
+  }
+
+  /** Adds a stream of the last checkpoint, during recovery. */
+  public void addUnloadedStream(CompactStream stream) {
+    unloadedStreams.put(stream.getStreamId(), stream);
+    addSizeBytes(stream.getSizeBytes());
   }
 
   /** Adds or replaces a stream whose data file holds the blocks that {@code entry} counts. */
   public StoredStream putStream(CatalogEntry entry) {
+    removeStream(entry.getStreamId());
     StoredStream stream = new StoredStream(entry);
-    StoredStream replaced = streams.put(computeKey(entry.getStreamId()), stream);
-    addSizeBytes(stream.appendedBytes - (replaced == null ? 0 : replaced.appendedBytes));
+    streams.put(computeKey(entry.getStreamId()), stream);
+    addSizeBytes(stream.appendedBytes);
     return stream;
   }
 
   public @Nullable StoredStream removeStream(long streamId) {
-    StoredStream stream = streams.remove(computeKey(streamId));
-    cachedStreams.remove(stream);
-    addSizeBytes(stream == null ? 0 : -stream.appendedBytes);
+    StoredStream stream = getStream(streamId);
+    if (stream != null) {
+      streams.remove(computeKey(streamId));
+      cachedStreams.remove(stream);
+      releasedStreams.remove(stream);
+      addSizeBytes(-stream.appendedBytes);
+    }
     return stream;
   }
 
-  /** Returns whether the data file is long enough for the stream. It reads no block. */
-  public boolean isFileComplete(StoredStream stream) throws IOException {
-    return recoveryReader.isFileComplete(stream);
+  /** Returns whether the data file is long enough for {@code entry}. It reads no block. */
+  public boolean isFileComplete(CatalogEntry entry) throws IOException {
+    return recoveryReader.isFileComplete(new StoredStream(entry));
+  }
+
+  /** Keeps the stream loaded until the returned action runs on the data loop. */
+  public Runnable pinStream(StoredStream stream) {
+    stream.pinCount++;
+    return () -> stream.pinCount--;
+  }
+
+  /** Unloads the released streams of which a checkpoint has every write. */
+  public void unloadReleasedStreams() {
+    releasedStreams.removeIf(this::tryUnloadStream);
   }
 
   /** Adds or replaces a damaged stream: {@code start} and the intact blocks that follow it. */
@@ -116,13 +171,18 @@ public final class StreamTable {
     }
     blocks.add(block.getLastPosition(), address, block.getSizeBytes());
     stream.appendedBytes += block.getSizeBytes();
+    stream.appendedRecordPosition = block.getLastRecordPosition();
     addSizeBytes(block.getSizeBytes());
     return address;
   }
 
-  /** Frees the spare capacity of the stream's cache index. */
-  public void releaseStream(StoredStream stream) {
-    stream.cachedBlocks = stream.cachedBlocks.trim(cache.getStartAddress(), false);
+  /** Frees the spare capacity of the stream's cache index, and allows it to be unloaded. */
+  public void releaseStream(long streamId) {
+    StoredStream stream = streams.get(computeKey(streamId));
+    if (stream != null) {
+      trimCacheIndex(stream);
+      releasedStreams.add(stream);
+    }
   }
 
   /** Frees the cache indexes of the streams whose blocks have all been evicted. */
@@ -130,7 +190,7 @@ public final class StreamTable {
     if (sweptAddress < cache.getStartAddress()) {
       sweptAddress = cache.getStartAddress();
       List<StoredStream> evicted = cachedStreams.stream().filter(this::isEvicted).toList();
-      evicted.forEach(this::releaseStream);
+      evicted.forEach(this::trimCacheIndex);
       evicted.forEach(cachedStreams::remove);
     }
   }
@@ -138,7 +198,7 @@ public final class StreamTable {
   /** Implements {@code Storage.readCached}. */
   public @Nullable List<Block> readCached(
       long streamId, long afterPosition, long throughPosition, int maxBytes) {
-    StoredStream stream = getStream(streamId);
+    StoredStream stream = streams.get(computeKey(streamId));
     return stream == null ? null : readCached(stream, afterPosition, throughPosition, maxBytes);
   }
 
@@ -151,7 +211,7 @@ public final class StreamTable {
       Function<List<Block>, T> converter,
       EventLoop loop,
       Consumer<T> callback) {
-    StoredStream stream = getStream(streamId);
+    StoredStream stream = findReadableStream(streamId);
     if (stream == null || afterPosition >= stream.getLastPosition()) {
       loop.execute(() -> callback.accept(converter.apply(List.of())));
       return;
@@ -197,6 +257,52 @@ public final class StreamTable {
       }
     }
     return result;
+  }
+
+  private void trimCacheIndex(StoredStream stream) {
+    stream.cachedBlocks = stream.cachedBlocks.trim(cache.getStartAddress(), false);
+  }
+
+  /** For an unloaded stream, returns a temporary object that must not be written. */
+  private @Nullable StoredStream findReadableStream(long streamId) {
+    StoredStream stream = streams.get(computeKey(streamId));
+    if (stream != null) {
+      return stream;
+    }
+    CompactStream unloaded;
+    synchronized (unloadedStreams) {
+      unloaded = unloadedStreams.get(streamId);
+      stream = streams.get(computeKey(streamId));
+    }
+    return unloaded == null ? stream : new StoredStream(unloaded.createCatalogEntry());
+  }
+
+  private @Nullable StoredStream loadStream(long streamId) {
+    CompactStream unloaded = unloadedStreams.get(streamId);
+    if (unloaded == null) {
+      return null;
+    }
+    StoredStream stream = new StoredStream(unloaded.createCatalogEntry());
+    stream.markCheckpointed(unloaded, stream.getDurableMetadataVersion());
+    synchronized (unloadedStreams) {
+      streams.put(computeKey(streamId), stream);
+      unloadedStreams.remove(streamId);
+    }
+    releasedStreams.add(stream);
+    return stream;
+  }
+
+  private boolean tryUnloadStream(StoredStream stream) {
+    CompactStream checkpointed = stream.findCurrentCheckpoint();
+    if (checkpointed == null || stream.pinCount > 0) {
+      return false;
+    }
+    synchronized (unloadedStreams) {
+      unloadedStreams.put(stream.getStreamId(), checkpointed);
+      streams.remove(computeKey(stream.getStreamId()));
+    }
+    cachedStreams.remove(stream);
+    return true;
   }
 
   private void addSizeBytes(long deltaBytes) {

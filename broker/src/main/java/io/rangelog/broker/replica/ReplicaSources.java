@@ -1,0 +1,33 @@
+package io.rangelog.broker.replica;
+
+import io.rangelog.broker.proto.Replica;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.List;
+
+/** Where and how a copy asks for blocks. */
+final class ReplicaSources {
+  private ReplicaSources() {}
+
+  /**
+   * Lists the other replicas. The leader comes last, because its failure causes most recoveries.
+   */
+  static List<String> listAddresses(StreamReplica replica, int ownBrokerId) {
+    return replica.getDescriptor().getReplicasList().reversed().stream()
+        .map(Replica::getEndpoint)
+        .filter(endpoint -> endpoint.getBrokerId() != ownBrokerId)
+        .map(BrokerEndpoint::getAddress)
+        .toList();
+  }
+
+  static TransferRequest.Builder createFetchRequest(
+      long streamId, long afterPosition, long throughPosition) {
+    TransferRequest.Builder request = TransferRequest.newBuilder();
+    request
+        .getFetchBlocksBuilder()
+        .setStreamId(streamId)
+        .setAfterPosition(afterPosition)
+        .setThroughPosition(throughPosition);
+    return request;
+  }
+}
