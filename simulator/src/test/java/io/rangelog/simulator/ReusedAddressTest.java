@@ -49,18 +49,32 @@ class ReusedAddressTest {
 
   @Test
   void runningClientsWriteOnlyToTheirOwnCluster() {
-    List<RangelogClient> clients =
-        IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> createClient(ADDRESSES)).toList();
-    clients.forEach(this::getClusterId);
+    List<RangelogClient> clients = createClientsAndReuseAddress();
 
-    startSecondCluster();
-    processesById.get(0).crash();
     for (RangelogClient client : clients) {
       awaitResult(awaitResult(client.createProducerAsync(TOPIC)).trySend(new byte[1], new byte[1]));
     }
 
     assertThat(countRecords(1)).isEqualTo(CLIENT_COUNT);
     assertThat(countRecords(REUSED_ID)).isZero();
+  }
+
+  @Test
+  void requestOfARunningClientHasNoEffectOnTheOtherCluster() {
+    List<RangelogClient> clients = createClientsAndReuseAddress();
+
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      awaitResult(
+          clients
+              .get(index)
+              .getAdmin()
+              .createTopicAsync("orders-" + index, 1, TopicSettings.getDefaultInstance()));
+    }
+
+    assertThat(
+            awaitResult(
+                createClient(List.of(ADDRESSES.get(REUSED_ID))).getAdmin().listTopicsAsync()))
+        .containsExactly(TOPIC);
   }
 
   @Test
@@ -77,6 +91,16 @@ class ReusedAddressTest {
     processesById.get(0).crash();
 
     assertThat(clients).map(this::getClusterId).isNotEmpty().containsOnly(firstClusterId);
+  }
+
+  /** Another broker fails too, so that more clients look for a new one. */
+  private List<RangelogClient> createClientsAndReuseAddress() {
+    List<RangelogClient> clients =
+        IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> createClient(ADDRESSES)).toList();
+    clients.forEach(this::getClusterId);
+    startSecondCluster();
+    processesById.get(0).crash();
+    return clients;
   }
 
   private void startSecondCluster() {
