@@ -171,6 +171,7 @@ class ReusedAddressTest {
 
   private <T> T awaitResult(CompletableFuture<T> future) {
     assertThat(scheduler.runUntil(future::isDone, 90 * SECOND_NANOS)).isTrue();
+    assertThat(future).isCompleted();
     return future.join();
   }
 }

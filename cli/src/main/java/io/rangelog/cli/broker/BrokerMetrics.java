@@ -22,6 +22,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.netty.LoopMetrics;
+import io.rangelog.runtime.netty.SocketBudget;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.util.ArrayList;
@@ -51,6 +52,16 @@ final class BrokerMetrics {
         "Usable space on the data directory's file system.",
         disk.getUsableSpace());
     addGauge("disk_size_bytes", "Size of the data directory's file system.", disk.getTotalSpace());
+    SocketBudget sockets = SocketBudget.PROCESS;
+    addGauge("sockets", "Open sockets of clients, HTTP and peers.", sockets.getSocketCount());
+    addGauge(
+        "socket_limit",
+        "The sockets that the limit of open files allows.",
+        sockets.getMaxSocketCount());
+    addCounter(
+        "refused_sockets",
+        "Connections refused for lack of file descriptors.",
+        sockets.getRefusalCount());
     addCounter(
         "socket_writes",
         "Writes to the sockets of clients and peers.",

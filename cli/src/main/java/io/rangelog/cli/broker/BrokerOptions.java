@@ -129,7 +129,8 @@ final class BrokerOptions {
       throw new ParameterException(spec.commandLine(), "cannot read --config " + file + ": " + e);
     }
     // Picocli would expand ${...} in a default value.
-    properties.replaceAll((_, value) -> value.toString().strip().replace("${", "$${"));
+    properties.replaceAll(
+        (_, value) -> value.toString().replaceAll("^\\h+|\\h+$", "").replace("${", "$${"));
     for (String name : properties.stringPropertyNames()) {
       if (QUOTE_OR_COMMENT.matcher(properties.getProperty(name)).find()) {
         throw new ParameterException(

@@ -34,7 +34,7 @@ class BrokerOptionsTest {
     String file =
         writeConfigFile(
             """
-            \ufeffid = 4
+            \ufeffid =\u00a04
             rack = east
             listen = 0.0.0.0:7404\s
             advertise = broker-4:7404
