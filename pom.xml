@@ -28,6 +28,7 @@
     <module>broker</module>
     <module>simulator</module>
     <module>fuzz</module>
+    <module>local-cluster</module>
     <module>bench</module>
     <module>cli</module>
     <module>audit</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-local-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-local-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-client</artifactId>
     </dependency>
     <!-- Only for the messages between brokers, which the fault proxy parses. -->

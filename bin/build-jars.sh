@@ -3,7 +3,7 @@
 # A build is immutable and named after its sources, so a rebuild never changes the jars of a
 # running broker.
 source_checksum=$(cd "$root" && find pom.xml ./*/pom.xml ./*/src/main scenarios/demo.json \
-  -type f -exec cksum {} + | LC_ALL=C sort | cksum)
+  packaging/broker-jvm.options -type f -exec cksum {} + | LC_ALL=C sort | cksum)
 builds_directory=$root/.launcher
 
 build_jars() {

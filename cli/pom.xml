@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-local-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-broker</artifactId>
     </dependency>
     <dependency>

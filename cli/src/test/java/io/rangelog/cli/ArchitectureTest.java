@@ -95,6 +95,8 @@ class ArchitectureTest {
         .definedBy("io.rangelog.storage..")
         .layer("broker")
         .definedBy("io.rangelog.broker..")
+        .layer("local-cluster")
+        .definedBy("io.rangelog.localcluster..")
         .layer("bench")
         .definedBy("io.rangelog.bench..")
         .layer("cli")
@@ -113,11 +115,25 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("broker")
         .mayOnlyAccessLayers("protocol", "runtime", "consensus", "storage")
-        .whereLayer("bench")
+        .whereLayer("local-cluster")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
+        .whereLayer("bench")
+        .mayOnlyAccessLayers("protocol", "runtime", "client", "local-cluster")
         .ignoreDependency(
             resideInAPackage("io.rangelog.bench.proxy"),
             resideInAPackage("io.rangelog.broker..proto"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void productionCommandsDoNotUseTheBenchmark() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.rangelog.cli.admin", "io.rangelog.cli.broker", "io.rangelog.cli.records")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.rangelog.bench..")
         .check(CLASSES);
   }
 

@@ -3,8 +3,8 @@ package io.rangelog.cli;
 import static io.rangelog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.bench.cluster.LocalCluster;
-import io.rangelog.bench.cluster.LocalClusterSettings;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,16 +1,16 @@
 package io.rangelog.bench.driver;
 
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LocalCluster;
-import io.rangelog.bench.cluster.LocalClusterSettings;
-import io.rangelog.bench.cluster.PageCache;
-import io.rangelog.bench.cluster.TemporaryDirectories;
 import io.rangelog.bench.proxy.FaultProxy;
 import io.rangelog.bench.scenario.ClusterSpec;
 import io.rangelog.bench.scenario.EventSchedule;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalClusterSettings;
+import io.rangelog.localcluster.PageCache;
+import io.rangelog.localcluster.TemporaryDirectories;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;
 import java.net.URI;

@@ -1,7 +1,5 @@
 package io.rangelog.bench.groups;
 
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
@@ -11,6 +9,8 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.rangelog.bench.check.Violations.Kind;
-import io.rangelog.bench.cluster.LoopbackAddresses;
 import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.group.GeneratorGroup;
 import io.rangelog.bench.measure.Report;
@@ -12,6 +11,7 @@ import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.run.FakeDriver.Fault;
 import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.localcluster.LoopbackAddresses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;

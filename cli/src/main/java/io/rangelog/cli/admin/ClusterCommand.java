@@ -1,8 +1,5 @@
 package io.rangelog.cli.admin;
 
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LocalCluster;
-import io.rangelog.bench.cluster.LocalCredentials;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
@@ -10,6 +7,9 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.rangelog.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.rangelog.bench.cluster.LocalCluster;
-import io.rangelog.bench.cluster.LocalClusterSettings;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

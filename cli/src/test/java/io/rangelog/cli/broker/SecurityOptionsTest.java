@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.bench.cluster.LocalCredentials;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
+import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.nio.file.Files;

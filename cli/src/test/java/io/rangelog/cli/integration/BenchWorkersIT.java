@@ -3,7 +3,7 @@ package io.rangelog.cli.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.bench.cluster.LoopbackAddresses;
+import io.rangelog.localcluster.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,11 +5,11 @@ import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.bench.cluster.LoopbackAddresses;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.cli.Main;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.localcluster.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,9 +6,9 @@ import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.localcluster.LocalBroker;
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.rangelog.cli.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.cli.CommandResult;
+import io.rangelog.localcluster.LocalBroker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContextBuilder;
-import io.rangelog.bench.cluster.LocalCredentials;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
@@ -17,6 +16,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;

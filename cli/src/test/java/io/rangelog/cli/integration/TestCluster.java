@@ -1,10 +1,10 @@
 package io.rangelog.cli.integration;
 
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.cli.Main;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.bench.cluster.LocalBroker;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.localcluster.LocalBroker;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;

@@ -1,12 +1,12 @@
 package io.rangelog.bench.kafka.driver;
 
-import io.rangelog.bench.cluster.BrokerLauncher;
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LoopbackAddresses;
-import io.rangelog.bench.cluster.PageCache;
-import io.rangelog.bench.cluster.TemporaryDirectories;
 import io.rangelog.bench.driver.BrokerControl;
 import io.rangelog.bench.scenario.ClusterSpec;
+import io.rangelog.localcluster.BrokerLauncher;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LoopbackAddresses;
+import io.rangelog.localcluster.PageCache;
+import io.rangelog.localcluster.TemporaryDirectories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;

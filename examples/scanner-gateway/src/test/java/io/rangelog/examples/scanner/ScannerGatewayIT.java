@@ -4,8 +4,6 @@ import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.bench.cluster.LocalBroker;
-import io.rangelog.bench.cluster.LocalCluster;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
@@ -13,6 +11,8 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.examples.testing.ExampleProcess;
+import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.rangelog.examples.testing;
 
-import io.rangelog.bench.cluster.LocalCluster;
-import io.rangelog.bench.cluster.LocalClusterSettings;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,4 +5,4 @@
  * one started. A process is signalled only if its command line names the broker's directory,
  * because a PID file can outlive its process.
  */
-package io.rangelog.bench.cluster;
+package io.rangelog.localcluster;

@@ -1,4 +1,4 @@
-package io.rangelog.bench.cluster;
+package io.rangelog.localcluster;
 
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;

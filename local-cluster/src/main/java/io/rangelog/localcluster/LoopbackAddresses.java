@@ -1,4 +1,4 @@
-package io.rangelog.bench.cluster;
+package io.rangelog.localcluster;
 
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.rangelog.bench.cluster;
+package io.rangelog.localcluster;
 
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.protocol.ClusterIds;

@@ -1,4 +1,4 @@
-package io.rangelog.bench.cluster;
+package io.rangelog.localcluster;
 
 import java.io.File;
 import java.io.IOException;
