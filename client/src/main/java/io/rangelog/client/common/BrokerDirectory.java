@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The known broker addresses, and which of them failed recently. All of it is a hint. */
 public final class BrokerDirectory {
@@ -31,14 +30,18 @@ public final class BrokerDirectory {
     }
   }
 
-  /** Forgets an address at which a broker of another cluster listens, until a response names it. */
+  /**
+   * Forgets an address at which a broker of another cluster listens, until a response names it. A
+   * bootstrap address stays, because it may be the only way back to the cluster.
+   */
   public void removeForeignAddress(String address) {
-    addresses.remove(address);
+    if (!bootstrapAddresses.contains(address)) {
+      addresses.remove(address);
+    }
   }
 
-  /** Returns false if every address has turned out to belong to another cluster. */
-  public boolean hasAddresses() {
-    return !addresses.isEmpty();
+  public boolean hasOnlyAddresses(Set<String> candidates) {
+    return candidates.containsAll(addresses);
   }
 
   /** Records a failure that may be silent, and may include other brokers such as a rack. */
@@ -74,10 +77,7 @@ public final class BrokerDirectory {
   public String selectAddress(String avoidedAddress) {
     List<String> candidates = addresses.stream().filter(address -> !isSuspected(address)).toList();
     if (candidates.isEmpty()) {
-      // A bootstrap address may lead to the client's cluster again, such as a name of several
-      // hosts.
-      candidates =
-          Stream.concat(addresses.stream(), bootstrapAddresses.stream()).distinct().toList();
+      candidates = List.copyOf(addresses);
     }
     if (candidates.size() > 1) {
       candidates = candidates.stream().filter(address -> !address.equals(avoidedAddress)).toList();

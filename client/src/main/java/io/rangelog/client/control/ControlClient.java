@@ -156,6 +156,10 @@ public final class ControlClient {
 
     private final long startNanos = loop.getMonotonicNanos();
     private long attemptStartNanos;
+
+    /** The addresses of the latest attempts, if another cluster refused each of them. */
+    private final Set<String> foreignAddresses = new LinkedHashSet<>();
+
     private int silentAttemptCount;
     private String lastError = "no response";
 
@@ -180,6 +184,7 @@ public final class ControlClient {
               computeAttemptTimeoutNanos(),
               () -> {
                 silentAttemptCount++;
+                foreignAddresses.clear();
                 lastError = "no response from " + attemptLink.address;
                 context.brokers().markSuspected(attemptLink.address);
                 attemptLink.retire();
@@ -188,7 +193,7 @@ public final class ControlClient {
     }
 
     void handleFailure(String address, Failure failure) {
-      if (failure.getCode() != StatusCode.UNAVAILABLE) {
+      if (isFinalFailure(address, failure.getCode())) {
         finish();
         onFailure.accept(toException(failure));
         return;
@@ -211,6 +216,15 @@ public final class ControlClient {
       link = null;
       attemptTimer.cancel();
       deadlineTimer.cancel();
+    }
+
+    private boolean isFinalFailure(String address, StatusCode code) {
+      if (code == StatusCode.WRONG_CLUSTER) {
+        foreignAddresses.add(address);
+        return context.brokers().hasOnlyAddresses(foreignAddresses);
+      }
+      foreignAddresses.clear();
+      return code != StatusCode.UNAVAILABLE;
     }
 
     /** The timeout grows, so that retries do not keep an overloaded coordinator overloaded. */
@@ -266,7 +280,6 @@ public final class ControlClient {
       if (!retired) {
         slowHandshakeCount = 0;
       }
-      context.brokers().addAddress(address);
       context.brokers().markReachable(address);
     }
 
@@ -289,17 +302,16 @@ public final class ControlClient {
         context.brokers().removeForeignAddress(address);
       }
       // Any other cause may be local to this broker.
-      boolean isFinal =
+      boolean keepsCode =
           switch (failure.getCode()) {
-            case UNSUPPORTED_VERSION -> true;
+            case UNSUPPORTED_VERSION, WRONG_CLUSTER -> true;
             // A client that is at work waits for a free connection instead.
             case RESOURCE_EXHAUSTED -> !hasConnected && ++refusalCount >= FINAL_REFUSAL_COUNT;
-            case WRONG_CLUSTER -> !context.brokers().hasAddresses();
             case UNAUTHENTICATED, TLS_FAILED -> ++refusalCount >= FINAL_REFUSAL_COUNT;
             default -> false;
           };
       Failure callFailure =
-          isFinal ? failure : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
+          keepsCode ? failure : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
       for (Call call : List.copyOf(calls.values())) {
         if (call.link == this) {
           call.handleFailure(address, callFailure);
@@ -332,6 +344,7 @@ public final class ControlClient {
       for (Call call : List.copyOf(calls.values())) {
         if (call.link == this) {
           call.lastError = "no response from " + address;
+          call.foreignAddresses.clear();
           call.attemptTimer.cancel();
           call.startAttempt();
         }
