@@ -267,6 +267,10 @@ class AdministrationTest(TopicTestCase):
         self.assertEqual(FIRST_BROKER.send_request("GET", "/v1/health")["unavailable"], [])
         self.assertGreater(FIRST_BROKER.send_request("GET", "/v1/cluster")["aliveBrokerCount"], 1)
 
+    def test_retention_bytes_is_altered(self) -> None:
+        topic = SECOND_BROKER.send_request("PATCH", self.path, {"retentionBytes": 2**40})
+        self.assertEqual(topic["retentionBytes"], 2**40)
+
     def test_key_space_remembers_merged_ranges(self) -> None:
         FIRST_BROKER.send_request("POST", f"{self.path}/split", {"count": 12})
         FIRST_BROKER.send_request("POST", f"{self.path}/merge", {"count": 12})

@@ -57,7 +57,7 @@ class ConsoleIT {
 
       CLUSTER.runCommand("topic delete deleted");
       browser.waitForText("#counters", "Ranges 1");
-      browser.waitForText("#racks", "records/s of parcels");
+      browser.waitForText("#racks", "Leads [0-9]+ records/s");
 
       CLUSTER.getBroker(0).pause();
       browser.waitForText("#cluster-error", "does not answer .last update at");

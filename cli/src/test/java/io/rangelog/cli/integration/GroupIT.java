@@ -135,7 +135,7 @@ class GroupIT {
           } catch (NumberFormatException e) {
             List<Header> headers = new ArrayList<>(record.getHeaders());
             headers.add(new Header("error", e.getClass().getName().getBytes(UTF_8)));
-            var unused = deadLetters.send(record.getKey(), record.getValue(), headers);
+            var _ = deadLetters.send(record.getKey(), record.getValue(), headers);
           }
         }
         deadLetters.flush(); // Throws if a send failed, so that the batch is not committed.

@@ -28,6 +28,8 @@ final class JsonBody {
           "a string",
           Integer.class,
           "a positive integer",
+          Long.class,
+          "an integer",
           Double.class,
           "a number",
           Boolean.class,

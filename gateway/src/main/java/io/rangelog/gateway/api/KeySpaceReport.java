@@ -57,7 +57,7 @@ final class KeySpaceReport {
         .put("columnCount", COLUMN_COUNT)
         .put("firstKnownColumn", findFirstKnownColumn(seals));
     addRates(topic, report);
-    addLeaderRates(topic, report.putArray("leaders"));
+
     addRuns(topic, report.putArray("runs"));
     addBoundaries(topic, seals, report);
     addSeals(seals, report.putArray("seals"));
@@ -83,23 +83,6 @@ final class KeySpaceReport {
       }
     }
     report.putPOJO("recordsPerSecond", rates);
-  }
-
-  /** Adds the rate that each broker leads, over all keys of the topic. */
-  private static void addLeaderRates(TopicState topic, ArrayNode rows) {
-    Map<Long, Double> ratesByStreamId = new HashMap<>();
-    for (TopicState.Range range : topic.getRangesList()) {
-      ratesByStreamId.merge(range.getStreamId(), (double) range.getRecordsPerSecond(), Double::sum);
-    }
-    Map<Integer, Double> ratesByBrokerId = new TreeMap<>();
-    for (TopicState.Stream stream : topic.getStreamsList()) {
-      Double rate = ratesByStreamId.get(stream.getStreamId());
-      if (rate != null && stream.getReplicaBrokerIdsCount() > 0) {
-        ratesByBrokerId.merge(stream.getReplicaBrokerIds(0), rate, Double::sum);
-      }
-    }
-    ratesByBrokerId.forEach(
-        (brokerId, rate) -> rows.addObject().put("id", brokerId).put("recordsPerSecond", rate));
   }
 
   /** Adds the rectangles that each leader held. A row shows the owner of its first hash. */

@@ -36,15 +36,19 @@ final class TopicEndpoints {
       @Nullable String name,
       @Nullable Integer ranges,
       @Nullable String retention,
+      @Nullable Long retentionBytes,
       @Nullable Double splitRate,
       @Nullable Boolean autoscale) {
     SettingsBody toSettingsBody() {
-      return new SettingsBody(retention, splitRate, autoscale);
+      return new SettingsBody(retention, retentionBytes, splitRate, autoscale);
     }
   }
 
   private record SettingsBody(
-      @Nullable String retention, @Nullable Double splitRate, @Nullable Boolean autoscale) {}
+      @Nullable String retention,
+      @Nullable Long retentionBytes,
+      @Nullable Double splitRate,
+      @Nullable Boolean autoscale) {}
 
   private record ForceBody(@Nullable Integer count) {}
 
@@ -126,7 +130,8 @@ final class TopicEndpoints {
   private Response alterTopic(Request request, Session session) throws IOException {
     TopicSettings settings = readSettings(JsonBody.readBody(request, SettingsBody.class));
     if (settings.equals(TopicSettings.getDefaultInstance())) {
-      throw new IllegalArgumentException("the body must have retention, splitRate or autoscale");
+      throw new IllegalArgumentException(
+          "the body must have retention, retentionBytes, splitRate or autoscale");
     }
     return createSummary(getAdmin(session).alterTopic(request.getPathParameter("topic"), settings));
   }
@@ -167,6 +172,9 @@ final class TopicEndpoints {
     TopicSettings.Builder settings = TopicSettings.newBuilder();
     if (body.retention() != null) {
       settings.setRetentionMillis(Durations.parseDuration(body.retention()).toMillis());
+    }
+    if (body.retentionBytes() != null) {
+      settings.setRetentionBytes(body.retentionBytes());
     }
     if (body.splitRate() != null) {
       if (!Double.isFinite(body.splitRate())) {

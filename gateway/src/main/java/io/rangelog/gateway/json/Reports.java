@@ -40,7 +40,8 @@ public final class Reports {
           .put("rack", broker.getEndpoint().getRack())
           .put("address", broker.getEndpoint().getAddress())
           .put("alive", broker.getAlive())
-          .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT));
+          .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
+          .put("recordsPerSecond", broker.getLedRecordsPerSecond());
     }
     ArrayNode shards = report.putArray("shards");
     for (ClusterStatus.Shard shard : status.getShardsList()) {

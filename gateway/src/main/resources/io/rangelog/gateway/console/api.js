@@ -2,7 +2,8 @@
 // The console's only requests: GET calls of the HTTP API, whose types follow openapi.json.
 
 /**
- * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string}} Broker
+ * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string,
+ *   recordsPerSecond: number}} Broker
  * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[]}} Cluster
  * @typedef {{topic: string, name: string, workerCount: number, state: string, lagSeconds: number,
  *   lagExact: boolean, expiresInSeconds: number | null}} Group
@@ -14,7 +15,7 @@
  *   handoffCount: number, recoveryCount: number, interval: string, startMillis: number,
  *   columnMillis: number, rowCount: number, columnCount: number, firstKnownColumn: number,
  *   recordsPerSecond: number[], rangeCounts: number[], runs: Run[], boundaries: Boundary[],
- *   seals: Seal[], leaders: {id: number, recordsPerSecond: number}[]}} KeySpace
+ *   seals: Seal[]}} KeySpace
  * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
  *   commandsIfLost: string[]}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[]}} Health

@@ -91,7 +91,7 @@ async function updateCluster(signal) {
   });
   getElement("cluster-summary", HTMLElement).textContent =
     `${cluster.aliveBrokerCount} of ${cluster.brokerCount} brokers up`;
-  getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster, keySpace));
+  getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster));
 }
 
 /** @param {AbortSignal} signal */

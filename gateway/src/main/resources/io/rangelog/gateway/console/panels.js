@@ -66,11 +66,8 @@ function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost }
   ].join("");
 }
 
-/**
- * @param {Cluster} cluster
- * @param {KeySpace | null} keySpace the topic whose load is shown
- */
-export function createRacks(cluster, keySpace) {
+/** @param {Cluster} cluster */
+export function createRacks(cluster) {
   const racks = [...Map.groupBy(cluster.brokers, (broker) => broker.rack)];
   racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
   return racks.map(([rack, brokers]) => {
@@ -86,14 +83,8 @@ export function createRacks(cluster, keySpace) {
         broker.alive ? "up" : "down",
         broker.mode === "active" ? "" : `, ${broker.mode}`,
         createElement("div", broker.address),
+        createElement("div", `Leads ${formatCount(broker.recordsPerSecond)} records/s`),
       );
-      if (keySpace) {
-        const rate =
-          keySpace.leaders.find((leader) => leader.id === broker.id)?.recordsPerSecond ?? 0;
-        card.append(
-          createElement("div", `Leads ${formatCount(rate)} records/s of ${keySpace.name}`),
-        );
-      }
       card.className = broker.alive ? "broker" : "broker down";
       card.style.setProperty("--color", getBrokerColor(broker.id));
       column.append(card);

@@ -225,6 +225,7 @@ public final class RequestRouter {
             .addBrokersBuilder()
             .setEndpoint(broker.endpoint())
             .setAlive(broker.alive())
+            .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
             .setMode(broker.mode());
       }
     }
