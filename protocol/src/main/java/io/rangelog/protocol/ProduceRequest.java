@@ -6,6 +6,9 @@ package io.rangelog.protocol;
  * may have several sections. A section without records only reports acknowledged spans, and is not
  * answered.
  *
+ * <p>If the topic has lost data, a first section with producer ID 0 has, in place of its lowest
+ * sequence, the loss epoch since which the client has seen all the reported spans acknowledged.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -13,12 +16,15 @@ package io.rangelog.protocol;
  * <p>An instance iterates over the records of a received payload.
  */
 public final class ProduceRequest {
+  private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
+
   private final WireReader reader;
   private final long topicId;
   private final long attempt;
   private final RecordView record = new RecordView();
   private int remainingInSection;
   private long sequence;
+  private long lossEpoch;
 
   public ProduceRequest(byte[] payload) {
     if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
@@ -35,6 +41,13 @@ public final class ProduceRequest {
 
   public static void writeHeader(WireWriter writer, long topicId, long attempt) {
     writer.writeLong(topicId).writeVarint(attempt);
+  }
+
+  /** Must follow the header. */
+  public static void writeLossEpoch(WireWriter writer, long lossEpoch) {
+    if (lossEpoch > 0) {
+      writeSection(writer, new ProducerSummary(LOSS_EPOCH_ID, lossEpoch, new SpanSet()), 0);
+    }
   }
 
   public static void writeSection(WireWriter writer, ProducerSummary summary, int recordCount) {
@@ -56,6 +69,11 @@ public final class ProduceRequest {
     return attempt;
   }
 
+  /** Valid once a section with records has been read. */
+  public long getLossEpoch() {
+    return lossEpoch;
+  }
+
   /** Returns whether a section follows. All records of the current one must have been read. */
   public boolean hasNextSection() {
     return reader.hasRemaining();
@@ -64,6 +82,9 @@ public final class ProduceRequest {
   public ProducerSummary readSection() {
     ProducerSummary summary = ProducerSummary.read(reader);
     remainingInSection = reader.readCount();
+    if (remainingInSection == 0 && summary.producerId().equals(LOSS_EPOCH_ID)) {
+      lossEpoch = summary.lowestUnresolvedSequence();
+    }
     return summary;
   }
 

@@ -13,6 +13,14 @@ public record ProducerSummary(
     return new ProducerSummary(ProducerId.read(reader), reader.readVarint(), SpanSet.read(reader));
   }
 
+  /** Returns this summary for the producer ID that XOR with {@code idMask} gives. */
+  public ProducerSummary withIdMask(long idMask) {
+    return new ProducerSummary(
+        new ProducerId(producerId.high(), producerId.low() ^ idMask),
+        lowestUnresolvedSequence,
+        sequences);
+  }
+
   public void write(WireWriter writer) {
     producerId.write(writer);
     writer.writeVarint(lowestUnresolvedSequence);

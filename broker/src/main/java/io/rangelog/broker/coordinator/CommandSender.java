@@ -196,6 +196,9 @@ final class CommandSender {
                 .getOpenBuilder()
                 .setStartPosition(pending.getOpen().getStartPosition())
                 .addAllSources(brokers.getEndpoints(pending.getOpen().getSourceBrokerIdsList()))
+                .addAllScopes(
+                    new ScopeDescriber(metadata, brokers, stream.getTopic())
+                        .describeScopes(HashInterval.fromProto(pending.getInterval())))
                 .addAllFallbackSources(brokers.getEndpoints(fallbackIds));
         stream
             .getTopic()

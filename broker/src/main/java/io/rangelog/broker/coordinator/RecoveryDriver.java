@@ -5,6 +5,7 @@ import io.rangelog.broker.coordinator.RecoveryRule.Reply;
 import io.rangelog.broker.coordinator.RecoveryRule.Undecided;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
@@ -40,6 +41,7 @@ final class RecoveryDriver {
   /** Why a recovery started. */
   enum Cause {
     REPLICA_STOPPED,
+    PRODUCER_SCOPE_CHANGED,
     LEADER_DRAINING,
     LEADER_DEAD,
     LEADER_SILENT,
@@ -102,6 +104,16 @@ final class RecoveryDriver {
         services.proposer().propose(Changes.createDropHandoff(stream, operation));
       }
     }
+  }
+
+  /** Recovers the streams whose producer rows may list records that are now lost. */
+  void startScopeChanges(Topic topic) {
+    topic.getProducerScopes().listPendingIntervals().stream()
+        .flatMap(interval -> topic.getRanges(interval).stream())
+        .forEach(
+            range ->
+                startRecovery(
+                    topic.getOwner(range.interval().first()), Cause.PRODUCER_SCOPE_CHANGED));
   }
 
   /** Takes the FENCED or UNKNOWN status of a replica of a stream that is being recovered. */

@@ -198,6 +198,7 @@ final class TopicCoordinator implements ShardCoordinator {
 
   /** Starts the plans that someone is waiting for. */
   private void startUrgentPlans(Topic topic) {
+    recoveries.startScopeChanges(topic);
     if (!planner.hasUnappliedPlan(topic)) {
       replacer.drainStreams(topic);
       forcedRequests.advanceRequests(topic);

@@ -10,6 +10,7 @@ import java.util.Arrays;
  */
 public final class IncomingRecord {
   final ProducerSummary producer;
+  final long lossEpoch;
   final byte[] array;
   long serial;
   long sequence;
@@ -17,7 +18,8 @@ public final class IncomingRecord {
   int offset;
   int length;
 
-  public IncomingRecord(ProducerSummary producer, byte[] requestPayload) {
+  public IncomingRecord(ProducerSummary producer, long lossEpoch, byte[] requestPayload) {
+    this.lossEpoch = lossEpoch;
     this.producer = producer;
     this.array = requestPayload;
   }
@@ -34,7 +36,7 @@ public final class IncomingRecord {
   /** Returns a copy that does not keep the rest of the request in memory. */
   public IncomingRecord copy() {
     IncomingRecord copy =
-        new IncomingRecord(producer, Arrays.copyOfRange(array, offset, offset + length));
+        new IncomingRecord(producer, lossEpoch, Arrays.copyOfRange(array, offset, offset + length));
     copy.serial = serial;
     copy.sequence = sequence;
     copy.keyHash = keyHash;

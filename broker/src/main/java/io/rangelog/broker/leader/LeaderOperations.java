@@ -31,6 +31,7 @@ final class LeaderOperations {
   private final CoverageFetcher coverageFetcher;
   private final RangeLoadMeter loadMeter;
   private final int localBrokerId;
+  private final ScopeMap scopes = new ScopeMap();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
   private long version = -1;
 
@@ -69,6 +70,10 @@ final class LeaderOperations {
 
   long getVersion() {
     return version;
+  }
+
+  ScopeMap getScopes() {
+    return scopes;
   }
 
   IntervalSet getOpenIntervals() {
@@ -205,6 +210,7 @@ final class LeaderOperations {
     switch (operation.getKindCase()) {
       case OPEN -> {
         openIntervals = openIntervals.union(intervals);
+        scopes.addScopes(operation.getOpen().getScopesList());
         loadMeter.setRanges(progress.interval, operation.getOpen().getRangeFirstsList());
         marker.setKind(Marker.Kind.OPEN).setStartPosition(operation.getOpen().getStartPosition());
       }

@@ -4,6 +4,7 @@ import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerTable;
 import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
+import io.rangelog.broker.producerstate.ScopeRebuilder;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.StreamCommand;
@@ -54,6 +55,7 @@ public final class StreamLeader implements ReplicaRole {
   private final ProducerTable producerTable;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final LeaderOperations operations;
+  private final ScopeRebuilder scopeRebuilder;
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
   private final PendingSequences pendingSequences = new PendingSequences();
   private final BlockBuilder blockBuilder;
@@ -82,6 +84,7 @@ public final class StreamLeader implements ReplicaRole {
     this.replica = replica;
     this.listener = listener;
     this.producerTable = replica.getProducerState().getTable();
+    this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reportTask = new CoalescedTask(context.loop(), () -> sendReport(createStatus()));
     this.operations =
@@ -110,6 +113,9 @@ public final class StreamLeader implements ReplicaRole {
       followers.forEach(FollowerProgress::attach);
     } else if (retentionExtended) {
       followers.forEach(FollowerProgress::sendStart);
+    }
+    if (assign.getVersion() >= operations.getVersion()) {
+      scopeRebuilder.setOperations(assign.getOperationsList());
     }
     operations.onAssignment(assign.getVersion(), assign.getOperationsList());
     requestReport();
@@ -154,7 +160,8 @@ public final class StreamLeader implements ReplicaRole {
 
   /** Appends a record of an open interval unless it is a duplicate, and answers {@code sender}. */
   public void appendRecord(RecordSender sender, IncomingRecord record) {
-    ProducerId producerId = record.producer.producerId();
+    ProducerSummary section = operations.getScopes().getSection(record);
+    ProducerId producerId = section.producerId();
     SequenceStatus status = producerTable.getStatus(producerId, record.sequence);
     if (status == SequenceStatus.STORED) {
       sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
@@ -164,10 +171,10 @@ public final class StreamLeader implements ReplicaRole {
         && !pendingSequences.contains(producerId, record.sequence)) {
       sender.acknowledge(ProduceOutcome.DISK_FULL, record.serial);
     } else if (status == SequenceStatus.UNKNOWN_PRODUCER
-        && !canAdmitProducer(record.producer)
+        && !canAdmitProducer(section)
         && !pendingSequences.containsProducer(producerId)) {
       sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
-    } else if (pendingSequences.add(record.producer, record.sequence)) {
+    } else if (pendingSequences.add(section, record.sequence)) {
       if (blockBuilder.getRecordCount() == 0) {
         nextBlockStartNanos = context.loop().getMonotonicNanos();
       }
@@ -201,6 +208,7 @@ public final class StreamLeader implements ReplicaRole {
   @Override
   public void onStopped() {
     stopped = true;
+    scopeRebuilder.setOperations(List.of());
     services.totals().leaderCount--;
     setStalled(true);
     sendCommit();

@@ -83,6 +83,9 @@ final class LossChanges {
     stream.runs().forEach(topic.runIndex::remove);
     runs.forEach(topic.runIndex::add);
     editor.raiseLossEpoch(topic);
+    runs.stream()
+        .filter(run -> run.lost() && !stream.runs().contains(run))
+        .forEach(run -> topic.producerScopes.addLostRun(run, topic.lossEpoch));
     editor.updateStream(
         stream.withClosure(
             endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1));

@@ -104,7 +104,13 @@ final class SealChanges {
     switch (operation.getKindCase()) {
       case PREPARE -> assignEnd(stream, operation);
       case END -> sealHandoff(stream, operation, change);
-      case OPEN -> editor.removeOperation(stream, operation);
+      case OPEN -> {
+        editor.removeOperation(stream, operation);
+        stream
+            .getTopic()
+            .producerScopes
+            .finishRebuilds(HashInterval.fromProto(operation.getInterval()));
+      }
       case REPARTITION -> sealRepartition(stream, operation, change.getPosition());
       case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + operation);
     }
@@ -145,6 +151,12 @@ final class SealChanges {
       losses.markLostAbove(
           requireNonNull(metadata.findClosedStream(stream.getStreamId())), change.getEndPosition());
     }
+    reopenings
+        .getEntries()
+        .forEach(
+            entry ->
+                topic.producerScopes.startRebuilds(
+                    entry.interval(), entry.value().startPosition()));
   }
 
   /**

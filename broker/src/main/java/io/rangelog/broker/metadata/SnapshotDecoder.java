@@ -95,6 +95,7 @@ public final class SnapshotDecoder {
             encoded.getCreatedRangeCount(),
             new SealLog(encoded.getSealLog()));
     topic.lossEpoch = encoded.getLossEpoch();
+    topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {
       topic.floors.put(HashInterval.fromProto(floor.getInterval()), floor.getPosition());
     }

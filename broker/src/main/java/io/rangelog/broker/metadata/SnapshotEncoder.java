@@ -60,6 +60,7 @@ public final class SnapshotEncoder {
             .addAllForcedRequests(topic.getForcedRequests())
             .setSealLog(topic.getSealLog().toProto())
             .setLossEpoch(topic.lossEpoch)
+            .addAllScopeChanges(topic.producerScopes.changes)
             .build());
     topic.getOpenStreams().forEach(this::writeOpenStream);
     topic.getRanges().forEach(this::writeRange);

@@ -28,6 +28,7 @@ public final class Topic {
 
   TopicSettings settings;
   long lossEpoch;
+  final ProducerScopes producerScopes = new ProducerScopes();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
   final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
@@ -82,6 +83,10 @@ public final class Topic {
   /** Returns a number that increases with each accepted data loss, or 0 if there was none. */
   public long getLossEpoch() {
     return lossEpoch;
+  }
+
+  public ProducerScopes getProducerScopes() {
+    return producerScopes;
   }
 
   public int getCreatedRangeCount() {

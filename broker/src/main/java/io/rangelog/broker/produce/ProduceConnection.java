@@ -154,7 +154,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       if (!request.hasNextRecord() && router != null) {
         router.addReport(summary);
       }
-      IncomingRecord record = new IncomingRecord(summary, payload);
+      IncomingRecord record = new IncomingRecord(summary, request.getLossEpoch(), payload);
       while (request.readRecord()) {
         record.set(nextSerial++, request.getSequence(), request.getRecord());
         if (isRejected(topicId, record.getKeyHash())) {

@@ -148,7 +148,8 @@ public final class CoverageFetcher {
     boolean isSatisfied() {
       if (operation.hasOpen()) {
         HashInterval interval = HashInterval.fromProto(operation.getInterval());
-        return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition();
+        return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition()
+            && operation.getOpen().getScopesList().stream().allMatch(state::hasScope);
       }
       return sources.isEmpty()
           || (isSourceStartCovered() && (isLocalSource || (copied && budget.canAcceptHandoff())));

@@ -2,12 +2,14 @@ package io.rangelog.broker.producerstate;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
@@ -66,6 +68,31 @@ public final class ProducerState {
     // It has a gap for each time that the interval was elsewhere, so it would grow without bound.
     blockCoverage.retainLastSpans(interval);
     onCoverageAdded.run();
+  }
+
+  void addSummary(ProducerSummary summary) {
+    table.addSummary(summary, loop.getMonotonicNanos());
+  }
+
+  /** Declares that the rows of {@code scope} include all its records through {@code position}. */
+  void addScope(ProducerScope scope, long position) {
+    HashInterval interval = HashInterval.fromProto(scope.getInterval());
+    coverage.add(interval, 0, position);
+    coverage.add(interval, getScopePosition(scope) - 1, getScopePosition(scope));
+    onCoverageAdded.run();
+  }
+
+  boolean hasScope(ProducerScope scope) {
+    long position = getScopePosition(scope);
+    return getCoveredThrough(HashInterval.fromProto(scope.getInterval()), position - 1) >= position;
+  }
+
+  /**
+   * Returns a position above all real ones, whose coverage stands for the scope's rebuilt rows. It
+   * is thus stored and copied together with them.
+   */
+  private static long getScopePosition(ProducerScope scope) {
+    return SpanSet.MAX_VALUE - (scope.getIdMask() >>> 4);
   }
 
   /** Returns the highest position p for which (afterPosition, p] is covered in all of interval. */

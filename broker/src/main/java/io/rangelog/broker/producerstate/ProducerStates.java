@@ -34,6 +34,10 @@ public final class ProducerStates {
         _ -> new CoverageFetcher(context, transferClient, budget, topicId, openLog(topicId)));
   }
 
+  public ScopeRebuilder createScopeRebuilder(long topicId) {
+    return new ScopeRebuilder(transferClient, openTopic(topicId).getState());
+  }
+
   public @Nullable ProducerState findState(long topicId) {
     CoverageFetcher fetcher = fetchersByTopicId.get(topicId);
     return fetcher == null ? null : fetcher.getState();

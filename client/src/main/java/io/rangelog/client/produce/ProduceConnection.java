@@ -287,6 +287,7 @@ final class ProduceConnection implements ConnectionHandler {
   private void sendRequest(long topicId, ArrayDeque<PendingRecord> queue, long nowNanos) {
     writer.clear();
     ProduceRequest.writeHeader(writer, topicId, attempt);
+    ProduceRequest.writeLossEpoch(writer, queue.getFirst().producer.topic.getLossEpoch());
     long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes());
     List<PendingRecord> records = new ArrayList<>();
     while (!queue.isEmpty() && writer.getSize() < limitBytes) {

@@ -50,6 +50,14 @@ final class ProducerSequences {
         : Math.min(ascending.getLowestSequence(), repeated.getLowestSequence());
   }
 
+  void forgetSpans() {
+    ascending.forgetSpans();
+    if (repeated != null) {
+      repeated.forgetSpans();
+    }
+    firstAcknowledgedSequence = -1;
+  }
+
   /** See {@link SequenceTracker#collectSpans}. */
   SpanSet collectSpans(boolean includeAll) {
     SpanSet spans = ascending.collectSpans(includeAll);

@@ -3,6 +3,7 @@ package io.rangelog.client.produce;
 import io.rangelog.client.SendException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class ProducerState {
   private final ProducerSequences sequences = new ProducerSequences();
   private long nextAutomaticSequence;
   private long recordsSinceReport;
+  private long lossEpoch;
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
 
@@ -62,8 +64,16 @@ final class ProducerState {
             && loop.getRandom()
                     .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
                 < sectionRecordCount;
-    return new ProducerSummary(
-        id, sequences.getLowestSequence(), sequences.collectSpans(includeAll));
+    return new ProducerSummary(id, sequences.getLowestSequence(), collectSpans(includeAll));
+  }
+
+  /** Records that were acknowledged before the topic's latest data loss may not be stored. */
+  private SpanSet collectSpans(boolean includeAll) {
+    if (lossEpoch != topic.getLossEpoch()) {
+      lossEpoch = topic.getLossEpoch();
+      sequences.forgetSpans();
+    }
+    return sequences.collectSpans(includeAll);
   }
 
   /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */
@@ -100,7 +110,7 @@ final class ProducerState {
   private void reportSpans() {
     if (recordsSinceReport >= topic.getMinRecordsPerReport()) {
       recordsSinceReport = 0;
-      topic.sendReport(new ProducerSummary(id, 0, sequences.collectSpans(false)));
+      topic.sendReport(new ProducerSummary(id, 0, collectSpans(false)));
     }
   }
 

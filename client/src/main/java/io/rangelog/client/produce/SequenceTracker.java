@@ -111,6 +111,15 @@ final class SequenceTracker {
     return spans;
   }
 
+  void forgetSpans() {
+    for (PendingRecord record = oldest; record != null; record = record.nextInProducer) {
+      record.acknowledgedRunFirst = record.sequence;
+    }
+    tailFirst = 0;
+    tailLast = -1;
+    detachedSpans = null;
+  }
+
   /** Closes the hole of a failed record whose {@code sequence} was acknowledged on a repeat. */
   void extendDetachedSpan(long sequence) {
     if (detachedSpans != null && detachedSpans.contains(sequence - 1)) {

@@ -44,6 +44,7 @@ final class TopicSender {
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
   private final WaitingRecords waitingRecords = new WaitingRecords();
+  private long lossEpoch;
   private boolean refreshing;
   private long refreshStartNanos;
 
@@ -63,6 +64,7 @@ final class TopicSender {
     this.unresolvedRecords = unresolvedRecords;
     this.name = name;
     this.topicId = initialRoutes.getTopicId();
+    this.lossEpoch = initialRoutes.getLossEpoch();
     this.refreshBackoff = new Backoff(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
     routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
@@ -70,6 +72,10 @@ final class TopicSender {
 
   long getTopicId() {
     return topicId;
+  }
+
+  long getLossEpoch() {
+    return lossEpoch;
   }
 
   boolean isTerminated() {
@@ -255,6 +261,7 @@ final class TopicSender {
 
   private void applyRoutes(Routes freshRoutes) {
     refreshing = false;
+    lossEpoch = Math.max(lossEpoch, freshRoutes.getLossEpoch());
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
   }

@@ -1,0 +1,68 @@
+package io.rangelog.broker.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.ScopeChange;
+import io.rangelog.broker.proto.ProducerScope;
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+
+/** Tells a leader the {@link io.rangelog.broker.metadata.ProducerScopes} of an Open. */
+record ScopeDescriber(ShardMetadata metadata, BrokerDirectory brokers, Topic topic) {
+  List<ProducerScope> describeScopes(HashInterval interval) {
+    return topic.getProducerScopes().getChanges(interval).stream()
+        .map(entry -> describeScope(entry.interval(), entry.value()))
+        .toList();
+  }
+
+  private ProducerScope describeScope(HashInterval interval, List<ScopeChange> changes) {
+    ProducerScope.Builder scope =
+        ProducerScope.newBuilder()
+            .setInterval(interval.toProto())
+            .setIdMask(combineMasks(changes))
+            .setLossEpoch(changes.stream().mapToLong(ScopeChange::getLossEpoch).max().orElseThrow())
+            .setRebuilding(
+                changes.stream()
+                    .anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING));
+    if (scope.getRebuilding()) {
+      topic.getSealedRuns().stream()
+          .filter(run -> !run.lost() && run.interval().overlaps(interval))
+          .map(run -> describeRun(run, changes))
+          .filter(source -> source.getStartPosition() < source.getEndPosition())
+          .forEach(scope::addSources);
+    }
+    return scope.build();
+  }
+
+  private ProducerScope.Source describeRun(Run run, List<ScopeChange> changes) {
+    // The run's blocks already have the masks that were in force while it was written.
+    List<ScopeChange> later =
+        changes.stream().filter(change -> change.getStartPosition() >= run.endPosition()).toList();
+    ClosedStream closed = metadata.findClosedStream(run.streamId());
+    List<Integer> brokerIds =
+        closed != null
+            ? ReplicaId.getBrokerIds(closed.replicas())
+            : requireNonNull(metadata.findOpenStream(run.streamId())).getBrokerIds();
+    long endPosition = Math.min(run.endPosition(), run.lastRecordPosition());
+    return ProducerScope.Source.newBuilder()
+        .setStreamId(run.streamId())
+        .addAllReplicas(brokers.getEndpoints(brokerIds))
+        .setStartPosition(run.startPosition())
+        .setEndPosition(closed == null ? endPosition : Math.min(endPosition, closed.endPosition()))
+        .setIdMask(combineMasks(later))
+        .setAfterLoss(
+            later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition()))
+        .build();
+  }
+
+  private static long combineMasks(List<ScopeChange> changes) {
+    return changes.stream()
+        .mapToLong(ScopeChange::getIdMask)
+        .reduce(0, (first, second) -> first ^ second);
+  }
+}

@@ -1,0 +1,98 @@
+package io.rangelog.broker.metadata;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangelog.broker.metadata.proto.ScopeChange;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Which producer rows deduplicate each key of a topic, after accepted data losses.
+ *
+ * <p>Any producer table, and any later block, may list the sequences of lost records. The keys of a
+ * lost run therefore move to a new <i>scope</i>: their producer IDs are XORed with a new mask, and
+ * the rows of those IDs are rebuilt from the surviving blocks of just these keys. All other keys
+ * keep serving from the old rows, since a retry has the same key. See
+ * journal/accepted-data-loss.md.
+ */
+public final class ProducerScopes {
+  final List<ScopeChange> changes = new ArrayList<>(0);
+
+  /** Returns the intervals whose owner must be recovered, so that its successor changes scope. */
+  public List<HashInterval> listPendingIntervals() {
+    return changes.stream()
+        .filter(change -> change.getState() == ScopeChange.State.PENDING)
+        .map(ProducerScopes::getInterval)
+        .toList();
+  }
+
+  /** Returns the changes that are in force, for each part of {@code interval} that has any. */
+  public List<IntervalMap.Entry<List<ScopeChange>>> getChanges(HashInterval interval) {
+    IntervalMap<List<ScopeChange>> changesByHash = new IntervalMap<>();
+    for (ScopeChange change : changes) {
+      if (change.getState() != ScopeChange.State.PENDING) {
+        changesByHash.update(
+            getInterval(change),
+            List.of(change),
+            earlier -> Stream.concat(earlier.stream(), Stream.of(change)).distinct().toList());
+      }
+    }
+    return changesByHash.getEntries(interval);
+  }
+
+  /** Runs share a mask only if none has surviving blocks that are newer than another's loss. */
+  void addLostRun(Run run, long lossEpoch) {
+    changes.add(
+        ScopeChange.newBuilder()
+            .setInterval(run.interval().toProto())
+            .setIdMask(
+                Hashing.xxh3_64()
+                    .hashLongLongLongToLong(run.streamId(), run.startPosition(), lossEpoch))
+            .setLossEpoch(lossEpoch)
+            .setLossPosition(run.startPosition())
+            .build());
+  }
+
+  /** A recovery has opened {@code interval} at {@code startPosition}. */
+  void startRebuilds(HashInterval interval, long startPosition) {
+    updateChanges(
+        interval,
+        ScopeChange.State.PENDING,
+        change -> change.setState(ScopeChange.State.REBUILDING).setStartPosition(startPosition));
+  }
+
+  /** An Open of {@code interval} is complete, so a majority has its rows durably. */
+  void finishRebuilds(HashInterval interval) {
+    updateChanges(
+        interval,
+        ScopeChange.State.REBUILDING,
+        change -> change.setState(ScopeChange.State.REBUILT));
+  }
+
+  private void updateChanges(
+      HashInterval interval, ScopeChange.State state, UnaryOperator<ScopeChange.Builder> update) {
+    for (int index = changes.size() - 1; index >= 0; index--) {
+      ScopeChange change = changes.get(index);
+      HashInterval whole = getInterval(change);
+      if (change.getState() == state && whole.overlaps(interval)) {
+        changes.set(
+            index,
+            update
+                .apply(change.toBuilder())
+                .setInterval(whole.intersect(interval).toProto())
+                .build());
+        for (HashInterval rest : IntervalSet.of(whole).subtract(IntervalSet.of(interval))) {
+          changes.add(change.toBuilder().setInterval(rest.toProto()).build());
+        }
+      }
+    }
+  }
+
+  private static HashInterval getInterval(ScopeChange change) {
+    return HashInterval.fromProto(change.getInterval());
+  }
+}
