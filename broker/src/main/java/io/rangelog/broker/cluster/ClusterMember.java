@@ -118,7 +118,7 @@ final class ClusterMember implements ControlPlane {
 
   void onFrame(Sender sender, PeerFrame frame) {
     switch (frame.getBodyCase()) {
-      case RAFT -> groups.onRaftMessage(frame.getRaft());
+      case RAFT -> groups.onRaftMessage(sender, frame.getRaft());
       case LEADER_MESSAGE -> groups.onLeaderMessage(sender, frame.getLeaderMessage());
       case LEADER_REQUEST -> {
         leaders.sendHint(sender, frame.getLeaderRequest().getGroup());

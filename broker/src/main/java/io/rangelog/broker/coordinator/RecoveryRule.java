@@ -102,8 +102,18 @@ final class RecoveryRule {
             .filter(voter -> findReply(voter).filter(Reply::isIntact).isEmpty())
             .toList();
     long longestPosition = sortedReplies.isEmpty() ? 0 : sortedReplies.getLast().getLastPosition();
+    // If every disk is present, no copy survives outside the replies, and no operator can help.
+    long rolledBackCount =
+        failed.isEmpty()
+            ? 0
+            : voters.stream()
+                .flatMap(voter -> findReply(voter).stream())
+                .filter(
+                    reply ->
+                        reply.isIntact() && reply.status().getRolledBack() && !isVerified(reply))
+                .count();
     boolean possibleLoss =
-        failed.size() >= stream.getMajorityCount()
+        failed.size() + rolledBackCount >= stream.getMajorityCount()
             || sortedReplies.stream()
                 .anyMatch(reply -> reply.status().getUnreadablePosition() > longestPosition);
     List<ReplicaId> awaited =

@@ -267,7 +267,9 @@ final class StreamReplacer {
     boolean mayRetryFailed =
         getAgeNanos(stream) >= RETRY_DELAY_FACTOR * config.replacementDelayNanos();
     return new HealingPolicy(cluster, selector, services.loop().getRandom())
-        .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed);
+        .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed)
+        // A set that needs brokers which are declared lost would be created without them.
+        .filter(ids -> services.brokers().createMembers(ids).getReplicasCount() == ids.size());
   }
 
   /**

@@ -242,6 +242,7 @@ public final class StreamReplica {
       status
           .setLastPosition(position)
           .setLastRecordPosition(Math.min(position, durableRecordPosition))
+          .setRolledBack(context.storage().getLineage().isRolledBack())
           .setLineageId(context.storage().getLineage().getId());
     } else {
       status.setLastPosition(Math.min(durablePosition, getEndPosition())).setSizeBytes(sizeBytes);

@@ -98,7 +98,7 @@ class OldDiskTest {
     subject.restartProcess();
 
     assertNoCoordinatorStarts();
-    assertAllGroupsWait(bystander, false, holder.getBrokerId());
+    assertAllGroupsWait(bystander, /* needsDataLoss= */ !reboots, holder.getBrokerId());
 
     cluster.startAll();
     assertThat(cluster.readNames(subject)).containsExactly("acknowledged");

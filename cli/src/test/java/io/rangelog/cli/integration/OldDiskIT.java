@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A data directory is restored from a copy while the only other holder of its records is away. */
 class OldDiskIT {
-  private static final String DECLARE_LOST_COMMAND = "rangelog broker declare-lost 0";
+  private static final String DECLARE_LOST_COMMAND =
+      "rangelog broker declare-lost 0 --accept-data-loss";
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @TempDir Path directory;
@@ -44,7 +45,9 @@ class OldDiskIT {
     restoreDataDirectory(restored, backup);
     lagging.start();
     waitUntilHolderIsAwaited(lagging);
-    assertThat(readMetrics(lagging)).contains("rangelog_awaited_broker{broker=\"0\"");
+    TestCluster.waitUntil(
+        "the metrics name the broker",
+        () -> readMetrics(lagging).contains("rangelog_awaited_broker{broker=\"0\""));
     TestCluster.waitUntil(
         "the log names the command",
         () -> Files.readString(lagging.getLogFile()).contains(DECLARE_LOST_COMMAND));
@@ -64,10 +67,13 @@ class OldDiskIT {
     holder.kill();
     restoreDataDirectory(restored, backup);
     waitUntilHolderIsAwaited(lagging);
-    cluster.runCommand("broker declare-lost 0");
+    // The restored disk and the lost one are a commit quorum.
+    cluster
+        .tryCommand("broker declare-lost 0", "")
+        .requireFailure("DATA_LOSS_NOT_ACCEPTED", "--accept-data-loss");
+    cluster.runCommand("broker declare-lost 0 --accept-data-loss");
 
     assertThat(produceRecords(1500)).isEqualTo(NumberedRecords.formatSummary(500, 1000, 0));
-    assertTopicHasRecords(1500);
   }
 
   private Path copyDataDirectory(LocalBroker broker, String name) throws Exception {
@@ -93,7 +99,7 @@ class OldDiskIT {
   private static void waitUntilHolderIsAwaited(LocalBroker observer) throws Exception {
     TestCluster.waitUntil(
         "the status names the command",
-        () -> readStatus(observer).output().contains(DECLARE_LOST_COMMAND + '"'));
+        () -> readStatus(observer).output().contains(DECLARE_LOST_COMMAND));
   }
 
   private static CommandResult readStatus(LocalBroker broker) {

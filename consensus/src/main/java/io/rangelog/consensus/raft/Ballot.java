@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +30,33 @@ final class Ballot {
   private final VoteRequest request;
   private final MemberId self;
   private final Membership membership;
+
+  /** Another leader may have continued in any of these, if a later one was never committed. */
+  private final List<Membership> unsettledMemberships;
+
   private final DiskRegistry disks;
 
-  // All three are keyed by MemberId.withoutLineage().
+  // These are keyed by MemberId.withoutLineage().
   private final Map<MemberId, MemberId> recipientsByDisk = new TreeMap<>();
   private final Map<MemberId, MemberId> grantorsByDisk = new TreeMap<>();
   private final Set<MemberId> respondingDisks = new TreeSet<>();
 
+  private final Set<MemberId> rolledBackMembers = new TreeSet<>();
   private long retryIntervalNanos;
   private long nextRequestNanos;
 
-  Ballot(VoteRequest request, MemberId self, Membership membership, DiskRegistry disks) {
+  Ballot(VoteRequest request, MemberId self, RaftLog log, DiskRegistry disks) {
     this.request = request;
     this.self = self;
-    this.membership = membership;
+    this.membership = log.getMembership();
+    this.unsettledMemberships = log.listUnsettledMemberships();
     this.disks = disks;
-    membership.getMembers().forEach(this::addRecipient);
+    unsettledMemberships
+        .reversed()
+        .forEach(members -> members.getMembers().forEach(this::addRecipient));
+    if (disks.isRolledBack()) {
+      rolledBackMembers.add(self);
+    }
     disks.listWitnesses().forEach(this::addRecipient);
     grantorsByDisk.put(self.withoutLineage(), self);
     respondingDisks.add(self.withoutLineage());
@@ -60,6 +72,9 @@ final class Ballot {
 
   void onResponse(MemberId responder, VoteResponse response) {
     respondingDisks.add(responder.withoutLineage());
+    if (response.getRolledBack()) {
+      rolledBackMembers.add(responder);
+    }
     if (response.getGranted()) {
       grantorsByDisk.put(responder.withoutLineage(), responder);
       response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
@@ -89,7 +104,7 @@ final class Ballot {
     return LogEntry.newBuilder()
         .setMembership(
             new Membership(voters.isEmpty() ? List.of(self) : voters, List.of()).toProto())
-        .setEntriesLost(membership.hasMajority(disks::isDeclaredLost));
+        .setEntriesLost(listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent());
   }
 
   /** Returns null if the ballot lacks no response and no decision of an operator. */
@@ -105,7 +120,12 @@ final class Ballot {
             .sorted()
             .toList();
     boolean needsDataLoss =
-        membership.hasMajority(voter -> disks.isDeclaredLost(voter) || silent.contains(voter))
+        listVotersOfFailedQuorums(
+                    voter ->
+                        disks.isDeclaredLost(voter)
+                            || !respondingDisks.contains(voter.withoutLineage()))
+                .findAny()
+                .isPresent()
             || silent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
     return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
   }
@@ -145,10 +165,20 @@ final class Ballot {
   }
 
   private Stream<MemberId> listUnacceptedLosses() {
-    return membership.hasMajority(disks::isDeclaredLost)
-        ? membership.voters().stream()
-            .filter(voter -> disks.isDeclaredLost(voter) && !disks.isLossAccepted(voter))
-        : Stream.empty();
+    return listVotersOfFailedQuorums(disks::isDeclaredLost)
+        .filter(voter -> !disks.isLossAccepted(voter));
+  }
+
+  /** Returns the missing voters that form a majority together with the rolled-back ones. */
+  private Stream<MemberId> listVotersOfFailedQuorums(Predicate<MemberId> isMissing) {
+    Predicate<MemberId> isRolledBack =
+        voter ->
+            rolledBackMembers.stream()
+                .anyMatch(member -> member.hasSameDisk(voter) && !member.equals(voter));
+    return unsettledMemberships.stream()
+        .filter(members -> members.hasMajority(isMissing.or(isRolledBack)))
+        .flatMap(members -> members.voters().stream())
+        .filter(isMissing);
   }
 
   private boolean hasGranted(MemberId member) {

@@ -13,6 +13,9 @@ public interface DiskRegistry {
   /** Returns whether the operator has also accepted the loss of entries that only it held. */
   boolean isLossAccepted(MemberId member);
 
+  /** Returns whether the local disk is known to have lost writes of this member's predecessor. */
+  boolean isRolledBack();
+
   /** Returns the disks that may have become members without this member's log showing it. */
   List<MemberId> listWitnesses();
 }

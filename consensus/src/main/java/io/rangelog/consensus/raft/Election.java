@@ -214,7 +214,7 @@ final class Election {
         .setLastTerm(log.getLastTerm())
         .setNeedsUnanimity(!isVoter());
     resetTimer();
-    return new Ballot(request.build(), context.self(), log.getMembership(), context.host());
+    return new Ballot(request.build(), context.self(), log, context.host());
   }
 
   /** Returns a positive value if the candidate's log is more up to date than this member's. */
@@ -226,7 +226,10 @@ final class Election {
 
   private void sendResponse(MemberId candidate, boolean preVote, boolean granted) {
     VoteResponse.Builder response =
-        VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted);
+        VoteResponse.newBuilder()
+            .setPreVote(preVote)
+            .setGranted(granted)
+            .setRolledBack(context.host().isRolledBack());
     context.host().listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
     context.send(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }

@@ -97,6 +97,12 @@ final class RaftLog {
     return memberships.lastEntry().getValue();
   }
 
+  /** Returns the last membership that is known to be committed, and all later ones. */
+  List<Membership> listUnsettledMemberships() {
+    return List.copyOf(
+        memberships.tailMap(Objects.requireNonNull(memberships.floorKey(commitIndex))).values());
+  }
+
   long getMembershipIndex() {
     return memberships.lastKey();
   }

@@ -138,6 +138,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isRolledBack() {
+    return false;
+  }
+
+  @Override
   public List<MemberId> listWitnesses() {
     return cluster.witnesses;
   }

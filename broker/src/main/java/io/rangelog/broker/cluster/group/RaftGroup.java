@@ -144,6 +144,11 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public boolean isRolledBack() {
+    return environment.local().getStorage().getLineage().isRolledBack();
+  }
+
+  @Override
   public List<MemberId> listWitnesses() {
     return GroupWitnesses.listWitnesses(environment, group, node.getStatus().membership());
   }

@@ -105,9 +105,13 @@ public final class RaftGroups {
   }
 
   /** Delivers a Raft message. The first one of a group creates an empty member. */
-  public void onRaftMessage(GroupMessage envelope) {
+  public void onRaftMessage(Sender sender, GroupMessage envelope) {
     RaftMessage message = Messages.parse(RaftMessage.parser(), envelope.getPayload().toByteArray());
-    if (message.getRecipient().getDiskId() == local.getDiskId()
+    // A voter must first stop listening to the disks that the candidate leaves out as lost.
+    boolean hasSameLosses =
+        sender.getLossDeclarationsHash() == local.getSender().getLossDeclarationsHash();
+    if ((hasSameLosses || !message.hasVoteRequest())
+        && message.getRecipient().getDiskId() == local.getDiskId()
         && environment.store().getView().hasGroup(envelope.getGroup())) {
       openGroup(envelope.getGroup()).getNode().receive(message);
     }

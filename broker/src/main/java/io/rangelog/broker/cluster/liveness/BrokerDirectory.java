@@ -50,6 +50,11 @@ public final class BrokerDirectory {
     @Nullable Presence direct;
     long directNanos;
 
+    /** The sender of the last frame, whose disk need not be registered, and when it came. */
+    BrokerIdentity lastSender = BrokerIdentity.getDefaultInstance();
+
+    long lastSenderNanos = Long.MIN_VALUE;
+
     /** Another address than the registered one, from which the registered disk has sent. */
     @Nullable String movedAddress;
 
@@ -149,6 +154,25 @@ public final class BrokerDirectory {
     return entry != null && entry.alive;
   }
 
+  /** Returns the broker's process, on any disk, if it is reachable or has sent since that time. */
+  public @Nullable BrokerIdentity findProcess(int brokerId, long sinceNanos) {
+    Entry entry = entries.get(brokerId);
+    if (entry == null || brokerId == local.getBrokerId()) {
+      return entry == null ? null : local.getIdentity();
+    }
+    if (entry.lastSenderNanos >= sinceNanos) {
+      return entry.lastSender;
+    }
+    long incarnation = getReachableIncarnation(entry);
+    return incarnation == 0
+        ? null
+        : BrokerIdentity.newBuilder()
+            .setBrokerId(brokerId)
+            .setDiskId(entry.registration.getDiskId())
+            .setIncarnation(incarnation)
+            .build();
+  }
+
   public boolean isReachable(BrokerIdentity process) {
     Entry entry = entries.get(process.getBrokerId());
     long incarnation = entry == null ? 0 : getReachableIncarnation(entry);
@@ -227,6 +251,8 @@ public final class BrokerDirectory {
     if (entry == null) {
       return;
     }
+    entry.lastSender = sender.getIdentity();
+    entry.lastSenderNanos = local.getUptimeNanos();
     if (!sender.getAddress().equals(entry.getRegisteredAddress())) {
       if (sender.getIdentity().getDiskId() != entry.registration.getDiskId()) {
         return;

@@ -1,12 +1,14 @@
 package io.rangelog.broker.cluster.loss;
 
-import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.group.GroupEnvironment;
+import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
+import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -15,8 +17,11 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers {@code broker declare-lost} on the broker that receives it. The refusal of a data loss
@@ -35,13 +40,26 @@ public final class DeclareLostHandler {
   }
 
   public void onRequest(DeclareBrokerLost request, Consumer<ControlResponse> responder) {
-    requests.routeRequest(
-        ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()).build(),
-        response -> declareLost(request, response.getHealth(), responder));
+    LocalBroker local = environment.local();
+    long probeNanos = local.getUptimeNanos();
+    environment.directory().send(request.getBrokerId(), PeerFrame.newBuilder());
+    local
+        .getLoop()
+        .schedule(
+            local.getTimeouts().peerTimeoutNanos() + 2 * LocalBroker.TICK_NANOS,
+            () ->
+                requests.routeRequest(
+                    ControlRequest.newBuilder()
+                        .setGetHealth(GetHealth.getDefaultInstance())
+                        .build(),
+                    response -> declareLost(request, probeNanos, response.getHealth(), responder)));
   }
 
   private void declareLost(
-      DeclareBrokerLost request, Health health, Consumer<ControlResponse> responder) {
+      DeclareBrokerLost request,
+      long probeNanos,
+      Health health,
+      Consumer<ControlResponse> responder) {
     int brokerId = request.getBrokerId();
     Registration registration = getView().findBroker(brokerId);
     if (registration == null) {
@@ -52,27 +70,30 @@ public final class DeclareLostHandler {
     }
     Optional<Finding> dataLoss =
         health.getFindingsList().stream()
-            .filter(finding -> isLossCaused(finding, brokerId))
+            .filter(finding -> isLossCaused(finding, brokerId, probeNanos))
             .findFirst();
-    boolean isRunning = getBroker(brokerId).alive();
+    // The disk on which the broker runs stays in use, whether or not it is the registered one.
+    BrokerIdentity process = environment.directory().findProcess(brokerId, probeNanos);
+    List<Long> diskIds =
+        Stream.concat(
+                registration.getRetiredDiskIdsList().stream(), Stream.of(registration.getDiskId()))
+            .filter(diskId -> process == null || diskId != process.getDiskId())
+            .toList();
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
       responder.accept(
           Failures.createResponse(
               StatusCode.DATA_LOSS_NOT_ACCEPTED, describeLoss(dataLoss.get(), brokerId)));
-    } else if (isRunning && registration.getRetiredDiskIdsCount() == 0 && dataLoss.isEmpty()) {
+    } else if (diskIds.isEmpty() && dataLoss.isEmpty()) {
       responder.accept(
           Failures.createResponse(
               StatusCode.INVALID_ARGUMENT,
               "broker %d is running, and has no earlier disk; stop it first, or use 'broker decommission %d'"
                   .formatted(brokerId, brokerId)));
     } else {
-      BrokerLost.Builder result = BrokerLost.newBuilder().setRunning(isRunning);
-      result.addAllDiskIds(registration.getRetiredDiskIdsList());
-      if (!isRunning) {
-        result.addDiskIds(registration.getDiskId());
-      }
+      BrokerLost.Builder result =
+          BrokerLost.newBuilder().setRunning(process != null).addAllDiskIds(diskIds);
       table.addDeclarations(
-          createDeclarations(request, result.build(), dataLoss.isPresent()),
+          createDeclarations(request, diskIds, dataLoss.isPresent() ? process : null),
           () -> {
             getView()
                 .getBrokers()
@@ -84,28 +105,27 @@ public final class DeclareLostHandler {
 
   /** The acceptance covers the disks that are lost so far, and no later failure. */
   private LossDeclarations createDeclarations(
-      DeclareBrokerLost request, BrokerLost result, boolean causesLoss) {
+      DeclareBrokerLost request, List<Long> diskIds, @Nullable BrokerIdentity damagedProcess) {
     LossDeclarations.Builder declarations =
-        environment.local().getLosses().declarations().toBuilder()
-            .addAllLostDiskIds(result.getDiskIdsList());
+        environment.local().getLosses().declarations().toBuilder().addAllLostDiskIds(diskIds);
     if (request.getAcceptDataLoss()) {
       declarations.addAllAcceptedDiskIds(declarations.getLostDiskIdsList());
-      if (result.getRunning() && causesLoss) {
-        declarations.addAcceptedIncarnations(getBroker(request.getBrokerId()).incarnation());
+      if (damagedProcess != null) {
+        declarations.addAcceptedIncarnations(damagedProcess.getIncarnation());
       }
     }
     return declarations.build();
   }
 
   /** Returns whether no other awaited broker can still return with the data of {@code finding}. */
-  private boolean isLossCaused(Finding finding, int brokerId) {
+  private boolean isLossCaused(Finding finding, int brokerId, long probeNanos) {
     return finding.getWait().getNeedsDataLoss()
         && finding.getWait().getBrokerIdsList().contains(brokerId)
         && finding.getWait().getBrokerIdsList().stream()
             .allMatch(
                 id ->
                     id == brokerId
-                        || environment.directory().isAlive(id)
+                        || environment.directory().findProcess(id, probeNanos) != null
                         || environment.local().getLosses().isLost(getView().getDiskId(id)));
   }
 
@@ -117,13 +137,6 @@ public final class DeclareLostHandler {
     return ("declaring broker %d lost may lose %s, since the disks of the brokers %s are missing or damaged;"
             + " bring one of them back, or repeat the command with --accept-data-loss")
         .formatted(brokerId, subject, finding.getWait().getBrokerIdsList());
-  }
-
-  private BrokerInfo getBroker(int brokerId) {
-    return environment.directory().getBrokers().stream()
-        .filter(broker -> broker.getBrokerId() == brokerId)
-        .findFirst()
-        .orElseThrow();
   }
 
   private ClusterView getView() {
