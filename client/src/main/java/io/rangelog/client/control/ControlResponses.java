@@ -59,7 +59,9 @@ final class ControlResponses {
   private static boolean answersLocate(ControlRequest request, Locations locations) {
     for (Locations.Location location : locations.getLocationsList()) {
       int index = location.getStreamIndex();
-      if (!location.getExpired() && (index < 0 || index >= locations.getStreamsCount())) {
+      if (!location.getExpired()
+          && !location.getLost()
+          && (index < 0 || index >= locations.getStreamsCount())) {
         return false;
       }
     }
