@@ -52,7 +52,8 @@ public final class LogStorage implements Storage {
       Disk disk,
       EventLoop dataLoop,
       ReserveFiles reserve,
-      Recovery.Result result) {
+      Recovery.Result result)
+      throws IOException {
     this.dataLoop = dataLoop;
     this.diskId = result.manifest().getDiskId();
     this.newDisk = result.newDisk();
@@ -104,7 +105,6 @@ public final class LogStorage implements Storage {
       ReserveFiles reserve = new ReserveFiles(config, disk);
       Recovery.Result result = recoverState(config, disk, dataLoop, reserve);
       storage = new LogStorage(config, disk, dataLoop, reserve, result);
-      storage.spaceMonitor.start();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
     }

@@ -32,8 +32,15 @@ record SpaceBudget(StorageConfig config, long freeBytes, long reservedBytes, lon
     return freeBytes - Math.max(0, getReserveTargetBytes() - reservedBytes);
   }
 
-  boolean hasRecoverySpace() {
-    return freeBytes + reservedBytes >= getReserveTargetBytes() / 4;
+  /** Returns whether a recovery may copy blocks once {@code addedBytes} more are stored. */
+  boolean hasRecoverySpace(long addedBytes) {
+    return freeBytes + reservedBytes - addedBytes >= getReserveTargetBytes() / 4;
+  }
+
+  /** Returns what {@code level} becomes once {@code addedBytes} more are stored. */
+  DiskSpace projectLevel(DiskSpace level, long addedBytes) {
+    DiskSpace projected = findLevel(getAvailableBytes() - addedBytes);
+    return projected.getNumber() > level.getNumber() ? projected : level;
   }
 
   /** A level ends half a margin above its start, so that it does not change with each write. */

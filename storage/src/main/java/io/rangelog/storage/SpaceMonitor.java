@@ -7,6 +7,7 @@ import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SpaceMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceMonitor.class);
-  private static final int MEASUREMENTS_PER_SEGMENT = 8;
+
+  /** Stands for the free space of a disk without a limit, and keeps sums from overflowing. */
+  private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 2;
 
   /** The log between two checkpoints, and its spare segments, each get this part of the space. */
   private static final int LOG_SPACE_DIVISOR = 8;
@@ -29,10 +32,8 @@ final class SpaceMonitor {
   private final DiskQueue queue;
   private final AtomicBoolean measurementQueued = new AtomicBoolean();
   private final AtomicBoolean refillDue = new AtomicBoolean();
-  private long unmeasuredBytes;
-  private volatile long measurementIntervalBytes = Long.MAX_VALUE;
-  private volatile DiskSpace level = DiskSpace.SUFFICIENT;
-  private volatile boolean recoverySpaceAvailable = true;
+  private final AtomicLong appendedBytes = new AtomicLong();
+  private volatile Measurement measurement;
 
   /**
    * Is set from a write that found no space until a reserve file was written, because the free
@@ -40,22 +41,20 @@ final class SpaceMonitor {
    */
   private volatile boolean allocationFailed;
 
+  /** The budget when this process had appended {@code appendedBytes} of blocks. */
+  private record Measurement(SpaceBudget budget, DiskSpace level, long appendedBytes) {}
+
+  /** Takes the first measurement, blocking the calling thread. */
   SpaceMonitor(
-      StorageConfig config,
-      Disk disk,
-      ReserveFiles reserve,
-      StreamTable streams,
-      WriteAheadLog log) {
+      StorageConfig config, Disk disk, ReserveFiles reserve, StreamTable streams, WriteAheadLog log)
+      throws IOException {
     this.config = config;
     this.disk = disk;
     this.reserve = reserve;
     this.streams = streams;
     this.log = log;
     this.queue = disk.createQueue("space");
-  }
-
-  /** Takes the first measurement, blocking the calling thread. */
-  void start() throws IOException {
+    this.measurement = new Measurement(measureBudget(), DiskSpace.SUFFICIENT, 0);
     disk.setSpaceReleaser(
         () -> {
           allocationFailed = true;
@@ -65,19 +64,22 @@ final class SpaceMonitor {
     measureSpace();
   }
 
+  /** Counts the blocks since the last measurement, so a burst cannot overrun a level. */
   DiskSpace getLevel() {
-    return level;
+    Measurement last = measurement;
+    return last.budget().projectLevel(last.level(), appendedBytes.get() - last.appendedBytes());
   }
 
   boolean hasRecoverySpace() {
-    return recoverySpaceAvailable;
+    Measurement last = measurement;
+    return last.budget().hasRecoverySpace(appendedBytes.get() - last.appendedBytes());
   }
 
   /** Called on the data loop. */
   void onBlockAppended(int sizeBytes) {
-    unmeasuredBytes += sizeBytes;
-    if (unmeasuredBytes >= measurementIntervalBytes) {
-      unmeasuredBytes = 0;
+    long totalBytes = appendedBytes.getPlain() + sizeBytes;
+    appendedBytes.setRelease(totalBytes);
+    if (totalBytes - measurement.appendedBytes() >= log.getSpaceLimitBytes()) {
       requestMeasurement();
     }
   }
@@ -96,43 +98,39 @@ final class SpaceMonitor {
 
   private void measureSpace() throws IOException {
     measurementQueued.set(false);
-    long freeBytes = disk.getFreeBytes();
-    SpaceBudget budget =
-        new SpaceBudget(
-            config,
-            Math.min(freeBytes, Long.MAX_VALUE / 2) - streams.getUnwrittenBytes(),
-            reserve.getSizeBytes(),
-            streams.getSizeBytes() + log.getSizeBytes());
-    publishBudget(budget);
-    // A broker that stores little has little to flush, and a disk without a limit never fills.
-    long neededBytes =
-        freeBytes == Long.MAX_VALUE
-            ? 0
-            : Math.min(
-                budget.getReserveTargetBytes(),
-                Math.max(budget.getMinBytes(), budget.storedBytes()));
-    if (refillDue.getAndSet(false)
-        && (allocationFailed || budget.reservedBytes() < neededBytes)
-        && budget.freeBytes() >= budget.getMinBytes()) {
+    long measuredBytes = appendedBytes.get();
+    SpaceBudget budget = measureBudget();
+    DiskSpace level = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(getLevel());
+    if (level != measurement.level()) {
+      LOGGER.warn(
+          "Disk space is now {}, with {} MiB available beside the reserve: {}",
+          level,
+          Math.max(0, budget.getAvailableBytes()) >> 20,
+          describeLevel(level));
+    }
+    measurement = new Measurement(budget, level, measuredBytes);
+    log.setSpaceLimitBytes(
+        Math.max(config.logSegmentBytes(), budget.getAvailableBytes() / LOG_SPACE_DIVISOR));
+    if (refillDue.getAndSet(false) && isReserveFileNeeded(budget)) {
       allocationFailed = !reserve.addFile();
     }
   }
 
-  private void publishBudget(SpaceBudget budget) {
-    long availableBytes = budget.getAvailableBytes();
-    DiskSpace newLevel = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(level);
-    if (newLevel != level) {
-      LOGGER.warn(
-          "Disk space is now {}, with {} MiB available beside the reserve: {}",
-          newLevel,
-          Math.max(0, availableBytes) >> 20,
-          describeLevel(newLevel));
-    }
-    level = newLevel;
-    recoverySpaceAvailable = budget.hasRecoverySpace();
-    long logBytes = Math.max(config.logSegmentBytes(), availableBytes / LOG_SPACE_DIVISOR);
-    log.setSpaceLimitBytes(logBytes);
-    measurementIntervalBytes = logBytes / MEASUREMENTS_PER_SEGMENT;
+  private SpaceBudget measureBudget() throws IOException {
+    // In this order, a concurrent flush is counted twice instead of not at all.
+    long unwrittenBytes = streams.getUnwrittenBytes();
+    long freeBytes = Math.min(disk.getFreeBytes() - unwrittenBytes, UNLIMITED_BYTES);
+    return new SpaceBudget(
+        config, freeBytes, reserve.getSizeBytes(), streams.getSizeBytes() + log.getSizeBytes());
+  }
+
+  private boolean isReserveFileNeeded(SpaceBudget budget) {
+    // A broker that stores little has little to flush.
+    long neededBytes =
+        Math.clamp(budget.storedBytes(), budget.getMinBytes(), budget.getReserveTargetBytes());
+    boolean isIncomplete =
+        budget.freeBytes() < UNLIMITED_BYTES && budget.reservedBytes() < neededBytes;
+    return (allocationFailed || isIncomplete) && budget.freeBytes() >= budget.getMinBytes();
   }
 
   private static String describeLevel(DiskSpace space) {

@@ -58,11 +58,11 @@ final class BlockFetcher {
     sourceIndex++;
   }
 
-  /** Keys wait for a recovery, so it is not paced, and may use the disk space that is reserved. */
-  private boolean hasBudget() {
+  /** Keys wait for a recovery, so it may use the disk space that is reserved. */
+  private boolean hasDiskSpace() {
     Storage storage = store.getContext().storage();
     return replica.isClosed()
-        ? store.hasRepairBudget() && storage.getDiskSpace() == DiskSpace.SUFFICIENT
+        ? storage.getDiskSpace() == DiskSpace.SUFFICIENT
         : storage.hasRecoverySpace();
   }
 
@@ -71,7 +71,8 @@ final class BlockFetcher {
     if (awaitingProgress
         || afterPosition >= targetPosition
         || replica.getDurablePosition() < afterPosition
-        || !hasBudget()) {
+        || (replica.isClosed() && !store.hasRepairBudget())
+        || !hasDiskSpace()) {
       return;
     }
     List<String> sources = ReplicaSources.listAddresses(replica, store.getContext().getBrokerId());
@@ -96,7 +97,7 @@ final class BlockFetcher {
     }
     store.spendRepairBudget(response.getBlocks().size());
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
-    while (reader.hasRemaining()) {
+    while (reader.hasRemaining() && hasDiskSpace()) {
       Block block = Block.read(reader);
       // A response that another source overtook repeats blocks.
       if (block.getStreamId() == replica.getStreamId()

@@ -22,6 +22,7 @@ class DiskSpaceTest {
     SentRecord refused = sendUntilRefused(run, producer);
     assertThat(producer.getRecords()).hasSizeGreaterThan(CAPACITY_BYTES / VALUE_BYTES * 7 / 10);
     restartBrokers(run, 0, 1, 2);
+    run.pollUntil("the finding", () -> listFindingKinds(run).contains(Finding.Kind.DISK_FULL));
     TestConsumer consumer = run.startConsumer(0);
     run.pollUntil(
         "the replay",
