@@ -28,20 +28,12 @@ final class CongestionWindow {
 
   private static final int DELAY_SMOOTHING_DIVISOR = 4;
 
-  // At 55 records/s per connection, only intervals of 50 to 100 ms save most of the packets. They
-  // must apply while acknowledgements are only a few milliseconds late, and none is outstanding.
-  private static final long TOLERATED_QUEUEING_NANOS = 3_000_000;
-  private static final long MAX_QUEUEING_NANOS = 13_000_000;
-  private static final int QUEUEING_GAIN = 8;
-  private static final int QUEUEING_SMOOTHING_DIVISOR = 16;
-
   private final long maxSizeBytes;
   private long sizeBytes;
 
   /** Rises gradually and falls at once, so that one held interval does not pace the others. */
   private long smoothedDelayNanos;
 
-  private long queueingNanos;
   private long lastDecreaseNanos;
   private long periodStartNanos;
   private long periodMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
@@ -60,17 +52,11 @@ final class CongestionWindow {
 
   /** Returns the least time since the last request at which {@code queuedBytes} may be sent. */
   long getPacingIntervalNanos(long queuedBytes, long inFlightBytes) {
-    if (Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {
+    if (inFlightBytes == 0 || Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {
       return 0;
     }
-    long steadyNanos =
-        QUEUEING_GAIN
-            * Math.max(0, Math.min(queueingNanos, MAX_QUEUEING_NANOS) - TOLERATED_QUEUEING_NANOS);
-    if (inFlightBytes == 0) {
-      return steadyNanos;
-    }
     long excessNanos = Math.max(0, smoothedDelayNanos - UNPACED_DELAY_NANOS);
-    return Math.max(steadyNanos, Math.min(MAX_PACING_INTERVAL_NANOS, excessNanos / PACING_DIVISOR));
+    return Math.min(MAX_PACING_INTERVAL_NANOS, excessNanos / PACING_DIVISOR);
   }
 
   /**
@@ -110,8 +96,6 @@ final class CongestionWindow {
     }
     periodMinDelayNanos = Math.min(periodMinDelayNanos, delayNanos);
     long baseNanos = Math.min(periodMinDelayNanos, previousMinDelayNanos);
-    long sampleNanos = Math.min(delayNanos - baseNanos, 2 * MAX_QUEUEING_NANOS);
-    queueingNanos += (sampleNanos - queueingNanos) / QUEUEING_SMOOTHING_DIVISOR;
     return Math.min(MAX_DELAY_LIMIT_NANOS, 2 * baseNanos + QUEUEING_LIMIT_NANOS);
   }
 }
