@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.ControlPlane;
@@ -194,11 +195,11 @@ public final class Broker {
   private Network.Admission admit(Hello hello, TopicAccess access) {
     DataNode node = dataNode;
     return switch (hello.getKind()) {
-      case CLIENT_CONTROL, CLIENT_RELAY, PEER_CONTROL -> clusterNode.admit(hello);
+      case CLIENT_CONTROL, PEER_CONTROL -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
-      case CLIENT_PRODUCE ->
+      case CLIENT_PRODUCE, CLIENT_FORWARDING ->
           node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello, access);
-      case PEER_REPLICATION, PEER_TRANSFER -> {
+      case PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING -> {
         if (node == null) {
           yield refuseWhileStarting();
         }
@@ -241,7 +242,7 @@ public final class Broker {
           .dataLoop()
           .execute(
               () -> {
-                DataNode node = new DataNode(context, delivery);
+                DataNode node = new DataNode(context, delivery, Broker.this::answerHandshake);
                 if (accessControl != null) {
                   node.setAccessControl(accessControl);
                 }
@@ -260,8 +261,8 @@ public final class Broker {
     }
 
     @Override
-    public void onClusterLoads(List<BrokerLoad> loads) {
-      runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onClusterLoads(loads));
+    public void onBrokers(List<BrokerInfo> brokers) {
+      runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onBrokers(brokers));
     }
 
     @Override

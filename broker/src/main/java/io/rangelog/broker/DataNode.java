@@ -1,11 +1,13 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.forwarding.ForwardingService;
 import io.rangelog.broker.leader.FlushPacer;
 import io.rangelog.broker.leader.FollowerLinks;
 import io.rangelog.broker.leader.LeaderServices;
@@ -22,10 +24,13 @@ import io.rangelog.broker.replica.StreamReplica;
 import io.rangelog.broker.replica.TransferServer;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Network;
 import java.util.List;
+import java.util.function.Function;
 
 /** Wires the parts that run on the data loop, and dispatches commands and connections to them. */
 final class DataNode {
@@ -38,9 +43,13 @@ final class DataNode {
   private final ReplicaStore replicas;
   private final LeaderServices leaderServices;
   private final ProduceService produceService;
+  private final ForwardingService forwarding;
   private final LoadSampler loadSampler;
 
-  DataNode(DataContext context, DeliveryService delivery) {
+  DataNode(
+      DataContext context,
+      DeliveryService delivery,
+      Function<Hello, Network.Admission> channelAcceptor) {
     this.context = context;
     this.delivery = delivery;
     ReportSender reportSender = new ReportSender(context);
@@ -57,6 +66,12 @@ final class DataNode {
             reportSender,
             totals);
     produceService = new ProduceService(context, totals);
+    forwarding =
+        new ForwardingService(
+            context.loop(),
+            context.network(),
+            context.createHello(ConnectionKind.PEER_FORWARDING),
+            channelAcceptor);
     loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());
   }
 
@@ -93,7 +108,8 @@ final class DataNode {
         producerStates.getBudget().getProducerCount(),
         producerStates.getBudget().getAdmission() == ProducerAdmission.ALL,
         getLoad().writeDelayNanos(),
-        context.storage().getDiskSpace());
+        context.storage().getDiskSpace(),
+        forwarding.getStatistics());
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */
@@ -118,7 +134,10 @@ final class DataNode {
                 checkDrained(onDrained, Math.min(roleCount, lowestRoleCount), nextUnchangedNanos));
   }
 
-  void onClusterLoads(List<BrokerLoad> loads) {
+  void onBrokers(List<BrokerInfo> brokers) {
+    forwarding.setBrokers(brokers);
+    List<BrokerLoad> loads =
+        brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList();
     producerStates
         .getBudget()
         .setClusterSketches(loads.stream().map(BrokerLoad::producerIdSketch).toList());
@@ -127,6 +146,8 @@ final class DataNode {
   ConnectionHandler acceptConnection(Hello hello, Connection connection, TopicAccess access) {
     return switch (hello.getKind()) {
       case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection, access);
+      case CLIENT_FORWARDING -> forwarding.acceptClient(hello, connection);
+      case PEER_FORWARDING -> forwarding.acceptPeer(hello, connection);
       case PEER_REPLICATION -> new LeaderConnection(replicas, hello.getSender(), connection);
       case PEER_TRANSFER -> new TransferServer(replicas, connection);
       default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");

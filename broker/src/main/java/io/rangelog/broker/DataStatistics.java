@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.protocol.proto.DiskSpace;
 
 /**
@@ -24,4 +25,5 @@ public record DataStatistics(
     long producerIdCount,
     boolean admitsProducerIds,
     long writeDelayNanos,
-    DiskSpace diskSpace) {}
+    DiskSpace diskSpace,
+    ForwardingStatistics forwarding) {}

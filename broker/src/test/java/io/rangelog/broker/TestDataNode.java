@@ -12,6 +12,7 @@ import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedDisk;
@@ -64,7 +65,10 @@ final class TestDataNode implements ControlPlane {
     DeliveryService delivery =
         new DeliveryService(config, loop, List.of(process.createLoop("delivery")), storage);
     node =
-        new DataNode(new DataContext(config, loop, network, storage, 1, identity, this), delivery);
+        new DataNode(
+            new DataContext(config, loop, network, storage, 1, identity, this),
+            delivery,
+            _ -> new Network.Refuse(Failure.getDefaultInstance()));
     node.start();
     network.listen(
         getEndpoint().getAddress(),

@@ -68,6 +68,7 @@ final class FakeCluster {
                           new FakeProduceConnection(this, index, loop, connection, hello);
                       case CLIENT_CONSUME ->
                           new FakeConsumeConnection(this, index, loop, connection);
+                      case CLIENT_FORWARDING -> createSilentHandler();
                       default -> createControlHandler(connection);
                     }));
   }
@@ -101,6 +102,17 @@ final class FakeCluster {
               .setRack("rack-" + index));
     }
     return route.build();
+  }
+
+  /** These brokers forward nothing, so a client's channel never opens. */
+  private static ConnectionHandler createSilentHandler() {
+    return new ConnectionHandler() {
+      @Override
+      public void onFrame(FrameType type, byte[] payload) {}
+
+      @Override
+      public void onClose(Failure failure) {}
+    };
   }
 
   private ConnectionHandler createControlHandler(Connection connection) {

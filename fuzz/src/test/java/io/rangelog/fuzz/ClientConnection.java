@@ -1,5 +1,6 @@
 package io.rangelog.fuzz;
 
+import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -8,6 +9,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
@@ -66,6 +68,16 @@ final class ClientConnection implements ConnectionHandler {
       case PRODUCE_REJECTION -> Messages.parse(ProduceRejection.parser(), payload);
       case BARRIER_RESPONSE -> Messages.parse(BarrierResponse.parser(), payload);
       case REDIRECT -> Messages.parse(Redirect.parser(), payload);
+      case CHANNEL_BATCH -> {
+        ChannelBatch batch = new ChannelBatch(payload);
+        while (batch.readFrame()) {
+          switch (batch.getType()) {
+            case CREDIT -> batch.parsePayload(Credit.parser());
+            case CHANNEL_CLOSE -> batch.parsePayload(Failure.parser());
+            default -> parseFrame(batch.getType(), batch.copyPayload());
+          }
+        }
+      }
       case HEARTBEAT -> {}
       default -> throw new AssertionError("the broker sent " + type + " to a client");
     }

@@ -15,6 +15,12 @@ public enum FrameType {
   PRODUCE_REJECTION(22),
   BARRIER_REQUEST(23),
   BARRIER_RESPONSE(24),
+  /** See {@link ChannelBatch}. The only frame on a forwarding link. */
+  CHANNEL_BATCH(25),
+  /** Only within a batch. The leader accepts the channel with a first CREDIT. */
+  CHANNEL_OPEN(26),
+  /** Only within a batch. The payload is a Failure. */
+  CHANNEL_CLOSE(27),
   SUBSCRIBE(30),
   CREDIT(31),
   /** See {@link Delivery}. */

@@ -38,6 +38,11 @@ public interface Connection {
   /** Returns the bytes that were sent but that the operating system has not accepted yet. */
   long getQueuedBytes();
 
+  /**
+   * Counts memory that the handler holds for the peer toward a client's limit on buffered bytes.
+   */
+  default void setRetainedBytes(long sizeBytes) {}
+
   /** Stops or resumes reading. Frames that were already read may still arrive after a stop. */
   void setReadEnabled(boolean enabled);
 

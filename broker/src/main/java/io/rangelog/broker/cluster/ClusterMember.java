@@ -188,11 +188,7 @@ final class ClusterMember implements ControlPlane {
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
         load = dataPlane.getLoad();
         publishState();
-        dataPlane.onClusterLoads(
-            environment.directory().getBrokers().stream()
-                .filter(BrokerInfo::alive)
-                .map(BrokerInfo::load)
-                .toList());
+        dataPlane.onBrokers(environment.directory().getBrokers());
       }
     }
     if (draining || load.draining() || local.getUptimeNanos() < diskHealthyNanos) {

@@ -67,13 +67,11 @@ public final class ClusterNode {
     loop.execute(() -> getState().start());
   }
 
-  /** Answers the handshake of a CLIENT_CONTROL, CLIENT_RELAY or PEER_CONTROL connection. */
+  /** Answers the handshake of a CLIENT_CONTROL or PEER_CONTROL connection. */
   public Network.Admission admit(Hello hello) {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL ->
           new Network.Accept(loop, connection -> new ClientSession(connection, this::routeRequest));
-      case CLIENT_RELAY ->
-          new Network.Accept(loop, connection -> getState().acceptRelay(hello, connection));
       case PEER_CONTROL ->
           new Network.Accept(loop, connection -> getState().acceptPeer(connection));
       default ->

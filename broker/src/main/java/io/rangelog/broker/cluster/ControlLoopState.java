@@ -13,10 +13,8 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.routing.Failures;
-import io.rangelog.broker.cluster.routing.ProduceRelay;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
-import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
@@ -33,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlLoopState implements PeerLinks.Listener {
   private final LocalBroker local;
-  private final Network network;
   private final DataPlane dataPlane;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final PeerLinks links;
@@ -54,7 +51,6 @@ final class ControlLoopState implements PeerLinks.Listener {
       DataPlane dataPlane,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.local = local;
-    this.network = network;
     this.dataPlane = dataPlane;
     this.shardFactory = shardFactory;
     this.links = new PeerLinks(local, network, this);
@@ -86,17 +82,6 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   void requestFormation() {
     discovery.requestFormation();
-  }
-
-  ConnectionHandler acceptRelay(Hello hello, Connection connection) {
-    ProduceRelay relay = new ProduceRelay(local.getLoop(), connection);
-    // Only a registered address is dialled, so a client cannot use a broker as an open proxy.
-    if (directory.isAliveAt(hello.getRelayedAddress())) {
-      relay.connect(network, hello);
-    } else {
-      connection.close();
-    }
-    return relay;
   }
 
   @Nullable MemberStatus getMemberStatus() {

@@ -17,6 +17,6 @@ public interface DataPlane {
 
   BrokerLoad getLoad();
 
-  /** Receives the gossiped loads of the live brokers. Called only after {@link #start}. */
-  void onClusterLoads(List<BrokerLoad> loads);
+  /** Receives the registered brokers periodically. Called only after {@link #start}. */
+  void onBrokers(List<BrokerInfo> brokers);
 }

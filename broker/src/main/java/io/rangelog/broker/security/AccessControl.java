@@ -62,11 +62,12 @@ public final class AccessControl {
       Hello hello, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
     return switch (hello.getKind()) {
       // The network has verified the certificate.
-      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER ->
+      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING ->
           acceptor.apply(hello, TopicAccess.UNRESTRICTED);
       case CLIENT_CONTROL -> admitClient(hello, (_, grant) -> acceptControlConnection(grant));
       // The leader receives the original handshake, and checks the token's rights itself.
-      case CLIENT_RELAY -> admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
+      case CLIENT_FORWARDING ->
+          admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
       case CLIENT_PRODUCE, CLIENT_CONSUME ->
           admitClient(
               hello,

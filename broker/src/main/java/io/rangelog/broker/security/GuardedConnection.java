@@ -99,6 +99,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void setRetainedBytes(long sizeBytes) {
+    connection.setRetainedBytes(sizeBytes);
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     connection.setReadEnabled(enabled);
   }

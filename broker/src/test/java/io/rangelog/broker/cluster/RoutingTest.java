@@ -4,17 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ShardIds;
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
-import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.GetRoutes;
-import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.runtime.Network;
-import io.rangelog.simulated.SimulatedProcess;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,32 +44,6 @@ class RoutingTest {
             .containsExactly("parcels");
       }
     }
-  }
-
-  @Test
-  void relayDialsNoAddressThatIsNotRegistered() {
-    SimulatedProcess bystander = cluster.scheduler.createProcess("bystander");
-    Network network = cluster.network.attach(bystander);
-    List<Hello> receivedHellos = new ArrayList<>();
-    network.listen(
-        "bystander:7400",
-        hello -> {
-          receivedHellos.add(hello);
-          return new Network.Refuse(Failure.getDefaultInstance());
-        });
-    Hello hello =
-        Hello.newBuilder()
-            .setKind(ConnectionKind.CLIENT_RELAY)
-            .setRelayedAddress("bystander:7400")
-            .build();
-
-    ControlClient client =
-        new ControlClient(
-            bystander.createLoop("client"), network, other.config.advertisedAddress(), hello);
-
-    cluster.runFor(1_000);
-    assertThat(client.closed).isTrue();
-    assertThat(receivedHellos).isEmpty();
   }
 
   @Test

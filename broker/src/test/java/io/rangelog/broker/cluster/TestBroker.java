@@ -118,7 +118,7 @@ final class TestBroker implements DataPlane {
   }
 
   @Override
-  public void onClusterLoads(List<BrokerLoad> loads) {}
+  public void onBrokers(List<BrokerInfo> brokers) {}
 
   @Override
   public BrokerLoad getLoad() {

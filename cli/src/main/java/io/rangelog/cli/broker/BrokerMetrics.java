@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
+import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.Findings;
@@ -99,6 +100,24 @@ final class BrokerMetrics {
         "producer_id_limit_reached",
         "1 while new producer IDs are refused.",
         data.admitsProducerIds() ? 0 : 1);
+    addForwarding(data.forwarding());
+  }
+
+  private void addForwarding(ForwardingStatistics forwarding) {
+    addCounter(
+        "forwarded_frames",
+        "Frames copied between clients and other brokers.",
+        forwarding.forwardedFrameCount());
+    addCounter(
+        "forwarded_bytes", "Payload bytes of forwarded frames.", forwarding.forwardedBytes());
+    addGauge(
+        "forwarding_links",
+        "Links from clients, including standby links.",
+        forwarding.clientLinkCount());
+    addGauge(
+        "forwarding_channels",
+        "Produce connections on links from clients.",
+        forwarding.channelCount());
   }
 
   void addCluster(BrokerMode ownMode, ClusterStatus status) {

@@ -65,21 +65,22 @@ final class JitWarmUp {
       disks.add(new SimulatedDisk(scheduler.splitRandom()));
       startBroker(id).requestFormation();
     }
-    SimulatedProcess process = scheduler.createProcess("client");
-    client =
-        RangelogClient.create(
-            ClientConfig.createDefault(String.join(",", ADDRESSES)),
-            process.createLoop("client"),
-            network.attach(process));
+    client = createClient("client");
     TopicSettings settings =
         TopicSettings.newBuilder().setRetentionMillis(Duration.ofSeconds(10).toMillis()).build();
     await(client.getAdmin().createTopicAsync(TOPIC, 48, settings));
+    // So few brokers forward only for a client that cannot reach some of them.
+    RangelogClient forwardedClient = createClient("forwarded-client");
+    network.partition(List.of("forwarded-client"), List.of("broker0", "broker1"));
     for (int i = 0; i < PRODUCER_COUNT; i++) {
-      producers.add(await(client.createProducerAsync(TOPIC)));
+      producers.add(await((i % 2 == 0 ? client : forwardedClient).createProducerAsync(TOPIC)));
     }
     Cursor start = await(client.resolveCursorAsync(TOPIC, StartPosition.latest()));
     addConsumer(start);
     start.split(SLICE_COUNT).forEach(this::addConsumer);
+    // The forwarded client's direct connections must time out first.
+    runStep();
+    scheduler.runFor(Duration.ofSeconds(1).toNanos());
   }
 
   /** Runs the phases in turn until {@code duration} of real time has passed. */
@@ -152,6 +153,14 @@ final class JitWarmUp {
                     error -> {
                       throw new IllegalStateException("the simulated disk failed", error);
                     })));
+  }
+
+  private RangelogClient createClient(String host) {
+    SimulatedProcess process = scheduler.createProcess(host);
+    return RangelogClient.create(
+        ClientConfig.createDefault(String.join(",", ADDRESSES)),
+        process.createLoop("client"),
+        network.attach(process));
   }
 
   private void addConsumer(Cursor cursor) {

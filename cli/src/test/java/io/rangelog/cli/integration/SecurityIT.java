@@ -28,7 +28,6 @@ import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
-import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.Subscribe;
@@ -195,19 +194,21 @@ class SecurityIT {
   }
 
   @Test
-  void relayedConnectionHasOnlyTheRightsOfItsToken() throws IOException {
+  void forwardedConnectionHasOnlyTheRightsOfItsToken() throws IOException {
     runAs("admin", "topic create app-relayed").requireSuccess();
     runAs("app", "produce app-relayed").requireSuccess();
     TopicState topic = admin.getAdmin().describeTopic("app-relayed", true);
     String leader = getLeaderAddress(topic);
-    String relay = leader.equals(getAddress(0)) ? getAddress(1) : getAddress(0);
+    String forwarder = leader.equals(getAddress(0)) ? getAddress(1) : getAddress(0);
 
-    assertThat(openRelay(relay, leader, "").getRefusal().getCode())
+    assertThat(openForwardingLink(forwarder, "").getRefusal().getCode())
         .isEqualTo(StatusCode.UNAUTHENTICATED);
-    TlsFrameSocket unauthorized = openRelay(relay, leader, readToken("reader"));
+    SocketChannelClient unauthorized =
+        new SocketChannelClient(openForwardingLink(forwarder, readToken("reader")), leader);
     unauthorized.sendFrame(FrameType.PRODUCE, encodeProduceRequest(topic));
     unauthorized.readFrame(FrameType.PRODUCE_REJECTION);
-    TlsFrameSocket authorized = openRelay(relay, leader, readToken("app"));
+    SocketChannelClient authorized =
+        new SocketChannelClient(openForwardingLink(forwarder, readToken("app")), leader);
     authorized.sendFrame(FrameType.PRODUCE, encodeProduceRequest(topic));
     authorized.readFrame(FrameType.PRODUCE_ACKNOWLEDGEMENT);
   }
@@ -375,14 +376,9 @@ class SecurityIT {
     return socket;
   }
 
-  private TlsFrameSocket openRelay(String address, String relayedAddress, String token)
-      throws IOException {
-    Hello.Builder hello =
-        Hello.newBuilder()
-            .setKind(ConnectionKind.CLIENT_RELAY)
-            .setRelayedAddress(relayedAddress)
-            .setToken(token);
-    TlsFrameSocket socket = new TlsFrameSocket(socketFactory, address, hello);
+  private TlsFrameSocket openForwardingLink(String address, String token) throws IOException {
+    TlsFrameSocket socket =
+        new TlsFrameSocket(socketFactory, address, ConnectionKind.CLIENT_FORWARDING, token);
     resources.add(socket);
     return socket;
   }

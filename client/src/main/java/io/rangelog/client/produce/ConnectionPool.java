@@ -1,6 +1,8 @@
 package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.forwarding.LeaderPaths;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
@@ -13,12 +15,10 @@ import java.util.Set;
 /** At most one produce connection per broker, for all topics and producers of a client. */
 final class ConnectionPool {
   private final LoopContext context;
+  private final LeaderPaths paths;
   private final ProduceConnection.Listener listener;
   private final Map<String, ProduceConnection> connections = new LinkedHashMap<>();
   private final WireWriter requestWriter = new WireWriter();
-
-  /** The brokers whose next connection goes through a relay. */
-  private final Set<String> unreachableAddresses = new HashSet<>();
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
   private final Set<String> disconnectedAddresses = new HashSet<>();
@@ -26,8 +26,9 @@ final class ConnectionPool {
   private long clientId;
   private long connectionCount;
 
-  ConnectionPool(LoopContext context, ProduceConnection.Listener listener) {
+  ConnectionPool(LoopContext context, ControlClient control, ProduceConnection.Listener listener) {
     this.context = context;
+    this.paths = new LeaderPaths(context, control);
     this.listener = listener;
   }
 
@@ -44,10 +45,9 @@ final class ConnectionPool {
               .setClientId(clientId)
               .setConnectionNumber(++connectionCount)
               .build();
-      String firstHopAddress =
-          unreachableAddresses.remove(address) ? context.brokers().selectAddress(address) : address;
       connection =
-          new ProduceConnection(context, address, firstHopAddress, hello, requestWriter, listener);
+          new ProduceConnection(
+              context, address, paths.getOrCreatePath(address), hello, requestWriter, listener);
       if (disconnectedAddresses.remove(address)) {
         connection.restartCongestionWindow();
       }
@@ -63,10 +63,22 @@ final class ConnectionPool {
 
   void removeConnection(ProduceConnection connection) {
     connections.remove(connection.getAddress(), connection);
+  }
+
+  void removeFailedConnection(ProduceConnection connection) {
+    removeConnection(connection);
     disconnectedAddresses.add(connection.getAddress());
-    if (connection.isPathSuspected()) {
-      unreachableAddresses.add(connection.getAddress());
-    }
+  }
+
+  /** Links come first, so that a forwarder's silence is not attributed to its channels. */
+  void onTick() {
+    paths.onTick();
+    listConnections().forEach(ProduceConnection::onTick);
+  }
+
+  void close() {
+    listConnections().forEach(ProduceConnection::close);
+    paths.close();
   }
 
   int getConnectionCount() {

@@ -2,6 +2,8 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.Ticker;
+import io.rangelog.client.forwarding.ClientChannel;
+import io.rangelog.client.forwarding.LeaderPath;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -19,7 +21,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
-import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,9 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The produce connection to one broker: its send queues, its window and its attempt number. */
-final class ProduceConnection implements ConnectionHandler {
+final class ProduceConnection implements LeaderPath.Handler {
   /**
    * With one more record of the maximum size and one summary of the maximum size, a request stays
    * below {@link io.rangelog.protocol.Limits#MAX_PRODUCE_REQUEST_BYTES}.
@@ -41,6 +44,14 @@ final class ProduceConnection implements ConnectionHandler {
 
   /** With the default timeout, the failover from an overloaded broker stays below 1.5 s. */
   private static final double MAX_SILENCE_FACTOR = 1.5;
+
+  /** After this, a change of path resends the unanswered records instead of waiting for them. */
+  private static final int MAX_DRAIN_TICK_COUNT = 2;
+
+  /** A channel that waits for answers asks for a heartbeat after each such silence. */
+  private static final long HEARTBEAT_INTERVAL_NANOS = 2 * Ticker.INTERVAL_NANOS;
+
+  private static final byte[] EMPTY_PAYLOAD = {};
 
   /** Receives the events that affect routes or records. */
   interface Listener {
@@ -54,13 +65,22 @@ final class ProduceConnection implements ConnectionHandler {
     void onBarrierResponse(BarrierResponse response);
 
     void onClose(ProduceConnection connection, String reason);
+
+    /** The connection has closed without any sign that its leader has failed. */
+    void onPathChange(ProduceConnection connection);
   }
 
   private final LoopContext context;
   private final String address;
   private final Listener listener;
   private final WireWriter writer;
+  private final LeaderPath path;
   private final Connection connection;
+
+  /** The same as {@link #connection}, or null if that is direct. */
+  private final @Nullable ClientChannel channel;
+
+  private final List<BarrierRequest> unsentBarriers = new ArrayList<>();
   private final CoalescedTask flushTask;
   private final InFlightWindow window = new InFlightWindow();
   private final CongestionWindow congestionWindow;
@@ -71,19 +91,21 @@ final class ProduceConnection implements ConnectionHandler {
   private boolean pacingTimerScheduled;
   private long attempt;
   private int handshakeTickCount;
+  private int drainTickCount;
   private boolean open;
+  private boolean draining;
+  private boolean closed;
   private boolean pathSuspected;
 
   /**
    * Starts to connect.
    *
-   * @param firstHopAddress {@code address}, or the broker that relays the connection to it
    * @param writer scratch space, which all connections of the loop may share
    */
   ProduceConnection(
       LoopContext context,
       String address,
-      String firstHopAddress,
+      LeaderPath path,
       Hello hello,
       WireWriter writer,
       Listener listener) {
@@ -97,10 +119,9 @@ final class ProduceConnection implements ConnectionHandler {
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
-    this.connection =
-        firstHopAddress.equals(address)
-            ? context.network().connect(context.loop(), address, hello, this)
-            : new RelayedConnection(context, address, firstHopAddress, hello, this);
+    this.path = path;
+    this.connection = path.connect(hello, this);
+    this.channel = connection instanceof ClientChannel clientChannel ? clientChannel : null;
   }
 
   /** Returns whether the connection ended in a way that another network path might avoid. */
@@ -116,23 +137,29 @@ final class ProduceConnection implements ConnectionHandler {
     return address;
   }
 
-  boolean isOpen() {
+  @Override
+  public boolean isOpen() {
     return open;
   }
 
   void enqueueRecord(PendingRecord record) {
     unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
     unsentBytes += record.encodedLength;
+    path.addOfferedBytes(record.encodedLength);
     flushTask.request();
   }
 
   void sendBarrier(BarrierRequest request) {
-    connection.send(FrameType.BARRIER_REQUEST, request);
+    if (open) {
+      connection.send(FrameType.BARRIER_REQUEST, request);
+    } else {
+      unsentBarriers.add(request);
+    }
   }
 
   /** Sends a section without records, which is not answered and may be dropped. */
   void sendReport(long topicId, ProducerSummary summary) {
-    if (open) {
+    if (open && getCreditBytes() > 0) {
       writer.clear();
       ProduceRequest.writeHeader(writer, topicId, attempt);
       ProduceRequest.writeSection(writer, summary, 0);
@@ -152,27 +179,46 @@ final class ProduceConnection implements ConnectionHandler {
     removeUnsentRecords(record -> record.resolved, record -> {});
   }
 
-  void checkSilence() {
-    if (open) {
-      silence.onTick(Ticker.INTERVAL_NANOS);
+  void onTick() {
+    if (closed) {
+      return;
     }
+    boolean isFirstHopOpen = channel != null && channel.getLink().isOpen();
     if (open
-        ? silence.getSilentNanos() > silence.getTimeoutNanos()
-        : context.exceedsSilenceTimeout(++handshakeTickCount, open)) {
+        ? checkSilence()
+        : context.exceedsSilenceTimeout(++handshakeTickCount, isFirstHopOpen)) {
       pathSuspected = true;
-      close();
+      close(/* avoidsPath= */ true);
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
+    } else if (draining) {
+      drainTickCount++;
+      changePathIfDrained();
     }
   }
 
+  /** Waits briefly for the outstanding answers, since a resent record is reported as DUPLICATE. */
+  @Override
+  public void requestPathChange() {
+    draining = true;
+    changePathIfDrained();
+  }
+
   void close() {
+    close(/* avoidsPath= */ false);
+  }
+
+  private void close(boolean avoidsPath) {
     open = false;
+    closed = true;
     connection.close();
+    path.onClose(avoidsPath);
   }
 
   @Override
   public void onOpen() {
     open = true;
+    unsentBarriers.forEach(this::sendBarrier);
+    unsentBarriers.clear();
     listener.onOpen(this);
   }
 
@@ -181,6 +227,7 @@ final class ProduceConnection implements ConnectionHandler {
     silence.onFrame();
     switch (type) {
       case HEARTBEAT -> {}
+      case CREDIT -> flushTask.request();
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> {
         ProduceRejection rejection = Messages.parse(ProduceRejection.parser(), payload);
@@ -197,13 +244,47 @@ final class ProduceConnection implements ConnectionHandler {
       default ->
           throw new MalformedDataException("unexpected " + type + " on a produce connection");
     }
+    changePathIfDrained();
   }
 
   @Override
   public void onClose(Failure failure) {
-    pathSuspected = !open && !(connection instanceof RelayedConnection);
-    open = false;
+    if (channel != null && channel.isForwarderReplaced()) {
+      changePath();
+      return;
+    }
+    pathSuspected = channel == null && !open;
+    // A channel also closes when only the hop from its forwarder to the leader has failed.
+    close(/* avoidsPath= */ pathSuspected || channel != null);
     listener.onClose(this, failure.getMessage());
+  }
+
+  /**
+   * Counts one tick, and returns whether the leader has timed out. An idle channel sends nothing,
+   * so its silence counts only while records wait for an answer or for credit.
+   */
+  private boolean checkSilence() {
+    if (channel != null && window.getSizeBytes() == 0 && unsentRecords.isEmpty()) {
+      return false;
+    }
+    silence.onTick(Ticker.INTERVAL_NANOS);
+    if (channel != null && silence.getSilentNanos() % HEARTBEAT_INTERVAL_NANOS == 0) {
+      connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
+    }
+    return silence.getSilentNanos() > silence.getTimeoutNanos();
+  }
+
+  private void changePathIfDrained() {
+    if (draining
+        && open
+        && (window.getSizeBytes() == 0 || drainTickCount >= MAX_DRAIN_TICK_COUNT)) {
+      changePath();
+    }
+  }
+
+  private void changePath() {
+    close();
+    listener.onPathChange(this);
   }
 
   private void handleAcknowledgement(WireReader reader) {
@@ -241,7 +322,8 @@ final class ProduceConnection implements ConnectionHandler {
   /** Topics take turns, so that a busy one cannot keep the window to itself. */
   private void sendRequests() {
     long nowNanos = context.loop().getMonotonicNanos();
-    if (!canSendRequest() || deferRequests(nowNanos)) {
+    // A channel shares its packets, which its link paces.
+    if (!canSendRequest() || (channel == null && deferRequests(nowNanos))) {
       return;
     }
     lastRequestNanos = nowNanos;
@@ -259,7 +341,7 @@ final class ProduceConnection implements ConnectionHandler {
   }
 
   private boolean canSendRequest() {
-    return open && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0;
+    return open && !draining && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0;
   }
 
   /** Returns whether the queued records must wait for the pacing timer. */
@@ -310,6 +392,10 @@ final class ProduceConnection implements ConnectionHandler {
       }
     }
     window.addRequest(records, nowNanos);
+    if (channel == null) {
+      long queuedNanos = nowNanos - records.get(0).sendNanos;
+      context.loop().recordLatency(LatencyStage.CLIENT_QUEUE, queuedNanos, 1);
+    }
     connection.send(FrameType.PRODUCE, writer);
   }
 
@@ -322,6 +408,10 @@ final class ProduceConnection implements ConnectionHandler {
   }
 
   private long getFreeWindowBytes() {
-    return congestionWindow.getSizeBytes() - window.getSizeBytes();
+    return Math.min(getCreditBytes(), congestionWindow.getSizeBytes() - window.getSizeBytes());
+  }
+
+  private long getCreditBytes() {
+    return channel == null ? Long.MAX_VALUE : channel.getCreditBytes();
   }
 }

@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
  * READY     -- connection is open -------------------> BOUND, or PROBING after repeated failures
  * PROBING   -- the probe is resolved or taken back --> BOUND
  * BOUND, PROBING -- first rejection, with a hint ----> READY
+ * BOUND, PROBING -- the connection changes its path -> READY
  * any       -- other rejection, connection closed ---> SUSPENDED
  * </pre>
  */
@@ -130,6 +131,14 @@ final class RouteTable {
         HashInterval.ALL,
         route -> route.address().equals(address),
         route -> suspendRoute(route, nowNanos));
+  }
+
+  /** The leader has not failed, so its intervals need a new connection but no fresh routes. */
+  void applyPathChange(String address) {
+    updateRoutes(
+        HashInterval.ALL,
+        route -> route.usesConnection() && route.address().equals(address),
+        route -> route.withPhase(Phase.READY));
   }
 
   void bindReadyRoutes(Predicate<String> isOpen) {

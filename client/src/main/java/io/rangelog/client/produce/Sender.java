@@ -59,7 +59,7 @@ public final class Sender implements Ticker.Listener {
         new SendBuffer(
             context.config().sendBufferBytes(), () -> context.loop().execute(this::startPolling));
     UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
-    ConnectionPool pool = new ConnectionPool(context, new ConnectionEvents());
+    ConnectionPool pool = new ConnectionPool(context, control, new ConnectionEvents());
     this.unresolvedRecords = records;
     this.connections = pool;
     this.topics =
@@ -116,7 +116,7 @@ public final class Sender implements Ticker.Listener {
     topics.getTopics().forEach(topic -> topic.terminate(failure));
     dispatchBufferedRecords();
     barriers.close();
-    connections.listConnections().forEach(ProduceConnection::close);
+    connections.close();
     context.ticker().removeListener(this);
   }
 
@@ -128,7 +128,7 @@ public final class Sender implements Ticker.Listener {
   @Override
   public void onTick() {
     long nowNanos = loop.getMonotonicNanos();
-    connections.listConnections().forEach(ProduceConnection::checkSilence);
+    connections.onTick();
     failExpiredRecords(nowNanos);
     topics.removeTerminatedTopics();
     topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
@@ -254,8 +254,19 @@ public final class Sender implements Ticker.Listener {
       } else {
         context.brokers().markDisconnected(address);
       }
-      connections.removeConnection(connection);
+      connections.removeFailedConnection(connection);
       topics.getTopics().forEach(topic -> topic.onConnectionClose(address));
+      takeBackRecords(connection);
+    }
+
+    @Override
+    public void onPathChange(ProduceConnection connection) {
+      connections.removeConnection(connection);
+      topics.getTopics().forEach(topic -> topic.onPathChange(connection.getAddress()));
+      takeBackRecords(connection);
+    }
+
+    private void takeBackRecords(ProduceConnection connection) {
       connection.removeRecords(
           record -> true, record -> record.producer.topic.takeBackRecord(record));
     }

@@ -142,6 +142,11 @@ final class TopicSender {
     requestResume();
   }
 
+  void onPathChange(String address) {
+    routes.applyPathChange(address);
+    requestResume();
+  }
+
   void takeBackRecord(PendingRecord record) {
     if (!record.resolved) {
       endProbe(record, /* acknowledged= */ false);

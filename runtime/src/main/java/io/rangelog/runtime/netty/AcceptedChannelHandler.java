@@ -143,10 +143,11 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
 
   static boolean isClient(Hello hello) {
     return switch (hello.getKind()) {
-      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_RELAY -> true;
+      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_FORWARDING -> true;
       case PEER_CONTROL,
           PEER_REPLICATION,
           PEER_TRANSFER,
+          PEER_FORWARDING,
           CONNECTION_KIND_UNSPECIFIED,
           UNRECOGNIZED ->
           false;

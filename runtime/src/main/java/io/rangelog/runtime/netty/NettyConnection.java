@@ -55,6 +55,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long unflushedBytes;
   private long previousFlushBytes;
   private long queuedBytes;
+  private long retainedBytes;
   private long reportedBytes;
 
   NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder, ThrottledLog log) {
@@ -159,6 +160,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public void setRetainedBytes(long sizeBytes) {
+    retainedBytes = sizeBytes;
+    reportBufferedBytes();
   }
 
   @Override
@@ -276,7 +283,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Takes no lock while frames arrive whole and the socket accepts every write. */
   private void reportBufferedBytes() {
-    long bufferedBytes = decoder.getBufferedBytes() + queuedBytes;
+    long bufferedBytes = decoder.getBufferedBytes() + queuedBytes + retainedBytes;
     if (lease != null && bufferedBytes != reportedBytes) {
       reportedBytes = bufferedBytes;
       lease.setBufferedBytes(bufferedBytes);

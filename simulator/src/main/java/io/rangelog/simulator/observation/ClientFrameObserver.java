@@ -13,7 +13,6 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
@@ -46,6 +45,7 @@ public final class ClientFrameObserver implements FrameObserver {
   }
 
   private final ClusterModel model;
+  private final ChannelUnpacker channels = new ChannelUnpacker();
   private final Map<Long, ConnectionState> connections = new HashMap<>();
 
   public ClientFrameObserver(ClusterModel model) {
@@ -55,6 +55,7 @@ public final class ClientFrameObserver implements FrameObserver {
   @Override
   public void onDeliver(Frame frame) {
     switch (frame.type()) {
+      case CHANNEL_BATCH -> channels.unpackRequests(frame).forEach(this::onDeliver);
       case PRODUCE -> recordProduce(frame);
       case SUBSCRIBE -> recordSubscribe(frame);
       case BARRIER_REQUEST -> {
@@ -71,11 +72,8 @@ public final class ClientFrameObserver implements FrameObserver {
 
   @Override
   public void onSend(Frame frame) {
-    // A relay only repeats the answers that were published on its connection to the leader.
-    if (frame.connection().hello().getKind() == ConnectionKind.CLIENT_RELAY) {
-      return;
-    }
     switch (frame.type()) {
+      case CHANNEL_BATCH -> channels.unpackResponses(frame).forEach(this::onSend);
       case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
       case DELIVERY -> publishDelivery(frame, frame.payload());
       case COMPRESSED_DELIVERY ->

@@ -9,6 +9,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
+import io.rangelog.simulator.observation.ChannelUnpacker;
 import io.rangelog.simulator.observation.Hosts;
 import java.util.EnumMap;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class TrafficMeter implements FrameObserver {
     }
   }
 
+  private final ChannelUnpacker channels = new ChannelUnpacker();
   private Counts counts;
 
   TrafficMeter(int brokerCount) {
@@ -40,6 +42,13 @@ final class TrafficMeter implements FrameObserver {
     Counts taken = counts;
     counts = new Counts(taken.controlBytesByBroker.length);
     return taken;
+  }
+
+  @Override
+  public void onDeliver(Frame frame) {
+    if (frame.type() == FrameType.CHANNEL_BATCH) {
+      channels.unpackRequests(frame);
+    }
   }
 
   @Override
@@ -55,7 +64,9 @@ final class TrafficMeter implements FrameObserver {
       }
       case PEER_REPLICATION, PEER_TRANSFER -> counts.dataBytes += frameBytes;
       default -> {
-        if (frame.type() == FrameType.PRODUCE_ACKNOWLEDGEMENT) {
+        if (frame.type() == FrameType.CHANNEL_BATCH) {
+          channels.unpackResponses(frame).forEach(this::onSend);
+        } else if (frame.type() == FrameType.PRODUCE_ACKNOWLEDGEMENT) {
           WireReader reader = new WireReader(frame.payload());
           ProduceOutcome.read(reader);
           SpanSet serials = SpanSet.read(reader);

@@ -11,8 +11,10 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.SwimMessage;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProduceRequest;
@@ -22,9 +24,11 @@ import io.rangelog.protocol.StreamPositions;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
@@ -44,8 +48,11 @@ final class FrameFormatter {
   }
 
   static String formatPayload(Frame frame) {
-    byte[] payload = frame.payload();
-    return switch (frame.type()) {
+    return formatPayload(frame.type(), frame.payload());
+  }
+
+  private static String formatPayload(FrameType type, byte[] payload) {
+    return switch (type) {
       case HELLO, HELLO_RESPONSE, HEARTBEAT -> "";
       case CONTROL_REQUEST -> parseAndFormat(ControlRequest.parser(), payload);
       case CONTROL_RESPONSE -> parseAndFormat(ControlResponse.parser(), payload);
@@ -57,6 +64,9 @@ final class FrameFormatter {
       case PRODUCE_REJECTION -> parseAndFormat(ProduceRejection.parser(), payload);
       case BARRIER_REQUEST -> parseAndFormat(BarrierRequest.parser(), payload);
       case BARRIER_RESPONSE -> parseAndFormat(BarrierResponse.parser(), payload);
+      case CHANNEL_BATCH -> formatBatch(new ChannelBatch(payload));
+      case CHANNEL_OPEN -> parseAndFormat(ChannelOpen.parser(), payload);
+      case CHANNEL_CLOSE -> parseAndFormat(Failure.parser(), payload);
       case SUBSCRIBE -> parseAndFormat(Subscribe.parser(), payload);
       case CREDIT -> parseAndFormat(Credit.parser(), payload);
       case DELIVERY -> formatDelivery(new Delivery(payload));
@@ -78,6 +88,20 @@ final class FrameFormatter {
 
   private static String parseAndFormat(Parser<? extends Message> parser, byte[] payload) {
     return formatMessage(Messages.parse(parser, payload));
+  }
+
+  private static String formatBatch(ChannelBatch batch) {
+    StringBuilder text = new StringBuilder(batch.getHeader().toString());
+    while (batch.readFrame()) {
+      text.append(
+          " [channel %d frame %d %s %s]"
+              .formatted(
+                  batch.getChannelId(),
+                  batch.getFrameNumber(),
+                  batch.getType(),
+                  formatPayload(batch.getType(), batch.copyPayload())));
+    }
+    return text.toString();
   }
 
   private static String formatPeerFrame(PeerFrame frame) {

@@ -7,6 +7,7 @@ import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMembership;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceRequest;
@@ -50,9 +51,9 @@ final class Frames {
                 == stream.getStreamId();
   }
 
-  /** Matches the produce requests that contain {@code record}. */
+  /** Matches the produce requests that contain {@code record}, also within a channel batch. */
   static Predicate<Frame> produces(SentRecord record) {
-    return frame -> frame.type() == FrameType.PRODUCE && containsRecord(frame, record);
+    return frame -> containsRecord(frame.type(), frame.payload(), record);
   }
 
   /** Returns an empty message for a frame that is not {@code PEER_CONTROL}. */
@@ -78,8 +79,20 @@ final class Frames {
         .toList();
   }
 
-  private static boolean containsRecord(Frame frame, SentRecord record) {
-    ProduceRequest request = new ProduceRequest(frame.payload());
+  private static boolean containsRecord(FrameType type, byte[] payload, SentRecord record) {
+    if (type != FrameType.CHANNEL_BATCH) {
+      return type == FrameType.PRODUCE && containsRecord(new ProduceRequest(payload), record);
+    }
+    ChannelBatch batch = new ChannelBatch(payload);
+    while (batch.readFrame()) {
+      if (containsRecord(batch.getType(), batch.copyPayload(), record)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean containsRecord(ProduceRequest request, SentRecord record) {
     while (request.hasNextSection()) {
       request.readSection();
       while (request.readRecord()) {

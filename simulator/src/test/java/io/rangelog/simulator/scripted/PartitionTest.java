@@ -205,7 +205,7 @@ class PartitionTest {
 
   private static long countRelayedConnections(ScriptedRun run) {
     return run.getNetwork().listConnections().stream()
-        .filter(connection -> connection.hello().getKind() == ConnectionKind.CLIENT_RELAY)
+        .filter(connection -> connection.hello().getKind() == ConnectionKind.CLIENT_FORWARDING)
         .count();
   }
 }

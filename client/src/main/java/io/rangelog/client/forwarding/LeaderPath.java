@@ -1,0 +1,165 @@
+package io.rangelog.client.forwarding;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the path of each successive produce connection to one leader. The preferred path is the
+ * leader's ingress group, or direct if there is no group or the client fills its own packets. After
+ * a failure, the next connection takes another path:
+ *
+ * <pre>
+ * INGRESS  -- the channel failed ------------------> DIRECT
+ * INGRESS  -- the link and its standby failed -----> FALLBACK
+ * DIRECT   -- no handshake, or silence ------------> FALLBACK
+ * any      -- another cause -----------------------> the preferred path
+ * </pre>
+ *
+ * <p>A working connection leaves its path only after a probe has opened on the preferred one.
+ */
+public final class LeaderPath {
+  private static final int REVIEW_TICK_COUNT = 8;
+  private static final int EXPIRY_TICK_COUNT = 60 * REVIEW_TICK_COUNT;
+
+  /** Per review of 1 s. This fills 8 KiB in a flush interval of 8 ms. */
+  private static final long FULL_BATCH_BYTES = 1 << 20;
+
+  /** The gap to {@link #FULL_BATCH_BYTES} keeps a varying rate from changing the path often. */
+  private static final long SMALL_BATCH_BYTES = FULL_BATCH_BYTES / 4;
+
+  private enum Kind {
+    INGRESS,
+    DIRECT,
+    FALLBACK
+  }
+
+  /** The handler of a produce connection. */
+  public interface Handler extends ConnectionHandler {
+    boolean isOpen();
+
+    /** Asks for the connection's close, so that the next one takes the preferred path. */
+    void requestPathChange();
+  }
+
+  private final LoopContext context;
+  private final LeaderPaths paths;
+  private final String address;
+
+  // The current connection. The link is null if it is direct.
+  private @Nullable Handler handler;
+  private @Nullable ForwarderLink link;
+  private Kind kind = Kind.DIRECT;
+
+  /** Null selects the preferred path. */
+  private @Nullable Kind nextKind;
+
+  private @Nullable Connection probe;
+  private int tickCount;
+  private long offeredBytes;
+  private boolean sendsFullBatches;
+
+  LeaderPath(LoopContext context, LeaderPaths paths, String address) {
+    this.context = context;
+    this.paths = paths;
+    this.address = address;
+  }
+
+  /** Starts the next connection. The previous one must have reported {@link #onClose}. */
+  public Connection connect(Hello hello, Handler connectionHandler) {
+    if (nextKind == Kind.FALLBACK) {
+      link = paths.selectFallbackLink(address);
+      kind = Kind.FALLBACK;
+    } else {
+      link = nextKind == Kind.DIRECT ? null : findPreferredLink();
+      kind = link == null ? Kind.DIRECT : Kind.INGRESS;
+    }
+    handler = connectionHandler;
+    tickCount = 0;
+    offeredBytes = 0;
+    return connectThrough(link, hello, connectionHandler);
+  }
+
+  /** Counts queued records, since credit may keep the transmitted rate below any threshold. */
+  public void addOfferedBytes(long sizeBytes) {
+    offeredBytes += sizeBytes;
+  }
+
+  /**
+   * Ends the current connection.
+   *
+   * @param pathSuspected whether it failed in a way that another path might avoid
+   */
+  public void onClose(boolean pathSuspected) {
+    if (!pathSuspected || kind == Kind.FALLBACK) {
+      nextKind = null;
+    } else {
+      nextKind = link != null && link.isOpen() ? Kind.DIRECT : Kind.FALLBACK;
+    }
+    handler = null;
+    link = null;
+    tickCount = 0;
+    closeProbe();
+  }
+
+  boolean isExpired() {
+    return handler == null && tickCount > EXPIRY_TICK_COUNT;
+  }
+
+  void onTick() {
+    if (++tickCount % REVIEW_TICK_COUNT != 0 || handler == null || !handler.isOpen()) {
+      return;
+    }
+    sendsFullBatches = offeredBytes >= (sendsFullBatches ? SMALL_BATCH_BYTES : FULL_BATCH_BYTES);
+    offeredBytes = 0;
+    closeProbe();
+    ForwarderLink preferredLink = findPreferredLink();
+    if (!Objects.equals(preferredLink, link)) {
+      // With the client's own ID, the probe would supersede the current connection.
+      Hello hello =
+          Hello.newBuilder()
+              .setKind(ConnectionKind.CLIENT_PRODUCE)
+              .setClientId(context.loop().getRandom().nextLong())
+              .build();
+      probe = connectThrough(preferredLink, hello, new ProbeHandler());
+    }
+  }
+
+  private @Nullable ForwarderLink findPreferredLink() {
+    return sendsFullBatches ? null : paths.findIngressLink(address);
+  }
+
+  private Connection connectThrough(
+      @Nullable ForwarderLink firstHop, Hello hello, ConnectionHandler connectionHandler) {
+    return firstHop == null
+        ? context.network().connect(context.loop(), address, hello, connectionHandler)
+        : firstHop.connectChannel(address, hello, connectionHandler);
+  }
+
+  private void closeProbe() {
+    if (probe != null) {
+      probe.close();
+      probe = null;
+    }
+  }
+
+  private final class ProbeHandler implements ConnectionHandler {
+    @Override
+    public void onOpen() {
+      closeProbe();
+      Objects.requireNonNull(handler).requestPathChange();
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {}
+
+    @Override
+    public void onClose(Failure failure) {}
+  }
+}

@@ -1,0 +1,56 @@
+package io.rangelog.client.forwarding;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The path to each leader that a client uses, and the links and groups that the paths share. */
+public final class LeaderPaths {
+  private final LoopContext context;
+  private final ForwarderLinks links;
+  private final IngressGroups groups;
+  private final Map<String, LeaderPath> pathsByAddress = new LinkedHashMap<>();
+
+  public LeaderPaths(LoopContext context, ControlClient control) {
+    this.context = context;
+    this.links = new ForwarderLinks(context);
+    this.groups = new IngressGroups(context, control, links);
+  }
+
+  public LeaderPath getOrCreatePath(String leaderAddress) {
+    return pathsByAddress.computeIfAbsent(
+        leaderAddress, address -> new LeaderPath(context, this, address));
+  }
+
+  public void onTick() {
+    groups.onTick();
+    links.onTick();
+    List.copyOf(pathsByAddress.values()).forEach(LeaderPath::onTick);
+    pathsByAddress.values().removeIf(LeaderPath::isExpired);
+  }
+
+  /** Must follow the close of all produce connections. */
+  public void close() {
+    links.close();
+  }
+
+  /** Returns null if the client should reach the leader directly. */
+  @Nullable ForwarderLink findIngressLink(String leaderAddress) {
+    IngressGroup group = groups.findGroup(leaderAddress, pathsByAddress.size());
+    return group == null ? null : group.getOrConnectForwarder();
+  }
+
+  /** Returns a link to another rack or, failing that, to any other broker that the client knows. */
+  @Nullable ForwarderLink selectFallbackLink(String leaderAddress) {
+    IngressGroup group = groups.selectGroupInOtherRack(leaderAddress);
+    ForwarderLink link = group == null ? null : group.getOrConnectForwarder();
+    if (link != null) {
+      return link;
+    }
+    String address = context.brokers().selectAddress(leaderAddress);
+    return address.equals(leaderAddress) ? null : links.getOrConnect(address);
+  }
+}
