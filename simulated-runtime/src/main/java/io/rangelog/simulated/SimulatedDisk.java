@@ -166,6 +166,11 @@ public final class SimulatedDisk {
     return getFile(name).getSizeBytes();
   }
 
+  /** Returns the offset of the file's last write that was synced, or 0 if that is unknown. */
+  public long getLastSyncedOffset(String name) {
+    return getFile(name).getLastSyncedOffset();
+  }
+
   public long getUsedBytes() {
     return visibleEntries.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }

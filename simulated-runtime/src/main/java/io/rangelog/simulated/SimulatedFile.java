@@ -14,6 +14,8 @@ final class SimulatedFile {
   private Image durable = new Image();
   private final List<Write> unsyncedWrites = new ArrayList<>();
 
+  private int lastSyncedOffset;
+
   /** A write that has reached the page cache. */
   record Write(int offset, ByteBuffer bytes) {}
 
@@ -38,8 +40,16 @@ final class SimulatedFile {
   }
 
   void sync() {
+    if (!unsyncedWrites.isEmpty()) {
+      lastSyncedOffset = unsyncedWrites.get(unsyncedWrites.size() - 1).offset();
+    }
     unsyncedWrites.forEach(durable::apply);
     unsyncedWrites.clear();
+  }
+
+  /** Returns the offset of the last write that was synced, or 0 if that is unknown. */
+  int getLastSyncedOffset() {
+    return lastSyncedOffset;
   }
 
   /** Forgets the writes that the process had not finished. */

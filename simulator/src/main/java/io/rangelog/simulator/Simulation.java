@@ -9,7 +9,7 @@ import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.FaultSchedule;
 import io.rangelog.simulator.fault.Faults;
 import io.rangelog.simulator.fault.LossBudget;
-import io.rangelog.simulator.fault.WitnessWaitSampler;
+import io.rangelog.simulator.fault.LossOperator;
 import io.rangelog.simulator.history.GroupHistory;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
@@ -45,6 +45,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final Redundancy redundancy;
   private final LossBudget lossBudget;
+  private final LossOperator lossOperator;
   private final Workload workload;
   private final FaultSchedule faultSchedule;
   private final TraceHash traceHash;
@@ -76,12 +77,12 @@ public final class Simulation {
     redundancy = new Redundancy(cluster, model, scenario.shardCount());
     lossBudget =
         new LossBudget(
-            scheduler, cluster, model, redundancy, scenario.timeouts().absenceTimeoutNanos());
-    new WitnessWaitSampler(scheduler, cluster, history, scenario.timeouts().absenceTimeoutNanos())
-        .start();
+            scheduler, cluster, model, redundancy, scenario.faults().maxDamagedBrokerCount());
+    lossOperator = new LossOperator(workload.getProbeSession(), cluster, lossBudget, history);
     Faults faults =
         new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);
-    faultSchedule = new FaultSchedule(scheduler, faults, cluster, scenario, this::handleFault);
+    faultSchedule =
+        new FaultSchedule(scheduler, faults, cluster, model, scenario, this::handleFault);
   }
 
   public static RunResult runSeed(long seed) {
@@ -118,6 +119,7 @@ public final class Simulation {
       scheduler.schedule(random.nextLong(scenario.durationNanos()), cluster::addBroker);
     }
     faultSchedule.start(scenario.durationNanos());
+    lossOperator.start(scenario.durationNanos());
     scheduler.runFor(scenario.durationNanos());
     printTrace("CONVERGENCE");
     convergence.awaitAllStages();
@@ -141,6 +143,9 @@ public final class Simulation {
       workload.stopWriters();
     }
     addCount("fault " + impairment.description(), 1);
+    if (lossBudget.getDamagedBrokerCount() > 1) {
+      addCount("faults with several damaged disks", 1);
+    }
     if (trigger != null) {
       addCount("fault after " + trigger, 1);
     }
@@ -149,6 +154,8 @@ public final class Simulation {
   private void countEvents() {
     addCount("scheduler events", scheduler.getEventCount());
     addCount("losses repaired", lossBudget.getRepairCount());
+    addCount("declarations of loss", lossOperator.getDeclarationCount());
+    addCount("acceptances of loss", lossOperator.getAcceptanceCount());
     for (ProtocolStep step : ProtocolStep.values()) {
       addCount("step " + step, stepCounts.getOrDefault(step, 0L));
     }

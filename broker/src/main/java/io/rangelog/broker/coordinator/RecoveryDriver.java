@@ -202,7 +202,8 @@ final class RecoveryDriver {
                           .setLastRecordPosition(longest.status().getLastRecordPosition())
                           .setPossibleLoss(possibleLoss)
                           .setSuccessor(selectSuccessor(recovery, endPosition))));
-    } else if (recovery.copyPosition != endPosition) {
+    } else if (recovery.copyPosition != endPosition
+        && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }

@@ -38,6 +38,7 @@ public final class AvailabilityChecker {
   private final ClusterModel model;
   private final String probeHost;
   private final boolean replicated;
+  private final List<Impairment> unverifiedPeriods;
   private int checkedDuringFaultCount;
 
   /**
@@ -49,6 +50,8 @@ public final class AvailabilityChecker {
     this.model = model;
     this.probeHost = probeHost;
     this.replicated = replicated;
+    this.unverifiedPeriods =
+        model.getHistory().getReboots().stream().map(this::computeUnverifiedPeriod).toList();
   }
 
   /** Returns how many records had a deadline although some fault was active. */
@@ -130,11 +133,36 @@ public final class AvailabilityChecker {
       }
       impairment.hosts().stream().filter(Hosts::isBrokerHost).forEach(brokerHosts::add);
     }
-    model.getHistory().getWitnessWaits().stream()
-        .filter(
-            wait -> wait.overlaps(sendNanos - RECOVERY_NANOS, sendNanos + FAILOVER_DEADLINE_NANOS))
-        .forEach(wait -> brokerHosts.addAll(wait.hosts()));
+    unverifiedPeriods.stream()
+        .filter(period -> period.overlaps(sendNanos, sendNanos + FAILOVER_DEADLINE_NANOS))
+        .forEach(period -> brokerHosts.addAll(period.hosts()));
     return brokerHosts.size() <= (replicated ? 1 : 0);
+  }
+
+  /**
+   * A rebooted broker's logs are only lower bounds (I8) until it has run for {@link
+   * #RECOVERY_NANOS} with all the others. If one of them is missing meanwhile, a destroyed broker's
+   * disk may be needed too.
+   */
+  private Impairment computeUnverifiedPeriod(History.Reboot reboot) {
+    List<String> hosts = List.of(reboot.host());
+    long endNanos = reboot.nanos();
+    while (endNanos != History.NEVER) {
+      long recoveredNanos = endNanos + RECOVERY_NANOS;
+      List<Impairment> faults = new ArrayList<>(findImpairments(reboot.nanos(), recoveredNanos));
+      faults.removeIf(fault -> fault.hosts().stream().noneMatch(Hosts::isBrokerHost));
+      if (faults.stream().anyMatch(fault -> !fault.hosts().equals(hosts))) {
+        model.getHistory().getUndeclaredLosses().stream()
+            .filter(loss -> loss.overlaps(reboot.nanos(), recoveredNanos))
+            .forEach(faults::add);
+      }
+      long lastEndNanos = faults.stream().mapToLong(Impairment::endNanos).max().orElse(endNanos);
+      if (lastEndNanos <= endNanos) {
+        break;
+      }
+      endNanos = lastEndNanos;
+    }
+    return new Impairment("UNVERIFIED", hosts, List.of(), reboot.nanos(), endNanos);
   }
 
   private List<Impairment> findImpairments(long fromNanos, long toNanos) {

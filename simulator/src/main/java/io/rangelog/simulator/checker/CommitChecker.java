@@ -5,6 +5,8 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
+import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
+import io.rangelog.simulator.observation.ClusterListener.Subscription;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Occurrence;
 import io.rangelog.simulator.observation.StreamModel;
@@ -24,7 +26,7 @@ final class CommitChecker implements ClusterListener {
       return;
     }
     List<Occurrence> occurrences = model.getOccurrences(record);
-    if (occurrences.stream().noneMatch(each -> each.isValid() && each.isDurableOnMajority())) {
+    if (occurrences.stream().noneMatch(each -> each.isValid() && each.isCommitted())) {
       throw new Violation(
           Property.I3,
           "broker %d answered %s for %s, of which no occurrence is committed: %s",
@@ -43,7 +45,7 @@ final class CommitChecker implements ClusterListener {
       List<DeliveredRecord> records) {
     for (Subscription subscription : subscriptions) {
       StreamModel stream = model.getStream(subscription.streamId());
-      long majorityPosition = stream.computeMajorityPosition();
+      long majorityPosition = stream.computeCommittedPosition();
       if (Math.min(throughPosition, stream.getEndPosition()) > majorityPosition) {
         throw new Violation(
             Property.I3,

@@ -4,6 +4,7 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
 
@@ -52,10 +53,10 @@ final class DiskChecker implements ClusterListener {
   }
 
   void checkReplicas() {
-    model.getStreams().forEach(DiskChecker::checkClosedStream);
+    model.getStreams().forEach(this::checkClosedStream);
   }
 
-  private static void checkClosedStream(StreamModel stream) {
+  private void checkClosedStream(StreamModel stream) {
     if (!stream.isClosed() || stream.isRemoved()) {
       return;
     }
@@ -66,7 +67,11 @@ final class DiskChecker implements ClusterListener {
       }
     }
     long holderCount = stream.countCompleteOrLostReplicas();
-    if (holderCount < stream.getMajoritySize()) {
+    long undeclaredCount =
+        stream.getMetadata().brokerIds().stream()
+            .filter(id -> !model.getHistory().hasDeclarationRequest(Hosts.formatBrokerHost(id)))
+            .count();
+    if (holderCount < Math.clamp(undeclaredCount, 1, stream.getMajoritySize())) {
       throw new Violation(
           Property.P1,
           "%s is closed at %d, which only %d replicas hold",

@@ -97,7 +97,7 @@ public final class BrokerHost {
   public void wipeDisk() {
     crash();
     disk.wipe();
-    cluster.recordDiskLoss(getBrokerId());
+    cluster.getModel().recordDiskLoss(getBrokerId());
   }
 
   /** Takes the machine and its disk away for good. */
@@ -105,13 +105,14 @@ public final class BrokerHost {
     losePower();
     wipeDisk();
     destroyed = true;
+    cluster.getModel().getHistory().addDestruction(getHost(), cluster.getModel().getNowNanos());
   }
 
   /** Kills the process and returns the disk to an earlier state. */
   public void restoreDisk(SimulatedDisk.Snapshot snapshot) {
     crash();
     disk.restoreSnapshot(snapshot);
-    cluster.recordDiskLoss(getBrokerId());
+    cluster.getModel().recordDiskLoss(getBrokerId());
   }
 
   /** Kills the process. The page cache survives. */
@@ -130,6 +131,7 @@ public final class BrokerHost {
       process = null;
     }
     disk.losePower();
+    cluster.getModel().getHistory().addReboot(getHost(), cluster.getModel().getNowNanos());
   }
 
   public void stepClock(long stepNanos) {

@@ -97,24 +97,33 @@ public final class Redundancy {
     return members;
   }
 
-  /** Returns the voters in the group's highest term, or none during an election or a change. */
-  private static List<ReplicaId> findVoters(Map<ReplicaId, MemberStatus> members, int group) {
+  /**
+   * Returns the voters in the group's highest term, or none while an election or a change is due.
+   */
+  private List<ReplicaId> findVoters(Map<ReplicaId, MemberStatus> members, int group) {
     RaftStatus newest = null;
     for (Map.Entry<ReplicaId, MemberStatus> member : members.entrySet()) {
       RaftStatus status = member.getValue().raftStatusesByGroup().get(group);
       if (status != null
-          && new MemberId(member.getKey().brokerId(), member.getKey().diskId())
-              .equals(status.leader())
+          && status.leader() != null
+          && status.leader().brokerId() == member.getKey().brokerId()
           && (newest == null || status.term() > newest.term())) {
         newest = status;
       }
     }
-    if (newest == null || newest.changeInProgress()) {
+    if (newest == null
+        || newest.changeInProgress()
+        || newest.membership().voters().stream().anyMatch(this::hasNewLineage)) {
       return List.of();
     }
     return newest.membership().voters().stream()
         .map(voter -> new ReplicaId(voter.brokerId(), voter.diskId()))
         .toList();
+  }
+
+  private boolean hasNewLineage(MemberId voter) {
+    RunningBroker running = cluster.getBroker(voter.brokerId()).getRunningBroker();
+    return running != null && running.storage().getLineage().getId() != voter.lineageId();
   }
 
   private long countRacks(Collection<ReplicaId> replicas) {

@@ -16,12 +16,12 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
+import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -34,6 +34,7 @@ public final class SimulatedCluster {
   private final ShardObserver shardObserver;
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
+  private long clusterId;
 
   public SimulatedCluster(
       Scheduler scheduler, SimulatedNetwork network, ClusterModel model, Scenario scenario) {
@@ -48,13 +49,11 @@ public final class SimulatedCluster {
   /** Starts a broker with the next ID on an empty disk. */
   public void addBroker() {
     SimulatedDisk disk = new SimulatedDisk(scheduler.splitRandom());
-    disk.setSyncDelayNanos(getSyncDelayNanos());
+    disk.setSyncDelayNanos(scenario.syncDelayNanos());
+    disk.setCapacityBytes(scenario.getDiskCapacityBytes());
     long skewNanos = random.nextLong(-scenario.maxClockSkewNanos(), scenario.maxClockSkewNanos());
     brokers.add(new BrokerHost(this, scenario.createBrokerConfig(brokers.size()), disk, skewNanos));
     brokers.getLast().start();
-    if (brokers.size() <= scenario.founderCount()) {
-      Objects.requireNonNull(brokers.getLast().getRunningBroker()).broker().requestFormation();
-    }
   }
 
   public List<BrokerHost> getBrokers() {
@@ -65,13 +64,23 @@ public final class SimulatedCluster {
     return brokers.get(brokerId);
   }
 
-  /** Returns the fsync delay of a healthy disk. */
-  public long getSyncDelayNanos() {
-    return scenario.syncDelayNanos();
+  public Scenario getScenario() {
+    return scenario;
   }
 
-  void recordDiskLoss(int brokerId) {
-    model.recordDiskLoss(brokerId);
+  /** Returns 0 until a running broker has been seen in a formed cluster. */
+  public long findClusterId() {
+    for (BrokerHost broker : brokers) {
+      RunningBroker running = broker.getRunningBroker();
+      if (clusterId == 0 && running != null) {
+        clusterId = running.broker().getClusterId();
+      }
+    }
+    return clusterId;
+  }
+
+  ClusterModel getModel() {
+    return model;
   }
 
   SimulatedProcess createProcess(int brokerId, long clockOffsetNanos) {
@@ -107,7 +116,7 @@ public final class SimulatedCluster {
     Storage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =
         Broker.start(
-            config,
+            bindToCluster(config),
             runtime,
             new ObservedStorage(storage, brokerId, model),
             shard ->
@@ -119,7 +128,22 @@ public final class SimulatedCluster {
                         config.coordinator(),
                         RangeBudget.createDefault(),
                         runtime.controlLoop())));
+    // A restart forgets the request, so an operator repeats it until the cluster exists.
+    if (brokerId < scenario.founderCount() && model.getTopics().isEmpty()) {
+      broker.requestFormation();
+    }
     return new RunningBroker(broker, storage, runtime.dataLoop());
+  }
+
+  /** Without the ID, a broker with an empty disk cannot tell which of its seeds is foreign. */
+  private BrokerConfig bindToCluster(BrokerConfig config) {
+    return scenario.faults().kinds().contains(FaultKind.ADDRESS_REUSE)
+        ? new BrokerConfig(
+            config.cluster().withClusterId(findClusterId()),
+            config.coordinator(),
+            config.storage(),
+            config.dataPlane())
+        : config;
   }
 
   static boolean isInjected(Throwable failure) {

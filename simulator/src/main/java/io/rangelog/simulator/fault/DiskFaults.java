@@ -17,17 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the faults of one broker's disk. */
 final class DiskFaults {
-  /** Damage at the end of the write-ahead log looks like a torn write, and so is a rollback. */
-  private static final String LOG_FILE_PREFIX = "wal-";
-
-  /** Two groups may lack a later one's proof, and fsyncs of segments outside commits intervene. */
-  private static final int UNPROVEN_LOG_SYNC_COUNT = 4;
+  /** Covers the header and some payload of a frame of the write-ahead log. */
+  private static final int LAST_WRITE_PREFIX_BYTES = 128;
 
   private static final int MAX_BACKUP_COUNT = 4;
 
   private record Capacity(int brokerId) {}
 
   private record ArmedFailure(int brokerId) {}
+
+  private record ByteLocation(String fileName, long offset) {}
 
   private record DamagedProcess(BrokerHost broker, SimulatedProcess process) {}
 
@@ -37,6 +36,7 @@ final class DiskFaults {
   private final LossBudget budget;
   private final RandomGenerator random;
   private final Map<Integer, List<SimulatedDisk.Snapshot>> backupsByBrokerId = new HashMap<>();
+  private final Map<BrokerHost, SimulatedDisk.Snapshot> nextBackupsByBroker = new HashMap<>();
   private @Nullable DamagedProcess damagedProcess;
 
   DiskFaults(Scheduler scheduler, SimulatedCluster cluster, Holds holds, LossBudget budget) {
@@ -61,6 +61,11 @@ final class DiskFaults {
     }
   }
 
+  /** Takes the backup that the next restore of {@code broker} uses. */
+  void prepareRestore(BrokerHost broker) {
+    nextBackupsByBroker.put(broker, broker.getDisk().takeSnapshot());
+  }
+
   void delayWrites(BrokerHost target, boolean hung, long durationNanos) {
     SimulatedDisk disk = target.getDisk();
     if (hung) {
@@ -73,17 +78,17 @@ final class DiskFaults {
         durationNanos,
         () -> {
           disk.setHung(false);
-          disk.setSyncDelayNanos(cluster.getSyncDelayNanos());
+          disk.setSyncDelayNanos(cluster.getScenario().syncDelayNanos());
         });
   }
 
   void fillDisk(BrokerHost target, long durationNanos) {
     SimulatedDisk disk = target.getDisk();
-    disk.setCapacityBytes(disk.getUsedBytes() + Draws.drawLogUniform(random, 1, 16 << 10) - 1);
+    disk.setCapacityBytes(disk.getUsedBytes() + Draws.drawLogUniform(random, 1, 256 << 10) - 1);
     holds.holdResource(
         new Capacity(target.getBrokerId()),
         durationNanos,
-        () -> disk.setCapacityBytes(Long.MAX_VALUE));
+        () -> disk.setCapacityBytes(cluster.getScenario().getDiskCapacityBytes()));
   }
 
   /** Cuts the power during a slow fsync, so that many written sectors are at risk. */
@@ -119,21 +124,35 @@ final class DiskFaults {
     holds.holdBroker(target, durationNanos);
   }
 
-  /** Destroys synced data. The {@link LossBudget} must track the loss already. */
-  void destroyData(FaultKind kind, BrokerHost target, boolean mayRollBack, long durationNanos) {
+  /**
+   * Destroys synced data, with or without a reboot. The {@link LossBudget} must track the loss
+   * already.
+   */
+  void destroyData(FaultKind kind, BrokerHost target, long durationNanos) {
+    // Flipped bits can also destroy what the process writes later, which may then have no other
+    // copy.
+    if (damagedProcess != null
+        && damagedProcess.process().isAlive()
+        && budget.getDamagedBrokerCount() > 1) {
+      damagedProcess.broker().crash();
+    }
+    Runnable stopProcess = random.nextBoolean() ? target::losePower : target::crash;
     switch (kind) {
-      case EMPTY_DISK -> target.wipeDisk();
+      case EMPTY_DISK -> {
+        stopProcess.run();
+        target.wipeDisk();
+      }
       case BROKER_LOSS -> target.destroy();
-      case OLD_DISK -> restoreBackup(target, durationNanos);
-      case BIT_FLIP -> flipBits(target, mayRollBack, durationNanos);
+      case OLD_DISK -> restoreBackup(target, stopProcess, durationNanos);
+      case BIT_FLIP -> flipBits(target, stopProcess, durationNanos);
       case TRUNCATED_FILE -> {
-        target.crash();
-        SimulatedDisk disk = target.getDisk();
-        drawFile(disk, mayRollBack)
+        stopProcess.run();
+        drawByte(target.getDisk())
             .ifPresent(
-                name ->
-                    disk.truncateFile(
-                        name, random.nextInt(Math.toIntExact(disk.getFileSizeBytes(name)))));
+                location ->
+                    target
+                        .getDisk()
+                        .truncateFile(location.fileName(), Math.toIntExact(location.offset())));
       }
       default -> throw new IllegalArgumentException(kind + " destroys no data");
     }
@@ -141,66 +160,60 @@ final class DiskFaults {
   }
 
   /** Restores an earlier backup, or one that lacks only the last moments of the process. */
-  private void restoreBackup(BrokerHost target, long durationNanos) {
-    List<SimulatedDisk.Snapshot> backups = getBackups(target);
-    boolean recent = backups.isEmpty() || random.nextBoolean();
+  private void restoreBackup(BrokerHost target, Runnable stopProcess, long durationNanos) {
+    SimulatedDisk.Snapshot prepared = nextBackupsByBroker.remove(target);
+    List<SimulatedDisk.Snapshot> backups =
+        prepared == null ? getBackups(target) : List.of(prepared);
+    boolean recent = prepared == null && (backups.isEmpty() || random.nextBoolean());
     SimulatedDisk.Snapshot backup =
         recent ? target.getDisk().takeSnapshot() : Draws.drawElement(random, backups);
     long delayNanos = recent ? Math.min(durationNanos, Draws.drawNanos(random, 1, 2_000)) : 0;
-    budget.addRollback(scheduler.getNowNanos() + delayNanos);
-    scheduler.schedule(delayNanos, () -> target.restoreDisk(backup));
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          stopProcess.run();
+          if (budget.admitsLoss(target)) {
+            target.restoreDisk(backup);
+          }
+        });
   }
 
-  /**
-   * Kills a process that runs on flipped bits before it can join a new stream that lists a
-   * destroyed broker. That stream would lose one of its only two copies.
-   */
-  void crashDamagedProcessIfNeeded() {
-    if (damagedProcess != null
-        && damagedProcess.process().isAlive()
-        && budget.mayListDestroyedBroker(damagedProcess.broker())) {
-      scheduler.schedule(0, damagedProcess.broker()::crash);
-    }
-  }
-
-  /** Only a restart reads most files, so a process that survives the flips is killed later. */
-  private void flipBits(BrokerHost target, boolean mayRollBack, long durationNanos) {
+  /** Only a restart reads most files, so a process that survives the flips is stopped later. */
+  private void flipBits(BrokerHost target, Runnable stopProcess, long durationNanos) {
     SimulatedDisk disk = target.getDisk();
-    scheduler.schedule(random.nextBoolean() ? 0 : durationNanos, target::crash);
     SimulatedProcess process = target.getProcess();
-    if (process != null) {
+    if (process != null && budget.getDamagedBrokerCount() == 1 && random.nextBoolean()) {
       damagedProcess = new DamagedProcess(target, process);
+      scheduler.schedule(durationNanos, stopProcess);
+    } else {
+      stopProcess.run();
     }
     for (int count = Draws.drawCount(random, 1, 6); count > 0; count--) {
-      drawFile(disk, mayRollBack)
+      drawByte(disk)
           .ifPresent(
-              name -> disk.flipBit(name, random.nextLong(disk.getFileSizeBytes(name) * Byte.SIZE)));
+              location ->
+                  disk.flipBit(
+                      location.fileName(),
+                      location.offset() * Byte.SIZE + random.nextInt(Byte.SIZE)));
     }
   }
 
-  private Optional<String> drawFile(SimulatedDisk disk, boolean mayRollBack) {
+  /** Half of the draws are in the last synced write, where damage looks like a torn write. */
+  private Optional<ByteLocation> drawByte(SimulatedDisk disk) {
     List<String> names =
-        disk.listFiles().stream()
-            .filter(name -> disk.getFileSizeBytes(name) > 0)
-            .filter(name -> mayRollBack || !canRollBack(disk, name))
-            .toList();
+        disk.listFiles().stream().filter(name -> disk.getFileSizeBytes(name) > 0).toList();
     if (names.isEmpty()) {
       return Optional.empty();
     }
-    String name = Draws.drawElement(random, names);
-    if (canRollBack(disk, name)) {
-      budget.addRollback(scheduler.getNowNanos());
+    Optional<String> lastSyncedName =
+        disk.listRecentSyncs().stream().flatMap(List::stream).filter(names::contains).findFirst();
+    if (lastSyncedName.isPresent() && random.nextBoolean()) {
+      String name = lastSyncedName.get();
+      long offset = disk.getLastSyncedOffset(name) + random.nextInt(LAST_WRITE_PREFIX_BYTES);
+      return Optional.of(new ByteLocation(name, Math.min(offset, disk.getFileSizeBytes(name) - 1)));
     }
-    return Optional.of(name);
-  }
-
-  /** A data file that one of the last groups wrote through is part of the end of the log. */
-  private static boolean canRollBack(SimulatedDisk disk, String name) {
-    return name.startsWith(LOG_FILE_PREFIX)
-        || disk.listRecentSyncs().stream()
-            .filter(names -> names.stream().anyMatch(other -> other.startsWith(LOG_FILE_PREFIX)))
-            .limit(UNPROVEN_LOG_SYNC_COUNT)
-            .anyMatch(names -> names.contains(name));
+    String name = Draws.drawElement(random, names);
+    return Optional.of(new ByteLocation(name, random.nextLong(disk.getFileSizeBytes(name))));
   }
 
   private List<SimulatedDisk.Snapshot> getBackups(BrokerHost broker) {

@@ -5,12 +5,16 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Impairment;
+import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.ProtocolStep;
+import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.FaultPlan;
 import io.rangelog.simulator.scenario.Scenario;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,11 @@ public final class FaultSchedule {
   private static final List<ProtocolStep> TRIGGERS =
       Arrays.stream(ProtocolStep.values()).filter(ProtocolStep::isTrigger).toList();
 
+  private static final long MAX_SHIFT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final List<FaultKind> SINGLE_BROKER_OUTAGES =
+      List.of(FaultKind.CRASH, FaultKind.POWER_LOSS, FaultKind.PAUSE, FaultKind.ISOLATION);
+
   /** Receives each injected fault, and the step that triggered it, if any. */
   public interface Listener {
     void onFault(Impairment impairment, @Nullable ProtocolStep trigger);
@@ -37,6 +46,7 @@ public final class FaultSchedule {
   private final Scheduler scheduler;
   private final Faults faults;
   private final SimulatedCluster cluster;
+  private final ClusterModel model;
   private final Scenario scenario;
   private final FaultPlan plan;
   private final Listener listener;
@@ -49,11 +59,13 @@ public final class FaultSchedule {
       Scheduler scheduler,
       Faults faults,
       SimulatedCluster cluster,
+      ClusterModel model,
       Scenario scenario,
       Listener listener) {
     this.scheduler = scheduler;
     this.faults = faults;
     this.cluster = cluster;
+    this.model = model;
     this.scenario = scenario;
     this.plan = scenario.faults();
     this.listener = listener;
@@ -111,18 +123,82 @@ public final class FaultSchedule {
   }
 
   private void injectFault(BrokerHost target, @Nullable ProtocolStep trigger) {
-    long remainingNanos = endNanos - scheduler.getNowNanos();
-    if (remainingNanos <= 0) {
+    if (scheduler.getNowNanos() >= endNanos) {
       return;
     }
     FaultKind kind = Draws.drawElement(random, plan.kinds());
-    long durationNanos = Math.min(remainingNanos, drawDurationNanos(kind));
-    Impairment impairment = faults.injectFault(kind, target, durationNanos);
+    if (kind.destroysData() && Draws.drawChance(random, plan.quorumShiftProbability())) {
+      long outageNanos = random.nextLong(MAX_SHIFT_OUTAGE_NANOS);
+      shiftQuorum(kind, outageNanos);
+      if (plan.serial()) {
+        scheduleFault(outageNanos);
+      }
+      return;
+    }
+    long durationNanos = drawDurationNanos(kind);
+    boolean applied = applyFault(kind, target, durationNanos, trigger);
+    if (plan.serial()) {
+      scheduleFault(applied ? durationNanos + SERIAL_GAP_NANOS : 0);
+    } else if (Draws.drawChance(random, plan.followUpProbability())) {
+      scheduleFollowUp(target, durationNanos);
+    }
+  }
+
+  private boolean applyFault(
+      FaultKind kind, BrokerHost target, long durationNanos, @Nullable ProtocolStep trigger) {
+    long remainingNanos = endNanos - scheduler.getNowNanos();
+    Impairment impairment =
+        remainingNanos <= 0
+            ? null
+            : faults.injectFault(kind, target, Math.min(remainingNanos, durationNanos));
     if (impairment != null) {
       listener.onFault(impairment, trigger);
     }
-    if (plan.serial()) {
-      scheduleFault(impairment == null ? 0 : durationNanos + SERIAL_GAP_NANOS);
+    return impairment != null;
+  }
+
+  /**
+   * One replica of an open stream misses some writes. When it returns, a second one suffers {@code
+   * lossKind} and the third has an outage, so the only copy may be outside the reachable majority.
+   */
+  private void shiftQuorum(FaultKind lossKind, long outageNanos) {
+    List<StreamModel> streams =
+        model.getStreams().stream()
+            .filter(
+                stream -> !stream.isClosed() && !stream.isRemoved() && stream.getMajoritySize() > 1)
+            .toList();
+    if (streams.isEmpty()) {
+      return;
+    }
+    List<BrokerHost> replicas =
+        new ArrayList<>(
+            Draws.drawElement(random, streams).getInitialBrokerIds().stream()
+                .map(cluster::getBroker)
+                .toList());
+    Collections.shuffle(replicas, random);
+    if (lossKind == FaultKind.OLD_DISK) {
+      faults.prepareRestore(replicas.get(1));
+    }
+    long lagNanos = Draws.drawNanos(random, 20, 3_000);
+    scheduler.schedule(
+        lagNanos,
+        () -> {
+          applyFault(
+              Draws.drawElement(random, SINGLE_BROKER_OUTAGES), replicas.get(2), outageNanos, null);
+          applyFault(lossKind, replicas.get(1), Draws.drawNanos(random, 1, 1_000), null);
+        });
+    applyFault(Draws.drawElement(random, SINGLE_BROKER_OUTAGES), replicas.get(0), lagNanos, null);
+  }
+
+  /** The next fault comes before the cluster has reacted to the start or the end of this one. */
+  private void scheduleFollowUp(BrokerHost previousTarget, long durationNanos) {
+    List<BrokerHost> others =
+        cluster.getBrokers().stream().filter(broker -> !broker.equals(previousTarget)).toList();
+    if (!others.isEmpty()) {
+      long gapNanos = Draws.drawNanos(random, 1, 2_000);
+      scheduler.schedule(
+          random.nextBoolean() ? gapNanos : Math.max(0, durationNanos - gapNanos),
+          () -> injectFault(Draws.drawElement(random, others), null));
     }
   }
 
@@ -132,6 +208,9 @@ public final class FaultSchedule {
     }
     if (kind == FaultKind.ROLLING_RESTART) {
       return cluster.getBrokers().size() * Draws.drawNanos(random, 500, 6_000);
+    }
+    if (kind.isOutage() && Draws.drawChance(random, plan.longOutageProbability())) {
+      return Draws.drawNanos(random, 30_000, 60_000);
     }
     if (kind == FaultKind.LONG_OUTAGE) {
       return scenario.timeouts().memberReplacementNanos() + Draws.drawNanos(random, 500, 20_000);

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.fault;
 
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.Scheduler;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies single faults. Each undoes itself after its duration, and faults may overlap. */
@@ -38,6 +40,8 @@ public final class Faults {
   private final LossBudget budget;
   private final DiskFaults diskFaults;
   private final Set<Long> stalledConnectionIds = new HashSet<>();
+  private @Nullable ForeignCluster foreignCluster;
+  private boolean clientsBound;
 
   public Faults(
       Scheduler scheduler,
@@ -68,32 +72,33 @@ public final class Faults {
     diskFaults.takeBackups(endNanos);
   }
 
-  /**
-   * Applies a fault to {@code target}, or to hosts around it, and returns its log entry. The {@link
-   * LossBudget} may move or shorten the fault, or refuse it, in which case the result is null.
-   */
-  @Nullable Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
-    Impairment impairment = admitAndApplyFault(kind, target, durationNanos);
-    diskFaults.crashDamagedProcessIfNeeded();
-    return impairment;
+  void prepareRestore(BrokerHost broker) {
+    diskFaults.prepareRestore(broker);
   }
 
-  private @Nullable Impairment admitAndApplyFault(
-      FaultKind kind, BrokerHost target, long durationNanos) {
+  /**
+   * Applies a fault to {@code target}, or to hosts around it, and returns its log entry. The {@link
+   * LossBudget} may move a loss to another broker, or refuse it, in which case the result is null.
+   */
+  @Nullable Impairment injectFault(FaultKind kind, BrokerHost target, long durationNanos) {
+    // The probe host has bound itself to the cluster by the time that it has created a record.
+    if (kind == FaultKind.ADDRESS_REUSE
+        && (foreignCluster != null
+            || cluster.getBrokers().size() == 1
+            || cluster.findClusterId() == 0
+            || history.getRecords().isEmpty())) {
+      return null;
+    }
     if (!kind.destroysData()) {
-      long admittedNanos = budget.admitFault(kind, durationNanos);
-      return admittedNanos < 0
-          ? null
-          : logFault(kind, applyFault(kind, target, admittedNanos), admittedNanos);
+      return logFault(kind, applyFault(kind, target, durationNanos), durationNanos);
     }
     BrokerHost broker = budget.selectTarget(kind, target);
     if (broker == null) {
       return null;
     }
-    boolean mayRollBack = budget.admitsRollback();
     Impairment impairment = logFault(kind, new Scope(broker.getHost()), durationNanos);
     budget.addLoss(broker, impairment);
-    diskFaults.destroyData(kind, broker, mayRollBack, durationNanos);
+    diskFaults.destroyData(kind, broker, durationNanos);
     return impairment;
   }
 
@@ -122,6 +127,8 @@ public final class Faults {
       case LONG_OUTAGE -> stopBrokers(List.of(target), random.nextBoolean(), durationNanos);
       case RACK_POWER_LOSS -> stopBrokers(findRack(target), true, durationNanos);
       case CLUSTER_POWER_LOSS -> stopBrokers(cluster.getBrokers(), true, durationNanos);
+      case CLUSTER_CRASH -> stopBrokers(cluster.getBrokers(), false, durationNanos);
+      case REPEATED_RESTART -> impairHost(host, () -> restartRepeatedly(target, durationNanos));
       case PAUSE -> pauseProcess(host, target.getProcess(), durationNanos);
       case ISOLATION -> {
         partitionHosts(List.of(host), otherHosts, durationNanos);
@@ -132,11 +139,9 @@ public final class Faults {
             List.of(host), otherHosts.stream().filter(Hosts::isBrokerHost).toList(), durationNanos);
         yield new Scope(host);
       }
-      case PARTITION -> {
-        List<String> side = Draws.drawSubset(random, otherHosts);
-        List<String> rest = listHosts().stream().filter(other -> !side.contains(other)).toList();
-        yield partitionHosts(side, rest, durationNanos);
-      }
+      case PARTITION -> splitHosts(host, otherHosts, durationNanos);
+      case BROKER_PARTITION ->
+          splitHosts(host, otherHosts.stream().filter(Hosts::isBrokerHost).toList(), durationNanos);
       case PARTIAL_PARTITION ->
           partitionHosts(List.of(host), Draws.drawSubset(random, otherHosts), durationNanos);
       case ONE_WAY_PARTITION -> {
@@ -159,6 +164,11 @@ public final class Faults {
               host,
               () -> diskFaults.delayWrites(target, kind == FaultKind.HUNG_DISK, durationNanos));
       case FULL_DISK -> impairHost(host, () -> diskFaults.fillDisk(target, durationNanos));
+      case CLUSTER_FULL_DISK -> {
+        cluster.getBrokers().forEach(broker -> diskFaults.fillDisk(broker, durationNanos));
+        yield new Scope(cluster.getBrokers().stream().map(BrokerHost::getHost).toList(), List.of());
+      }
+      case ADDRESS_REUSE -> impairHost(host, () -> reuseAddress(target, durationNanos));
       case TORN_TAIL -> impairHost(host, () -> diskFaults.tearTail(target, durationNanos));
       case FAILED_WRITE, FAILED_FSYNC ->
           impairHost(
@@ -221,6 +231,19 @@ public final class Faults {
     return new Scope(host);
   }
 
+  /** Cuts some of {@code otherHosts} off from the rest of them and from {@code host}. */
+  private Scope splitHosts(String host, List<String> otherHosts, long durationNanos) {
+    if (otherHosts.isEmpty()) {
+      return new Scope(List.of(), List.of());
+    }
+    List<String> side = Draws.drawSubset(random, otherHosts);
+    List<String> rest =
+        Stream.concat(Stream.of(host), otherHosts.stream())
+            .filter(other -> !side.contains(other))
+            .toList();
+    return partitionHosts(side, rest, durationNanos);
+  }
+
   private Scope partitionHosts(List<String> first, List<String> second, long durationNanos) {
     blockLinks(second, first, durationNanos);
     return blockLinks(first, second, durationNanos);
@@ -271,6 +294,40 @@ public final class Faults {
     broker.stopGracefully();
     scheduler.schedule(durationNanos, broker::crash);
     holds.holdBroker(broker, durationNanos);
+  }
+
+  private void reuseAddress(BrokerHost target, long durationNanos) {
+    // A new client process binds itself to the first cluster that answers, unless it has the ID.
+    if (!clientsBound) {
+      clientsBound = true;
+      for (ClientHost client : clients) {
+        client.setClusterId(ClusterIds.formatId(cluster.findClusterId()));
+        stopClient(client, 0);
+      }
+    }
+    target.crash();
+    ForeignCluster started =
+        new ForeignCluster(
+            scheduler, network, cluster, target, random.nextBoolean() ? 0 : target.getBrokerId());
+    foreignCluster = started;
+    scheduler.schedule(
+        durationNanos,
+        () -> {
+          started.stopProcesses();
+          foreignCluster = null;
+        });
+    holds.holdBroker(target, durationNanos);
+  }
+
+  /** Kills or reboots the broker up to six times, often before its start-up has finished. */
+  private void restartRepeatedly(BrokerHost broker, long durationNanos) {
+    long offsetNanos = 0;
+    for (int count = random.nextInt(2, 7); count > 0 && offsetNanos <= durationNanos; count--) {
+      long downNanos = Math.min(durationNanos - offsetNanos, Draws.drawNanos(random, 1, 1_000));
+      scheduler.schedule(
+          offsetNanos, () -> stopBrokers(List.of(broker), random.nextBoolean(), downNanos));
+      offsetNanos += downNanos + Draws.drawNanos(random, 1, 3_000);
+    }
   }
 
   private Scope restartInTurn(long durationNanos) {

@@ -7,33 +7,24 @@ import io.rangelog.simulator.cluster.RunningBroker;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.observation.ClusterModel;
-import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the faults that destroy synced data within what the promises tolerate.
- *
- * <ul>
- *   <li>One broker at a time has an unrepaired loss. It may suffer further losses meanwhile.
- *   <li>A rollback needs its witnesses (I8). It starts only while no other fault affects a broker.
- *       Until the broker has confirmed its disk, one more fault is admitted, after the witnesses
- *       have persisted its counter, for half the witness timeout.
- * </ul>
+ * Admits a fault that destroys synced data only if an undamaged disk holds each committed block and
+ * Raft entry. A disk counts as damaged until an audit finds all of its copies repaired.
  */
 public final class LossBudget {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long WITNESS_PERSISTENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MIN_BROKER_COUNT = 3;
-
-  /** How long after a fault a coordinator may still hold a broker unusable. */
-  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Leaves one of the three or more seeds that clients know. */
   private static final int MAX_DESTROYED_COUNT = 2;
@@ -42,21 +33,20 @@ public final class LossBudget {
   private final SimulatedCluster cluster;
   private final ClusterModel model;
   private final Redundancy redundancy;
-  private final long witnessTimeoutNanos;
+  private final int maxDamagedBrokerCount;
+  private final SortedMap<Integer, Loss> lossesByBrokerId = new TreeMap<>();
+
+  private final Set<BrokerHost> everDamagedBrokers = new HashSet<>();
 
   /** A loss before each founder has its Raft logs could take the only copy of the cluster. */
   private boolean formed;
 
-  private @Nullable Loss loss;
   private int repairCount;
 
   private static final class Loss {
     final BrokerHost broker;
     Impairment impairment;
     @Nullable CopyAudit audit;
-    boolean rollbackUnconfirmed;
-    boolean concurrentFaultAdmitted;
-    long startNanos;
 
     /** The end of the latest fault, by which it has stopped the process that knew the old disk. */
     long endNanos;
@@ -72,134 +62,95 @@ public final class LossBudget {
       SimulatedCluster cluster,
       ClusterModel model,
       Redundancy redundancy,
-      long witnessTimeoutNanos) {
+      int maxDamagedBrokerCount) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.model = model;
     this.redundancy = redundancy;
-    this.witnessTimeoutNanos = witnessTimeoutNanos;
-    scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
+    this.maxDamagedBrokerCount = maxDamagedBrokerCount;
+    scheduler.schedule(POLL_INTERVAL_NANOS, this::pollRepairs);
   }
 
   public int getRepairCount() {
     return repairCount;
   }
 
-  /** Describes what the repair of the latest loss still lacks. */
+  /** Describes what the repair of the losses still lacks. */
   public List<String> findUnrepairedLosses() {
-    if (loss == null) {
+    if (lossesByBrokerId.isEmpty()) {
       return List.of();
     }
     List<String> deficits = new ArrayList<>(redundancy.findMissingCopies());
-    deficits.add(loss.impairment.description() + " of " + loss.broker.getHost() + " is unrepaired");
+    for (Loss loss : lossesByBrokerId.values()) {
+      deficits.add(
+          loss.impairment.description() + " of " + loss.broker.getHost() + " is unrepaired");
+    }
     return deficits;
   }
 
-  /** Returns the broker that a loss may hit in place of {@code target}, or null if none may. */
+  /** Returns the broker that a loss may affect instead of {@code target}, or null if none may. */
   @Nullable BrokerHost selectTarget(FaultKind kind, BrokerHost target) {
-    List<BrokerHost> destroyed =
-        cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
-    BrokerHost selected = loss == null ? target : loss.broker;
-    int remainingCount = cluster.getBrokers().size() - destroyed.size();
-    if (!formed
-        || remainingCount < MIN_BROKER_COUNT
-        || selected.isDestroyed()
-        || (loss != null && loss.rollbackUnconfirmed)) {
+    long destroyedCount = cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).count();
+    long remainingCount = cluster.getBrokers().size() - destroyedCount;
+    if (kind == FaultKind.BROKER_LOSS
+        && (remainingCount <= MIN_BROKER_COUNT || destroyedCount == MAX_DESTROYED_COUNT)) {
       return null;
     }
-    // With too few usable brokers, a new stream lists a destroyed one, and so has only two copies.
-    if (destroyed.stream()
-        .anyMatch(broker -> !redundancy.findStreams(broker.getBrokerId()).isEmpty())) {
-      return null;
-    }
-    boolean admitted =
-        switch (kind) {
-          case BROKER_LOSS ->
-              remainingCount > MIN_BROKER_COUNT && destroyed.size() < MAX_DESTROYED_COUNT;
-          case OLD_DISK -> admitsRollback();
-          default -> true;
-        };
-    return admitted ? selected : null;
+    return Stream.concat(
+            Stream.of(target), lossesByBrokerId.values().stream().map(loss -> loss.broker))
+        .filter(this::admitsLoss)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Returns whether every witness is reachable, and has been for a moment. */
-  boolean admitsRollback() {
-    return findImpairedHosts(QUIET_NANOS).stream().noneMatch(Hosts::isBrokerHost);
+  /** Returns whether {@code broker} may lose all of its data now. */
+  boolean admitsLoss(BrokerHost broker) {
+    Set<Integer> damagedIds = new HashSet<>(lossesByBrokerId.keySet());
+    damagedIds.add(broker.getBrokerId());
+    return formed
+        && !broker.isDestroyed()
+        && damagedIds.size() <= maxDamagedBrokerCount
+        && model.hasCopiesOutside(damagedIds);
   }
 
-  /** Returns whether so few brokers are usable that a new stream could list a destroyed one. */
-  boolean mayListDestroyedBroker(BrokerHost damagedBroker) {
-    List<String> impairedHosts = findImpairedHosts(SUSPICION_NANOS);
-    long otherUsableCount =
-        cluster.getBrokers().stream()
-            .filter(
-                broker ->
-                    !broker.equals(damagedBroker) && !impairedHosts.contains(broker.getHost()))
-            .map(BrokerHost::getMemberStatus)
-            .filter(status -> status != null && status.serving())
-            .count();
-    return otherUsableCount < MIN_BROKER_COUNT
-        && cluster.getBrokers().stream().anyMatch(BrokerHost::isDestroyed);
+  boolean hasEverLostData(BrokerHost broker) {
+    return everDamagedBrokers.contains(broker);
   }
 
-  private List<String> findImpairedHosts(long recentNanos) {
-    long nowNanos = scheduler.getNowNanos();
-    return model.getHistory().getImpairments().stream()
-        .filter(impairment -> impairment.overlaps(nowNanos - recentNanos, nowNanos))
-        .flatMap(
-            impairment ->
-                Stream.concat(impairment.hosts().stream(), impairment.peerHosts().stream()))
-        .toList();
-  }
-
-  /** Returns how long a fault that loses no data may last, or -1 if it may not occur now. */
-  long admitFault(FaultKind kind, long durationNanos) {
-    if (loss == null || !loss.rollbackUnconfirmed || !kind.impairsBrokers()) {
-      return durationNanos;
-    }
-    if (loss.concurrentFaultAdmitted
-        || scheduler.getNowNanos() < loss.startNanos + WITNESS_PERSISTENCE_NANOS) {
-      return -1;
-    }
-    loss.concurrentFaultAdmitted = true;
-    return Math.min(durationNanos, witnessTimeoutNanos / 2);
+  /** Returns how many brokers have an unrepaired loss. */
+  public int getDamagedBrokerCount() {
+    return lossesByBrokerId.size();
   }
 
   /**
    * Starts to track a loss that ends with {@code impairment}, which is extended until the repair.
    */
   void addLoss(BrokerHost broker, Impairment impairment) {
-    if (loss == null) {
-      loss = new Loss(broker, impairment);
-    }
+    Loss loss =
+        lossesByBrokerId.computeIfAbsent(broker.getBrokerId(), _ -> new Loss(broker, impairment));
+    everDamagedBrokers.add(broker);
     loss.audit = null;
     loss.endNanos = Math.max(loss.endNanos, impairment.endNanos());
     model.setDiskDamaged(broker.getBrokerId(), true);
   }
 
-  /** Protects the witnesses of the current loss, which rolls the disk back at {@code nanos}. */
-  void addRollback(long nanos) {
-    Loss current = Objects.requireNonNull(loss);
-    current.rollbackUnconfirmed = true;
-    current.concurrentFaultAdmitted = false;
-    current.startNanos = nanos;
-  }
-
-  private void poll() {
-    scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
-    formed = formed || (!model.getTopics().isEmpty() && redundancy.findMissingCopies().isEmpty());
-    if (loss == null) {
+  private void pollRepairs() {
+    scheduler.schedule(POLL_INTERVAL_NANOS, this::pollRepairs);
+    if (formed && lossesByBrokerId.isEmpty()) {
       return;
     }
+    boolean isReplicated = redundancy.findMissingCopies().isEmpty();
+    formed |= isReplicated && !model.getTopics().isEmpty();
     long nowNanos = scheduler.getNowNanos();
-    if (nowNanos > loss.endNanos) {
-      loss.rollbackUnconfirmed &= loss.broker.getMemberStatus() == null;
+    for (Loss loss : List.copyOf(lossesByBrokerId.values())) {
+      if (nowNanos <= loss.endNanos) {
+        continue;
+      }
+      int brokerId = loss.broker.getBrokerId();
       loss.impairment = model.getHistory().extendImpairment(loss.impairment, nowNanos);
-      if (redundancy.findMissingCopies().isEmpty()
-          && !hasDamagedOpenStream(loss.broker.getBrokerId())
-          && auditCopies(loss)) {
-        model.setDiskDamaged(loss.broker.getBrokerId(), false);
-        loss = null;
+      if (isReplicated && !hasDamagedOpenStream(brokerId) && auditCopies(loss)) {
+        model.setDiskDamaged(brokerId, false);
+        lossesByBrokerId.remove(brokerId);
         repairCount++;
       }
     }

@@ -1,8 +1,12 @@
 package io.rangelog.simulator.history;
 
+import io.rangelog.client.DataLostException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The complete client-side history of one run. Times are virtual nanoseconds. */
@@ -10,13 +14,20 @@ public final class History {
   /** The time of an event that has not happened. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** A power loss of a broker's machine. */
+  public record Reboot(String host, long nanos) {}
+
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final List<GroupHistory> groups = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
-  private final List<Impairment> witnessWaits = new ArrayList<>();
+  private final List<Reboot> reboots = new ArrayList<>();
+  private final Map<String, Impairment> undeclaredLossesByHost = new LinkedHashMap<>();
 
   private final Set<String> deletedTopicNames = new HashSet<>();
+
+  private final Set<String> declaredHosts = new HashSet<>();
+  private boolean lossAccepted;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
   public SentRecord createRecord(Topic topic, String producerName, String key, int valueBytes) {
@@ -58,13 +69,52 @@ public final class History {
     return extended;
   }
 
-  /** Logs that a restarted broker does not serve, because it waits for one that is down (I8). */
-  public void addWitnessWait(Impairment wait) {
-    witnessWaits.add(wait);
+  public void addReboot(String host, long nowNanos) {
+    reboots.add(new Reboot(host, nowNanos));
   }
 
-  public List<Impairment> getWitnessWaits() {
-    return witnessWaits;
+  public List<Reboot> getReboots() {
+    return reboots;
+  }
+
+  /** Logs that a broker will never return. */
+  public void addDestruction(String host, long nowNanos) {
+    undeclaredLossesByHost.put(
+        host, new Impairment("UNDECLARED_LOSS", List.of(host), List.of(), nowNanos, NEVER));
+  }
+
+  /** Logs that an operator has declared a destroyed broker lost. */
+  public void addDeclaration(String host, long nowNanos) {
+    undeclaredLossesByHost.computeIfPresent(
+        host,
+        (_, loss) ->
+            new Impairment(
+                loss.description(), loss.hosts(), List.of(), loss.startNanos(), nowNanos));
+  }
+
+  /** Returns the periods from the destruction of each broker to its last declaration. */
+  public Collection<Impairment> getUndeclaredLosses() {
+    return undeclaredLossesByHost.values();
+  }
+
+  public void addDeclarationRequest(String host, boolean acceptDataLoss) {
+    declaredHosts.add(host);
+    lossAccepted |= acceptDataLoss;
+  }
+
+  public boolean isLossAccepted() {
+    return lossAccepted;
+  }
+
+  public boolean hasDeclarationRequest(String host) {
+    return declaredHosts.contains(host);
+  }
+
+  /** A consumer may be told of a data loss only after an operator has accepted one. */
+  public void requireAcceptedLoss(DataLostException failure) {
+    if (!lossAccepted) {
+      throw new Violation(Property.P5, "no loss was accepted, but a consumer got %s", failure);
+    }
   }
 
   public void addDeletionRequest(String topicName) {

@@ -40,6 +40,7 @@ public final class ClusterModel {
 
   private final Map<Long, TopicView> deletedTopics = new HashMap<>();
   private final Set<Integer> damagedBrokerIds = new HashSet<>();
+  private final RaftLogs raftLogs = new RaftLogs();
 
   public ClusterModel(History history, LongSupplier clock) {
     this.history = history;
@@ -58,6 +59,19 @@ public final class ClusterModel {
 
   public History getHistory() {
     return history;
+  }
+
+  public RaftLogs getRaftLogs() {
+    return raftLogs;
+  }
+
+  /**
+   * Returns whether the brokers outside {@code brokerIds} hold all committed blocks and entries.
+   */
+  public boolean hasCopiesOutside(Set<Integer> brokerIds) {
+    return raftLogs.hasCopiesOutside(brokerIds)
+        && streams.values().stream()
+            .allMatch(stream -> stream.isRemoved() || stream.hasCopyOutside(brokerIds));
   }
 
   public long getNowNanos() {
@@ -88,6 +102,14 @@ public final class ClusterModel {
       throw new Violation(Property.I1, "stream %d is in use but was never committed", streamId);
     }
     return stream;
+  }
+
+  /**
+   * One command can create a stream and delete its topic, and the fence of a shard that has lost
+   * entries has a stream ID of its own. No broker has a block of either.
+   */
+  boolean isUnobservedStream(long streamId) {
+    return !streams.containsKey(streamId) && (!deletedTopics.isEmpty() || history.isLossAccepted());
   }
 
   public List<Occurrence> getOccurrences(SentRecord record) {
@@ -147,6 +169,9 @@ public final class ClusterModel {
   }
 
   public void recordCommand(int coordinatorId, int targetBrokerId, StreamCommand command) {
+    if (isUnobservedStream(command.getStream().getStreamId())) {
+      return;
+    }
     if (command.hasFence()) {
       getStream(command.getStream().getStreamId()).markFenced(getNowNanos());
     }
@@ -184,8 +209,7 @@ public final class ClusterModel {
   }
 
   public void recordDelete(int brokerId, long streamId) {
-    // One command can create a stream and delete its topic. No broker has a block of that stream.
-    if (!streams.containsKey(streamId) && !deletedTopics.isEmpty()) {
+    if (isUnobservedStream(streamId)) {
       return;
     }
     StreamModel stream = getStream(streamId);
@@ -198,6 +222,7 @@ public final class ClusterModel {
 
   /** An injected fault may have destroyed any of the broker's copies. The broker is down. */
   public void recordDiskLoss(int brokerId) {
+    raftLogs.recordDiskLoss(brokerId);
     for (StreamModel stream : streams.values()) {
       StreamModel.Copy copy = stream.getCopy(brokerId);
       copy.lostPosition = Math.max(copy.lostPosition, copy.durablePosition);

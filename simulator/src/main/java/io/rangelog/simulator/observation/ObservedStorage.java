@@ -165,6 +165,7 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public StateLog openStateLog(String name, EventLoop loop) {
-    return delegate.openStateLog(name, loop);
+    return ObservedRaftLog.observeLog(
+        delegate.openStateLog(name, loop), name, brokerId, model.getRaftLogs());
   }
 }

@@ -9,8 +9,8 @@ public record Occurrence(SentRecord record, StreamModel stream, long position) {
     return position <= stream.getEndPosition() && stream.owns(record.getKeyHash(), position);
   }
 
-  public boolean isDurableOnMajority() {
-    return position <= stream.computeMajorityPosition();
+  public boolean isCommitted() {
+    return position <= stream.computeCommittedPosition();
   }
 
   @Override

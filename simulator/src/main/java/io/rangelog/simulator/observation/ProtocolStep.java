@@ -31,17 +31,17 @@ public enum ProtocolStep {
   REPLICA_DISK_REPLACED(false),
   /** A broker started with another disk ID than its previous process had. */
   NEW_DISK_ID(false),
-  /** A running broker changed its disk ID, because its disk was rolled back or retired (I8). */
-  OLD_DISK_DETECTED(false),
   DAMAGED_STREAM_RECOVERED(false),
   BLOCK_REPAIR(false),
-  TOPIC_DELETED(false),
+  TOPIC_DELETED(true),
   /** A closed stream has a block above its end, which therefore does not count. */
   BLOCK_ABOVE_CLOSED_END(false),
   /** Recovery sealed a segment at its start, above the stream's recovered end. */
   RUN_ABOVE_CLOSED_END(false),
   /** A record was appended again because an earlier occurrence was cut off. */
   RECORD_REAPPENDED(false),
+  /** A forwarder sent frames of produce channels to a leader, or a leader sent it their answers. */
+  FORWARDED_FRAMES(true),
   DUPLICATE_OUTCOME(false),
   STALE_SEQUENCE_OUTCOME(false),
   OWNERSHIP_REDIRECT(false),

@@ -53,6 +53,11 @@ public final class ShardObserver {
     @Override
     public R apply(byte[] command) {
       R result = delegate.apply(command);
+      recordCommand(command);
+      return result;
+    }
+
+    private void recordCommand(byte[] command) {
       if (appliedCount == committedCommands.size()) {
         committedCommands.add(command.clone());
         model.updateShard(shard, topics.get());
@@ -65,12 +70,12 @@ public final class ShardObserver {
             shard);
       }
       appliedCount++;
-      return result;
     }
 
     @Override
     public void onEntriesLost(long term) {
       delegate.onEntriesLost(term);
+      recordCommand(new WireWriter().writeLong(term).toByteArray());
     }
 
     @Override

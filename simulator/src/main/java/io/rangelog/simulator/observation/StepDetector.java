@@ -12,6 +12,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Locations;
@@ -132,7 +133,8 @@ public final class StepDetector implements ClusterListener, FrameObserver {
       }
     }
     for (ReplicaStatus status : reports.getReplicaStatusesList()) {
-      if (status.getState() != ReplicaStatus.State.COMPLETE) {
+      if (status.getState() != ReplicaStatus.State.COMPLETE
+          && !model.isUnobservedStream(status.getStreamId())) {
         reportStep(
             ProtocolStep.valueOf(status.getState() + "_REPORT"),
             model.getStream(status.getStreamId()));
@@ -168,6 +170,11 @@ public final class StepDetector implements ClusterListener, FrameObserver {
                   ? ProtocolStep.OWNERSHIP_REDIRECT
                   : ProtocolStep.REPLICA_REDIRECT,
               frame);
+      case CHANNEL_BATCH -> {
+        if (frame.connection().hello().getKind() == ConnectionKind.PEER_FORWARDING) {
+          reportStep(ProtocolStep.FORWARDED_FRAMES, frame);
+        }
+      }
       case PEER_CONTROL -> detectControlSteps(frame);
       default -> {}
     }
@@ -196,11 +203,7 @@ public final class StepDetector implements ClusterListener, FrameObserver {
   private void detectDiskChange(BrokerIdentity identity) {
     BrokerIdentity previous = identitiesByBrokerId.put(identity.getBrokerId(), identity);
     if (previous != null && previous.getDiskId() != identity.getDiskId()) {
-      listener.onStep(
-          previous.getIncarnation() == identity.getIncarnation()
-              ? ProtocolStep.OLD_DISK_DETECTED
-              : ProtocolStep.NEW_DISK_ID,
-          List.of(identity.getBrokerId()));
+      listener.onStep(ProtocolStep.NEW_DISK_ID, List.of(identity.getBrokerId()));
     }
   }
 

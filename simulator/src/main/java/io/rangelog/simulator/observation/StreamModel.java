@@ -171,6 +171,20 @@ public final class StreamModel {
     return result;
   }
 
+  /**
+   * A closed end may be on a minority after declarations of loss, which the disk checker judges.
+   */
+  public long computeCommittedPosition() {
+    return Math.max(computeMajorityPosition(), isClosed() ? getEndPosition() : 0);
+  }
+
+  /** Returns whether a listed replica outside {@code brokerIds} holds every committed block. */
+  boolean hasCopyOutside(Set<Integer> brokerIds) {
+    long position = Math.min(computeCommittedPosition(), getEndPosition());
+    return metadata.brokerIds().stream()
+        .anyMatch(id -> !brokerIds.contains(id) && getDurablePosition(id) >= position);
+  }
+
   boolean hasBlockAt(long lastPosition) {
     return blocksByLastPosition.containsKey(lastPosition);
   }
@@ -182,7 +196,7 @@ public final class StreamModel {
 
   /** Returns whether a majority holds {@code position}, and the stream owns the intervals there. */
   public boolean hasCommitted(IntervalSet intervals, long position) {
-    return position <= computeMajorityPosition() && ownsAt(intervals, position);
+    return position <= computeCommittedPosition() && ownsAt(intervals, position);
   }
 
   public Collection<BlockModel> getBlocksAfter(long position) {

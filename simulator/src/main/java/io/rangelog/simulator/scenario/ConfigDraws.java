@@ -53,7 +53,7 @@ final class ConfigDraws {
         /* snapshotThresholdBytes= */ Draws.drawLogUniform(random, 256, 256 << 10));
   }
 
-  static CoordinatorConfig drawCoordinator(RandomGenerator random) {
+  static CoordinatorConfig drawCoordinator(RandomGenerator random, int maxRangesPerLeader) {
     return new CoordinatorConfig(
         SealConfig.createDefault(),
         new MaintenanceConfig(
@@ -73,7 +73,7 @@ final class ConfigDraws {
             /* maxRangeCount= */ Draws.drawCount(random, 32, 256)),
         new PlacementConfig(
             /* recordsPerSecondPerLeader= */ Draws.drawLogUniform(random, 3, 200),
-            /* createdRangesPerLeader= */ Draws.drawCount(random, 1, 8),
+            /* createdRangesPerLeader= */ Draws.drawCount(random, 1, maxRangesPerLeader),
             PlacementConfig.createDefault().imbalanceTolerance(),
             /* layoutIntervalNanos= */ Draws.drawNanos(random, 1_000, 5_000),
             /* balanceIntervalNanos= */ Draws.drawNanos(random, 3_000, 10_000),

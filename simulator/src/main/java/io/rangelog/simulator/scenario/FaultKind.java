@@ -6,6 +6,10 @@ public enum FaultKind {
   POWER_LOSS,
   RACK_POWER_LOSS,
   CLUSTER_POWER_LOSS,
+  /** Kills all brokers, and reboots no machine. */
+  CLUSTER_CRASH,
+  /** Several kills or reboots of one broker in quick succession. */
+  REPEATED_RESTART,
   /** A power loss or crash that lasts until the broker's Raft memberships are replaced. */
   LONG_OUTAGE,
   PAUSE,
@@ -15,6 +19,8 @@ public enum FaultKind {
   PEER_ISOLATION,
   /** Cuts a group of hosts off from the rest. */
   PARTITION,
+  /** Cuts a group of brokers off from the other brokers, while clients reach all. */
+  BROKER_PARTITION,
   /** Blocks the links of one broker to some hosts, in one direction. */
   ONE_WAY_PARTITION,
   /** Cuts one broker off from some hosts, while the rest reach both. */
@@ -25,6 +31,8 @@ public enum FaultKind {
   SLOW_DISK,
   HUNG_DISK,
   FULL_DISK,
+  /** Fills the disks of all brokers. */
+  CLUSTER_FULL_DISK,
   /** A power loss during a slow fsync. */
   TORN_TAIL,
   FAILED_WRITE,
@@ -37,6 +45,8 @@ public enum FaultKind {
   TRUNCATED_FILE,
   /** A broker that never returns. */
   BROKER_LOSS,
+  /** A second cluster with the same topic names runs at the address of a killed broker. */
+  ADDRESS_REUSE,
   GRACEFUL_STOP,
   ROLLING_RESTART,
   CLOCK_STEP,
@@ -51,7 +61,21 @@ public enum FaultKind {
     };
   }
 
-  public boolean impairsBrokers() {
-    return this != CLOCK_STEP && this != CLIENT_CRASH && this != CLIENT_PAUSE;
+  /** Returns whether the fault stops brokers or cuts them off, and leaves their disks intact. */
+  public boolean isOutage() {
+    return switch (this) {
+      case CRASH,
+          POWER_LOSS,
+          CLUSTER_POWER_LOSS,
+          CLUSTER_CRASH,
+          REPEATED_RESTART,
+          LONG_OUTAGE,
+          PAUSE,
+          ISOLATION,
+          PEER_ISOLATION,
+          BROKER_PARTITION ->
+          true;
+      default -> false;
+    };
   }
 }

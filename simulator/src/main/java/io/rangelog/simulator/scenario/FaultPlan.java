@@ -1,10 +1,11 @@
 package io.rangelog.simulator.scenario;
 
 import io.rangelog.simulator.history.History;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Which faults a run injects, and how densely. Each run enables only some kinds, because one kind
@@ -14,6 +15,12 @@ import java.util.stream.Stream;
  * @param maxDurationNanos upper bound of the duration of a fault other than a long outage
  * @param serial whether the cluster gets time to recover from each fault before the next one
  * @param triggerProbability probability that a fault waits for a protocol step
+ * @param followUpProbability probability that a fault causes one on another broker, just after its
+ *     start or just before its end
+ * @param quorumShiftProbability probability that a data loss comes between outages of the other two
+ *     replicas of a stream
+ * @param longOutageProbability probability that an outage lasts 30 to 60 s
+ * @param maxDamagedBrokerCount how many brokers may have an unrepaired data loss at once
  * @param duringFormation whether faults start before the topics exist
  * @param idleAfterNanos writers stop at the first fault after this time, so that faults also meet
  *     streams that then stay idle
@@ -24,36 +31,52 @@ public record FaultPlan(
     long maxDurationNanos,
     boolean serial,
     double triggerProbability,
+    double followUpProbability,
+    double quorumShiftProbability,
+    double longOutageProbability,
+    int maxDamagedBrokerCount,
     boolean duringFormation,
     long idleAfterNanos) {
 
   public static final FaultPlan NONE =
-      new FaultPlan(List.of(), 1, 1, false, 0, false, History.NEVER);
+      new FaultPlan(List.of(), 1, 1, false, 0, 0, 0, 0, 0, false, History.NEVER);
 
   static FaultPlan draw(RandomGenerator random) {
     if (Draws.drawChance(random, 0.03)) {
       return NONE;
     }
+    boolean onlyQuorumShifts = Draws.drawChance(random, 0.15);
+    boolean serial = onlyQuorumShifts || Draws.drawChance(random, 0.15);
     return new FaultPlan(
-        drawKinds(random),
+        onlyQuorumShifts ? drawLossKinds(random) : drawKinds(random),
         Draws.drawNanos(random, 500, 15_000),
         Draws.drawElement(random, List.of(1L, 5L, 20L, 60L)) * TimeUnit.SECONDS.toNanos(1),
-        Draws.drawChance(random, 0.15),
+        serial,
         Draws.drawElement(random, List.of(0.0, 0.5, 0.9)),
+        serial ? 0 : Draws.drawElement(random, List.of(0.0, 0.5, 0.75)),
+        onlyQuorumShifts ? 1 : Draws.drawElement(random, List.of(0.0, 0.3)),
+        Draws.drawElement(random, List.of(0.0, 0.0, 0.1, 0.3)),
+        Draws.drawElement(random, List.of(1, 1)),
         Draws.drawChance(random, 0.1),
         Draws.drawChance(random, 0.2) ? Draws.drawNanos(random, 10_000, 60_000) : History.NEVER);
   }
 
-  /** Data loss needs quiet periods, which a subset of all kinds rarely leaves. */
+  /** Two runs in five combine data loss with outages, which a subset of all kinds rarely does. */
   private static List<FaultKind> drawKinds(RandomGenerator random) {
     List<FaultKind> kinds = List.of(FaultKind.values());
-    if (Draws.drawChance(random, 0.7)) {
+    if (Draws.drawChance(random, 0.6)) {
       return Draws.drawSubset(random, kinds);
     }
-    return Stream.concat(
-            Draws.drawSubset(random, kinds.stream().filter(FaultKind::destroysData).toList())
-                .stream(),
-            Stream.generate(() -> Draws.drawElement(random, kinds)).limit(random.nextInt(4)))
-        .toList();
+    List<FaultKind> outages = kinds.stream().filter(FaultKind::isOutage).toList();
+    List<FaultKind> drawn = new ArrayList<>(drawLossKinds(random));
+    for (int count = random.nextInt(2 * drawn.size() + 2); count > 0; count--) {
+      drawn.add(Draws.drawElement(random, Draws.drawChance(random, 0.75) ? outages : kinds));
+    }
+    return List.copyOf(drawn);
+  }
+
+  private static List<FaultKind> drawLossKinds(RandomGenerator random) {
+    return Draws.drawSubset(
+        random, Arrays.stream(FaultKind.values()).filter(FaultKind::destroysData).toList());
   }
 }

@@ -46,7 +46,9 @@ public record Scenario(
   public static Scenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int brokerCount =
-        Draws.drawElement(random, List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9));
+        Draws.drawElement(random, List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9, 12));
+    // Clients forward their records only in a large cluster, and only to many leaders.
+    boolean manyLeaders = brokerCount >= 9;
     boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
     FaultPlan faults = FaultPlan.draw(random);
     return new Scenario(
@@ -60,21 +62,28 @@ public record Scenario(
         Draws.drawLogUniform(random, 1_000, 1_000_000),
         Draws.drawLogUniform(random, 1_000, 10_000_000),
         Draws.drawNanos(random, 1, 1_000),
-        faults.serial() ? TimeUnit.SECONDS.toNanos(100) : Draws.drawNanos(random, 15_000, 90_000),
+        faults.serial()
+            ? TimeUnit.SECONDS.toNanos(100)
+            : Draws.drawNanos(random, faults.longOutageProbability() > 0 ? 60_000 : 15_000, 90_000),
         ConfigDraws.drawNetwork(random),
         ConfigDraws.drawTimeouts(random),
         ConfigDraws.drawRaft(random),
-        ConfigDraws.drawCoordinator(random),
+        ConfigDraws.drawCoordinator(random, manyLeaders ? 1 : 8),
         StorageConfig.createForSimulation(1 << random.nextInt(7)),
         ConfigDraws.drawDataPlane(random),
         IntStream.range(0, Draws.drawChance(random, 0.25) ? 2 : 1)
-            .mapToObj(index -> TopicPlan.draw(random, "topic" + index))
+            .mapToObj(index -> TopicPlan.draw(random, "topic" + index, manyLeaders ? 8 : 1))
             .toList(),
         faults);
   }
 
   public List<String> getSeedAddresses() {
     return IntStream.range(0, founderCount).mapToObj(Hosts::formatBrokerAddress).toList();
+  }
+
+  /** A broker reserves space for metadata and recovery only on a disk with a finite capacity. */
+  public long getDiskCapacityBytes() {
+    return faults.kinds().contains(FaultKind.CLUSTER_FULL_DISK) ? 1 << 30 : Long.MAX_VALUE;
   }
 
   public String getRack(int brokerId) {

@@ -9,14 +9,14 @@ import java.util.random.RandomGenerator;
 public record TopicPlan(
     Topic topic, int rangeCount, boolean autoscale, double splitRecordsPerSecond, int keyCount) {
 
-  static TopicPlan draw(RandomGenerator random, String name) {
+  static TopicPlan draw(RandomGenerator random, String name, int minRangeCount) {
     long retentionMillis =
         Draws.drawChance(random, 0.3)
             ? Draws.drawLogUniform(random, 5_000, 40_000)
             : TimeUnit.DAYS.toMillis(7);
     return new TopicPlan(
         new Topic(name, TimeUnit.MILLISECONDS.toNanos(retentionMillis)),
-        Draws.drawCount(random, 1, 12),
+        Draws.drawCount(random, minRangeCount, 12),
         Draws.drawChance(random, 0.7),
         Draws.drawLogUniform(random, 2, 100),
         Draws.drawCount(random, 2, 300));

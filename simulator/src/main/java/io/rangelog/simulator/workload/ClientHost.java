@@ -14,19 +14,19 @@ public final class ClientHost {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final String host;
-  private final ClientConfig config;
+  private final ClientConfig.Builder config;
   private final List<Application> applications = new ArrayList<>();
   private SimulatedProcess process;
   private ClientSession session;
 
   public ClientHost(
-      Scheduler scheduler, SimulatedNetwork network, String host, ClientConfig config) {
+      Scheduler scheduler, SimulatedNetwork network, String host, ClientConfig.Builder config) {
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
     this.config = config;
     this.process = scheduler.createProcess(host);
-    this.session = createSession(network, process, config);
+    this.session = createSession(network, process, config.build());
   }
 
   public String getHost() {
@@ -41,10 +41,15 @@ public final class ClientHost {
     return session;
   }
 
+  /** Binds the later processes to one cluster. */
+  public void setClusterId(String clusterId) {
+    config.setClusterId(clusterId);
+  }
+
   /** Starts a new process and all applications. The previous process must have ended. */
   public void restart() {
     process = scheduler.createProcess(host);
-    session = createSession(network, process, config);
+    session = createSession(network, process, config.build());
     applications.forEach(this::startApplication);
   }
 

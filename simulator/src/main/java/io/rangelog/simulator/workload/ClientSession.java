@@ -34,7 +34,7 @@ public record ClientSession(Scheduler scheduler, EventLoop loop, RangelogClient 
   }
 
   /** Runs a handler as a loop task, because a future would swallow what the handler throws. */
-  <T> void handleResult(
+  public <T> void handleResult(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
     var _ =
         future.whenComplete(
@@ -51,12 +51,12 @@ public record ClientSession(Scheduler scheduler, EventLoop loop, RangelogClient 
         : failure;
   }
 
-  static boolean hasCode(Throwable failure, ErrorCode... codes) {
+  public static boolean hasCode(Throwable failure, ErrorCode... codes) {
     return failure instanceof RangelogException exception
         && Arrays.asList(codes).contains(exception.getCode());
   }
 
-  static void requireCode(Throwable failure, ErrorCode... expectedCodes) {
+  public static void requireCode(Throwable failure, ErrorCode... expectedCodes) {
     if (!hasCode(failure, expectedCodes)) {
       Violation violation = new Violation(Property.P5, "unexpected client error %s", failure);
       violation.initCause(failure);

@@ -3,6 +3,7 @@ package io.rangelog.simulator.workload;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupOptions;
@@ -101,6 +102,10 @@ final class GroupApplication {
             && finalDescription.workers().size() == instanceCount
             && !finalDescription.rebalancing()
             && finalDescription.lag().timeUntilExpiry().isEmpty());
+  }
+
+  void requireAcceptedLoss(DataLostException failure) {
+    history.requireAcceptedLoss(failure);
   }
 
   SentRecord findRecord(ConsumerRecord received) {

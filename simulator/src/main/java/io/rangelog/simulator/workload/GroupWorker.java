@@ -2,6 +2,7 @@ package io.rangelog.simulator.workload;
 
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
@@ -66,6 +67,10 @@ final class GroupWorker {
       batch = consumer.pollNow(application.drawPollRecordCount());
     } catch (StoreException _) {
       runLater(this::awaitRecords);
+      return;
+    } catch (DataLostException e) {
+      application.requireAcceptedLoss(e);
+      awaitRecords();
       return;
     } catch (RangelogException e) {
       ClientSession.requireCode(e, ErrorCode.CURSOR_EXPIRED);

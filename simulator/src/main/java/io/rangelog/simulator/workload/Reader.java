@@ -171,7 +171,7 @@ final class Reader implements Application {
   }
 
   /** Replaces the workers by new ones that start from the saved cursors. */
-  private void startGeneration(SliceWorker.Context current) {
+  void startGeneration(SliceWorker.Context current) {
     closeWorkers();
     context = current;
     generationStartNanos = current.session().getNowNanos();

@@ -4,6 +4,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
@@ -92,6 +93,11 @@ final class SliceWorker {
     RecordBatch batch;
     try {
       batch = source.pollNow(context.reader().drawPollRecordCount());
+    } catch (DataLostException e) {
+      context.history().requireAcceptedLoss(e);
+      saveProgress(e.getResumeCursor());
+      context.reader().startGeneration(context);
+      return;
     } catch (RangelogException e) {
       ClientSession.requireCode(e, ErrorCode.CURSOR_EXPIRED);
       context.reader().handleExpiry(context);

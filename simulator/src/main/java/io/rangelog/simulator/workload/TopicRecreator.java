@@ -4,9 +4,11 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -136,32 +138,40 @@ final class TopicRecreator implements Application {
       ClientSession session, Topic topic, Producer producer, List<SentRecord> records) {
     List<SentRecord> expected = records.stream().filter(SentRecord::isAcknowledged).toList();
     List<SentRecord> unread = new ArrayList<>(records);
+    Runnable onEnd =
+        () -> {
+          if (!Collections.disjoint(unread, expected)) {
+            throw new Violation(Property.P1, "the read of %s lacks %s", topic.name(), unread);
+          }
+          // These sends may not fail with TOPIC_NOT_FOUND, so the deletion waits for them.
+          session.handleResult(
+              producer.flushAsync(),
+              _ -> startDeletion(session, topic, producer),
+              _ -> startDeletion(session, topic, producer));
+        };
+    readToEnd(session, StartPosition.earliest(), unread, onEnd);
+  }
+
+  private void readToEnd(
+      ClientSession session, StartPosition start, List<SentRecord> unread, Runnable onEnd) {
     ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(true);
     session.callUntilSuccess(
-        () -> session.client().createConsumerAsync(getName(), StartPosition.earliest(), options),
-        consumer ->
-            pollToEnd(
-                session,
-                consumer,
-                unread,
-                () -> {
-                  if (!Collections.disjoint(unread, expected)) {
-                    throw new Violation(
-                        Property.P1, "the read of %s lacks %s", topic.name(), unread);
-                  }
-                  previousCursor = consumer.getCursor();
-                  consumer.close();
-                  // These sends may not fail with TOPIC_NOT_FOUND, so the deletion waits for them.
-                  session.handleResult(
-                      producer.flushAsync(),
-                      _ -> startDeletion(session, topic, producer),
-                      _ -> startDeletion(session, topic, producer));
-                }));
+        () -> session.client().createConsumerAsync(getName(), start, options),
+        consumer -> pollToEnd(session, consumer, unread, onEnd));
   }
 
   private void pollToEnd(
       ClientSession session, Consumer consumer, List<SentRecord> unread, Runnable onEnd) {
-    for (ConsumerRecord received : consumer.pollNow()) {
+    RecordBatch batch;
+    try {
+      batch = consumer.pollNow();
+    } catch (DataLostException e) {
+      history.requireAcceptedLoss(e);
+      consumer.close();
+      readToEnd(session, StartPosition.after(e.getResumeCursor()), unread, onEnd);
+      return;
+    }
+    for (ConsumerRecord received : batch) {
       SentRecord record =
           history.getRecordByValue(received.getValue(), 0, received.getValue().length);
       if (!unread.remove(record)) {
@@ -170,6 +180,8 @@ final class TopicRecreator implements Application {
       }
     }
     if (consumer.isAtEnd()) {
+      previousCursor = consumer.getCursor();
+      consumer.close();
       onEnd.run();
     } else {
       consumer.notifyWhenReady(
@@ -205,14 +217,19 @@ final class TopicRecreator implements Application {
                 _ -> {},
                 failure ->
                     ClientSession.requireCode(
-                        failure, ErrorCode.TIMEOUT, ErrorCode.TOPIC_NOT_FOUND));
+                        failure,
+                        ErrorCode.TIMEOUT,
+                        ErrorCode.RESOURCE_EXHAUSTED,
+                        ErrorCode.TOPIC_NOT_FOUND));
             record.startSend(session.getNowNanos());
           }
           session
               .loop()
               .schedule(
                   Draws.drawLogUniform(random, 1_000, 50_000_000),
-                  () -> deleteTopic(session, getName()));
+                  () ->
+                      deleteTopic(
+                          session, getName(), () -> sendAfterDeletion(session, topic, producer)));
         });
   }
 
@@ -226,7 +243,11 @@ final class TopicRecreator implements Application {
         }
       }
     } catch (RangelogException e) {
-      ClientSession.requireCode(e, ErrorCode.TOPIC_NOT_FOUND);
+      if (e instanceof DataLostException loss) {
+        history.requireAcceptedLoss(loss);
+      } else {
+        ClientSession.requireCode(e, ErrorCode.TOPIC_NOT_FOUND);
+      }
       consumer.close();
       orphanedConsumers.remove(consumer);
       return;
@@ -235,13 +256,42 @@ final class TopicRecreator implements Application {
         () -> session.loop().execute(() -> pollUntilFailure(session, consumer, topic)));
   }
 
-  private void deleteTopic(ClientSession session, String name) {
+  /** No consumer can read these records, so an acknowledgement of one is a loss. */
+  private void sendAfterDeletion(ClientSession session, Topic topic, Producer producer) {
+    for (SentRecord record : createRecords(topic)) {
+      session
+          .loop()
+          .schedule(
+              Draws.drawLogUniform(random, 1_000, maxGapNanos),
+              () -> {
+                record.startSend(session.getNowNanos());
+                session.handleResult(
+                    producer.trySend(record.encodeKey(), record.encodeValue()),
+                    _ -> {
+                      throw new Violation(
+                          Property.P1,
+                          "%s was acknowledged after the deletion of its topic",
+                          record);
+                    },
+                    failure ->
+                        ClientSession.requireCode(
+                            failure,
+                            ErrorCode.TIMEOUT,
+                            ErrorCode.RESOURCE_EXHAUSTED,
+                            ErrorCode.TOPIC_NOT_FOUND));
+              });
+    }
+  }
+
+  private void deleteTopic(ClientSession session, String name, Runnable onDeleted) {
     history.addDeletionRequest(name);
     Runnable restart =
-        () ->
-            session
-                .loop()
-                .schedule(Draws.drawLogUniform(random, 1_000, maxGapNanos), () -> start(session));
+        () -> {
+          onDeleted.run();
+          session
+              .loop()
+              .schedule(Draws.drawLogUniform(random, 1_000, maxGapNanos), () -> start(session));
+        };
     session.handleResult(
         session.client().getAdmin().deleteTopicAsync(name),
         _ -> restart.run(),
@@ -252,7 +302,7 @@ final class TopicRecreator implements Application {
           } else {
             ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
             changeName();
-            deleteTopic(session, name);
+            deleteTopic(session, name, onDeleted);
           }
         });
   }

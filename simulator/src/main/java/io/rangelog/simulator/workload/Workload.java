@@ -50,7 +50,7 @@ public final class Workload {
     this.history = history;
     List<String> seeds = scenario.getSeedAddresses();
     this.probeHost =
-        new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds).build());
+        new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
     for (int index = 0; index < scenario.clientCount(); index++) {
       clientHosts.add(
           new ClientHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
@@ -59,7 +59,7 @@ public final class Workload {
       operators.add(new Operator(random, plan, () -> startApplications(plan)));
       probeHost.addApplication(operators.getLast());
     }
-    if (Draws.drawChance(random, 0.2)) {
+    if (Draws.drawChance(random, 0.3)) {
       recreators.add(new TopicRecreator(random, history));
       probeHost.addApplication(recreators.getLast());
     }
@@ -67,6 +67,10 @@ public final class Workload {
 
   public List<ClientHost> getClientHosts() {
     return clientHosts;
+  }
+
+  public ClientSession getProbeSession() {
+    return probeHost.getSession();
   }
 
   public List<String> findMissingTopics() {
@@ -245,7 +249,7 @@ public final class Workload {
     return reader;
   }
 
-  private static ClientConfig drawConfig(RandomGenerator random, Scenario scenario) {
+  private static ClientConfig.Builder drawConfig(RandomGenerator random, Scenario scenario) {
     return ClientConfig.createBuilder(scenario.getSeedAddresses())
         .setRack(random.nextBoolean() ? "" : scenario.getRack(random.nextInt(3)))
         .setSendBufferBytes(Draws.drawLogUniform(random, 16 << 10, 16 << 20))
@@ -253,7 +257,6 @@ public final class Workload {
         .setSendTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 60_000)))
         .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))
         .setSilenceTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 3_000)))
-        .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)))
-        .build();
+        .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)));
   }
 }

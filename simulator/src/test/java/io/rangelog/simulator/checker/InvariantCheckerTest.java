@@ -328,10 +328,29 @@ class InvariantCheckerTest {
   }
 
   @Test
-  void acceptsAStalledKeyWhileASecondBrokerWaitsForAWitness() {
-    history.addWitnessWait(
-        new Impairment("WITNESS_WAIT", List.of("broker1"), List.of(), SECOND, SECOND));
+  void acceptsAStalledKeyWhileARebootedBrokerIsUnverified() {
+    addEndedOutage("broker1", -20 * SECOND);
+    history.addReboot("broker1", -20 * SECOND);
+    addEndedOutage("broker0", -10 * SECOND);
     checkStalledProbe("broker0");
+  }
+
+  @Test
+  void detectsAMissingFailoverAfterAKillOfASecondBroker() {
+    addEndedOutage("broker1", -20 * SECOND);
+    addEndedOutage("broker0", -10 * SECOND);
+    assertViolation(Property.P5, () -> checkStalledProbe("broker0"));
+  }
+
+  @Test
+  void detectsAMissingFailoverAfterARebootedBrokerHadTimeToBeVerified() {
+    history.addReboot("broker1", -20 * SECOND);
+    history.addReboot("broker0", SECOND);
+    assertViolation(Property.P5, () -> checkStalledProbe("broker0"));
+  }
+
+  private void addEndedOutage(String host, long nanos) {
+    history.addImpairment(new Impairment("CRASH", List.of(host), List.of(), nanos, nanos));
   }
 
   /** The first probe record flows, and the second does not while {@code downHosts} are down. */

@@ -13,6 +13,7 @@ import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -148,7 +149,7 @@ class DiskFailureTest {
   }
 
   @SeededTest
-  void oldDiskRejoinsWithoutAVoteAndLosesNothing(long seed) {
+  void oldDiskRejoinsAsANewMemberAndLosesNothing(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
     List<Integer> replicaIds = run.selectReplicas((int) (seed % 3));
     int leaderId = replicaIds.getFirst();
@@ -167,14 +168,31 @@ class DiskFailureTest {
                     .and(Frames.isTo(replicaIds.getLast())));
     producer.sendBacklog(5);
     run.getProcess(leaderId).pause();
+    long oldLineageId =
+        Objects.requireNonNull(restored.getRunningBroker()).storage().getLineage().getId();
+    int coordinatorStartCount = run.getStepCount(ProtocolStep.COORDINATOR_START);
     restored.restoreDisk(backup);
     FrameRules.Rule raftMessages = recordRaftMessages(run, restored);
     restored.start();
     run.runFor(Duration.ofSeconds(20));
     assertThat(stream.isClosed()).isFalse();
-    assertThat(raftMessages.hasMatched()).isFalse();
+    assertThat(run.getStepCount(ProtocolStep.COORDINATOR_START)).isEqualTo(coordinatorStartCount);
+    assertThat(raftMessages.getMatches())
+        .map(Frames::parseShardMessage)
+        .noneMatch(message -> message.getSender().getLineageId() == oldLineageId);
     run.getProcess(leaderId).resume();
-    waitForLearner(run, restored, raftMessages);
+    run.pollUntil(
+        "a vote for the new lineage",
+        () ->
+            Objects.requireNonNull(
+                    Objects.requireNonNull(restored.getMemberStatus()).raftStatusesByGroup().get(0))
+                .membership()
+                .voters()
+                .stream()
+                .anyMatch(
+                    voter ->
+                        voter.brokerId() == restored.getBrokerId()
+                            && voter.lineageId() != oldLineageId));
     run.waitUntil("the recovery", stream::isClosed);
     appends.release();
 

@@ -97,13 +97,17 @@ class ReplicationFailureTest {
     run.getBroker(holderId).losePower();
     run.getProcess(leaderId).pause();
     run.getBroker(holderId).start();
-    run.waitUntil("the recovery", stream::isClosed);
+    assertThat(stream.getDurablePosition(holderId)).isEqualTo(position);
+    run.runFor(Duration.ofSeconds(40));
+    assertThat(stream.isClosed()).isFalse();
+    run.getBroker(leaderId).destroy();
+    run.await(run.getAdmin().declareBrokerLostAsync(leaderId, false));
+    run.runFor(Duration.ofSeconds(2));
     appends.release();
 
     assertThat(stream.getEndPosition()).isEqualTo(position);
     assertThat(stream.getDurablePosition(laggingId)).isEqualTo(position);
     producer.sendBacklog(1);
-    run.getProcess(leaderId).resume();
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
   }
 

@@ -176,9 +176,18 @@ final class ScriptedRun {
     return await(getAdmin().getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
   }
 
+  /** Returns the brokers for whose disks the cluster's health reports a wait. */
+  List<Integer> listAwaitedBrokerIds() {
+    return await(getAdmin().getHealthWithoutAsync(List.of())).getFindingsList().stream()
+        .flatMap(finding -> finding.getWait().getBrokerIdsList().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   ClientHost createClient(UnaryOperator<ClientConfig.Builder> settings) {
-    ClientConfig config =
-        settings.apply(ClientConfig.createBuilder(scenario.getSeedAddresses())).build();
+    ClientConfig.Builder config =
+        settings.apply(ClientConfig.createBuilder(scenario.getSeedAddresses()));
     return new ClientHost(scheduler, network, "client" + clientCount++, config);
   }
 

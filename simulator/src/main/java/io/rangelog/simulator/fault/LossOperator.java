@@ -1,0 +1,153 @@
+package io.rangelog.simulator.fault;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.workload.ClientSession;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs {@code broker declare-lost} for the destroyed disks that the cluster's health names. It
+ * accepts a data loss only after a refusal, which needs two or more damaged disks.
+ */
+public final class LossOperator {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * By this time after the last fault, every running broker is known to be alive and has replied.
+   */
+  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final ClientSession session;
+  private final SimulatedCluster cluster;
+  private final LossBudget budget;
+  private final History history;
+  private final RandomGenerator random;
+
+  /** Whether it also declares a destroyed broker lost for which nothing waits. */
+  private final boolean eager;
+
+  private long settledNanos;
+  private int declarationCount;
+  private int acceptanceCount;
+
+  public LossOperator(
+      ClientSession session, SimulatedCluster cluster, LossBudget budget, History history) {
+    this.session = session;
+    this.cluster = cluster;
+    this.budget = budget;
+    this.history = history;
+    this.random = session.scheduler().splitRandom();
+    this.eager = Draws.drawChance(random, 0.3);
+  }
+
+  /** Polls from now on. All faults end within {@code durationNanos}. */
+  public void start(long durationNanos) {
+    settledNanos = session.scheduler().getNowNanos() + durationNanos + SETTLE_NANOS;
+    schedulePoll();
+  }
+
+  public int getDeclarationCount() {
+    return declarationCount;
+  }
+
+  public int getAcceptanceCount() {
+    return acceptanceCount;
+  }
+
+  private boolean isSettled() {
+    return session.scheduler().getNowNanos() >= settledNanos;
+  }
+
+  private void schedulePoll() {
+    session
+        .loop()
+        .schedule(
+            isSettled() ? POLL_INTERVAL_NANOS : Draws.drawNanos(random, 1_000, 15_000),
+            this::pollHealth);
+  }
+
+  private void pollHealth() {
+    if (budget.getDamagedBrokerCount() + budget.getRepairCount() == 0) {
+      schedulePoll();
+      return;
+    }
+    boolean settled = isSettled();
+    session.handleResult(
+        session.client().getAdmin().getHealthWithoutAsync(List.of()),
+        health -> {
+          List<BrokerHost> candidates =
+              cluster.getBrokers().stream()
+                  .filter(broker -> isDeclarationDue(broker, health, settled))
+                  .toList();
+          if (candidates.isEmpty()) {
+            schedulePoll();
+          } else {
+            declareLost(Draws.drawElement(random, candidates), false);
+          }
+        },
+        failure -> {
+          ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
+          schedulePoll();
+        });
+  }
+
+  /** The command would retire the intact disk of a broker that is only unreachable. */
+  private boolean isDeclarationDue(BrokerHost broker, Health health, boolean settled) {
+    boolean awaited =
+        health.getFindingsList().stream()
+            .anyMatch(
+                finding -> finding.getWait().getBrokerIdsList().contains(broker.getBrokerId()));
+    if (!broker.isDestroyed()) {
+      return awaited && settled && budget.hasEverLostData(broker);
+    }
+    return awaited
+        || (eager
+            && history.getUndeclaredLosses().stream()
+                .anyMatch(
+                    loss ->
+                        loss.endNanos() == History.NEVER
+                            && loss.hosts().contains(broker.getHost())));
+  }
+
+  private void declareLost(BrokerHost broker, boolean acceptDataLoss) {
+    history.addDeclarationRequest(broker.getHost(), acceptDataLoss);
+    boolean settled = isSettled();
+    session.handleResult(
+        session.client().getAdmin().declareBrokerLostAsync(broker.getBrokerId(), acceptDataLoss),
+        _ -> {
+          declarationCount++;
+          history.addDeclaration(broker.getHost(), session.scheduler().getNowNanos());
+          schedulePoll();
+        },
+        failure -> {
+          // A broker with an old registry may not know the disk.
+          ClientSession.requireCode(
+              failure,
+              ErrorCode.TIMEOUT,
+              ErrorCode.INVALID_ARGUMENT,
+              ErrorCode.DATA_LOSS_NOT_ACCEPTED);
+          if (settled && ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED)) {
+            acceptLoss(broker, failure);
+          } else {
+            schedulePoll();
+          }
+        });
+  }
+
+  private void acceptLoss(BrokerHost broker, Throwable refusal) {
+    if (budget.getDamagedBrokerCount() < 2) {
+      throw new Violation(
+          Property.P5, "%d disks are damaged, but %s", budget.getDamagedBrokerCount(), refusal);
+    }
+    acceptanceCount++;
+    declareLost(broker, true);
+  }
+}

@@ -1,0 +1,33 @@
+package io.rangelog.simulator.scripted;
+
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.util.List;
+
+/** The ways in which a stopped broker's disk can lose its latest writes and still look intact. */
+enum Rollback {
+  RESTORE,
+  TRUNCATED_LOG,
+  FLIPPED_LAST_GROUP;
+
+  /** Marks the current state of the disk, and returns the action that destroys later writes. */
+  Runnable prepareLoss(ScriptedRun run, BrokerHost broker) {
+    SimulatedDisk disk = broker.getDisk();
+    SimulatedDisk.Snapshot backup = disk.takeSnapshot();
+    return () -> {
+      String name =
+          disk.listRecentSyncs().stream()
+              .flatMap(List::stream)
+              .filter(each -> each.startsWith("wal-"))
+              .findFirst()
+              .orElseThrow();
+      long offset = disk.getLastSyncedOffset(name);
+      switch (this) {
+        case RESTORE -> disk.restoreSnapshot(backup);
+        case TRUNCATED_LOG -> disk.truncateFile(name, Math.toIntExact(offset));
+        case FLIPPED_LAST_GROUP -> disk.flipBit(name, offset * Byte.SIZE);
+      }
+      run.getModel().recordDiskLoss(broker.getBrokerId());
+    };
+  }
+}
