@@ -26,6 +26,7 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedConnection;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.util.List;
@@ -187,9 +188,11 @@ public final class Broker {
                       config.cluster().advertisedAddress(),
                       ClusterIds.formatId(hello.getClusterId())));
     }
-    return accessControl == null
-        ? admit(hello, TopicAccess.UNRESTRICTED)
-        : accessControl.admit(hello, this::admit);
+    return SharedConnection.admitSessions(
+        hello,
+        accessControl == null
+            ? admit(hello, TopicAccess.UNRESTRICTED)
+            : accessControl.admit(hello, this::admit));
   }
 
   private Network.Admission admit(Hello hello, TopicAccess access) {

@@ -17,18 +17,19 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.runtime.SharedConnection;
+import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.Frame;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ConsumerTest {
@@ -269,17 +270,23 @@ class ConsumerTest {
   }
 
   @Test
-  void spreadsConsumersOverReplicasWithOneConnectionEach() {
+  void spreadsConsumersOverReplicasWithOneSessionEach() {
     for (int i = 0; i < 60; i++) {
       var unused = simulation.createConsumer(StartPosition.earliest());
     }
     simulation.runForMillis(100);
-    Map<String, Long> countsByHost =
-        simulation.network.listConnections().stream()
-            .filter(connection -> connection.hello().getKind() == ConnectionKind.CLIENT_CONSUME)
-            .collect(
-                Collectors.groupingBy(
-                    connection -> connection.serverHost(), Collectors.counting()));
+    Map<ConnectionInfo, Long> sessionCounts = new HashMap<>();
+    simulation
+        .listFrames(FrameType.SUBSCRIBE)
+        .forEach(frame -> sessionCounts.put(frame.connection(), 1L));
+    for (Frame frame : simulation.listFrames(FrameType.SESSION_SELECT)) {
+      sessionCounts.merge(
+          frame.connection(), SharedConnection.readSessionId(frame.payload()) + 1, Math::max);
+    }
+    Map<String, Long> countsByHost = new HashMap<>();
+    sessionCounts.forEach(
+        (connection, count) -> countsByHost.merge(connection.serverHost(), count, Long::sum));
+    assertThat(sessionCounts).hasSizeLessThanOrEqualTo(6);
     assertThat(countsByHost.values()).hasSize(3).allMatch(count -> count >= 10);
     assertThat(countsByHost.values().stream().mapToLong(count -> count).sum()).isEqualTo(60);
   }

@@ -22,6 +22,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedConnection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,17 +61,19 @@ final class FakeCluster {
     network.listen(
         addresses.get(index),
         hello ->
-            new Network.Accept(
-                loop,
-                connection ->
-                    switch (hello.getKind()) {
-                      case CLIENT_PRODUCE ->
-                          new FakeProduceConnection(this, index, loop, connection, hello);
-                      case CLIENT_CONSUME ->
-                          new FakeConsumeConnection(this, index, loop, connection);
-                      case CLIENT_FORWARDING -> createSilentHandler();
-                      default -> createControlHandler(connection);
-                    }));
+            SharedConnection.admitSessions(
+                hello,
+                new Network.Accept(
+                    loop,
+                    connection ->
+                        switch (hello.getKind()) {
+                          case CLIENT_PRODUCE ->
+                              new FakeProduceConnection(this, index, loop, connection, hello);
+                          case CLIENT_CONSUME ->
+                              new FakeConsumeConnection(this, index, loop, connection);
+                          case CLIENT_FORWARDING -> createSilentHandler();
+                          default -> createControlHandler(connection);
+                        })));
   }
 
   /** Creates a topic whose lower half is led by the first broker, and upper half by the next. */

@@ -28,6 +28,10 @@ public enum FrameType {
   REDIRECT(33),
   /** See {@link CompressedDelivery}. */
   COMPRESSED_DELIVERY(34),
+  /** The 8-byte ID of the session that the sender's following frames belong to. */
+  SESSION_SELECT(35),
+  /** Empty payload. A client ends the selected session of a consume connection. */
+  SESSION_CLOSE(36),
   PEER_CONTROL(40),
   STREAM_START(50),
   /** One {@link Block}. */

@@ -97,6 +97,8 @@ final class AccessRules {
           DELIVERY,
           REDIRECT,
           COMPRESSED_DELIVERY,
+          SESSION_SELECT,
+          SESSION_CLOSE,
           PEER_CONTROL,
           STREAM_START,
           STREAM_APPEND,

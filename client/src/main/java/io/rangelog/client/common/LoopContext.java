@@ -10,6 +10,7 @@ public record LoopContext(
     EventLoop loop,
     Network network,
     Ticker ticker,
+    SharedConnectionPool consumeConnections,
     BrokerDirectory brokers,
     ClusterBinding cluster) {
   /** In a burst of TLS handshakes, each one that is abandoned and repeated delays the rest. */
@@ -31,6 +32,7 @@ public record LoopContext(
         loop,
         network,
         new Ticker(loop),
+        new SharedConnectionPool(loop, network),
         new BrokerDirectory(loop, config.bootstrapAddresses()),
         cluster);
   }

@@ -16,8 +16,9 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.SharedConnection;
 
-/** One consumer's connection to one broker: its credit and its liveness. */
+/** One consumer's session with one broker: its credit and its liveness. */
 final class ConsumeConnection implements ConnectionHandler {
   /** After this many ticks without a handshake, another replica is likely to answer sooner. */
   private static final int SLOW_HANDSHAKE_TICK_COUNT = 3;
@@ -40,11 +41,13 @@ final class ConsumeConnection implements ConnectionHandler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
+  private final SharedConnection sharedConnection;
   private final Connection connection;
 
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
 
+  private long checkedFrameCount;
   private int silentTickCount;
   private boolean open;
 
@@ -57,7 +60,8 @@ final class ConsumeConnection implements ConnectionHandler {
             .setKind(ConnectionKind.CLIENT_CONSUME)
             .setAcceptsCompression(compression)
             .build();
-    this.connection = context.network().connect(context.loop(), address, hello, this);
+    this.sharedConnection = context.consumeConnections().getOrConnect(address, hello);
+    this.connection = sharedConnection.openSession(this);
   }
 
   String getAddress() {
@@ -88,9 +92,15 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   void checkSilence() {
+    if (checkedFrameCount != sharedConnection.getReceivedFrameCount()) {
+      checkedFrameCount = sharedConnection.getReceivedFrameCount();
+      silentTickCount = 0;
+    }
     if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
+      String reason = "silent for " + context.config().silenceTimeout().toMillis() + " ms";
+      sharedConnection.failSessions(reason);
       close();
-      listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
+      listener.onClose(this, reason);
     } else if (!open && silentTickCount == SLOW_HANDSHAKE_TICK_COUNT) {
       listener.onSlowHandshake(this);
     }
@@ -110,7 +120,6 @@ final class ConsumeConnection implements ConnectionHandler {
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    silentTickCount = 0;
     switch (type) {
       case HEARTBEAT -> {}
       case DELIVERY -> onDelivery(payload);

@@ -16,6 +16,7 @@ import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.runtime.SharedConnection;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
@@ -40,8 +41,10 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private static final class ConnectionState {
     final List<SentRecord> recordsBySerialNumber = new ArrayList<>();
-    final IntervalMap<StreamPosition> subscriptions = new IntervalMap<>();
+    final Map<Long, IntervalMap<StreamPosition>> subscriptionsBySessionId = new HashMap<>();
     final Map<Long, Barrier> barriersByRequestId = new HashMap<>();
+    long requestSessionId;
+    long responseSessionId;
   }
 
   private final ClusterModel model;
@@ -57,6 +60,11 @@ public final class ClientFrameObserver implements FrameObserver {
     switch (frame.type()) {
       case CHANNEL_BATCH -> channels.unpackRequests(frame).forEach(this::onDeliver);
       case PRODUCE -> recordProduce(frame);
+      case SESSION_SELECT -> {
+        if (frame.fromClient()) {
+          getState(frame).requestSessionId = SharedConnection.readSessionId(frame.payload());
+        }
+      }
       case SUBSCRIBE -> recordSubscribe(frame);
       case BARRIER_REQUEST -> {
         BarrierRequest request = Messages.parse(BarrierRequest.parser(), frame.payload());
@@ -75,13 +83,18 @@ public final class ClientFrameObserver implements FrameObserver {
     switch (frame.type()) {
       case CHANNEL_BATCH -> channels.unpackResponses(frame).forEach(this::onSend);
       case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
+      case SESSION_SELECT -> {
+        if (!frame.fromClient()) {
+          getState(frame).responseSessionId = SharedConnection.readSessionId(frame.payload());
+        }
+      }
       case DELIVERY -> publishDelivery(frame, frame.payload());
       case COMPRESSED_DELIVERY ->
           publishDelivery(frame, CompressedDelivery.decompressPayload(frame.payload()));
       case BARRIER_RESPONSE -> publishBarrier(frame);
       case REDIRECT -> {
         Redirect redirect = Messages.parse(Redirect.parser(), frame.payload());
-        getState(frame).subscriptions.put(IntervalSet.fromProto(redirect.getIntervalsList()), null);
+        getSubscriptions(frame).put(IntervalSet.fromProto(redirect.getIntervalsList()), null);
       }
       default -> {}
     }
@@ -105,6 +118,13 @@ public final class ClientFrameObserver implements FrameObserver {
     return connections.computeIfAbsent(frame.connection().id(), _ -> new ConnectionState());
   }
 
+  private IntervalMap<StreamPosition> getSubscriptions(Frame frame) {
+    ConnectionState state = getState(frame);
+    return state.subscriptionsBySessionId.computeIfAbsent(
+        frame.fromClient() ? state.requestSessionId : state.responseSessionId,
+        _ -> new IntervalMap<>());
+  }
+
   private void recordProduce(Frame frame) {
     List<SentRecord> records = getState(frame).recordsBySerialNumber;
     ProduceRequest request = new ProduceRequest(frame.payload());
@@ -119,8 +139,7 @@ public final class ClientFrameObserver implements FrameObserver {
   private void recordSubscribe(Frame frame) {
     Subscribe subscribe = Messages.parse(Subscribe.parser(), frame.payload());
     for (IntervalPosition entry : subscribe.getPositionsList()) {
-      getState(frame)
-          .subscriptions
+      getSubscriptions(frame)
           .put(
               HashInterval.fromProto(entry.getInterval()),
               new StreamPosition(subscribe.getStreamId(), entry.getPosition()));
@@ -145,7 +164,7 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private void publishDelivery(Frame frame, byte[] payload) {
     int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
-    IntervalMap<StreamPosition> state = getState(frame).subscriptions;
+    IntervalMap<StreamPosition> state = getSubscriptions(frame);
     Delivery delivery = new Delivery(payload);
     long throughPosition = delivery.getThroughPosition();
     if (!state.findIntervals(_ -> true).containsAll(delivery.getIntervals())) {

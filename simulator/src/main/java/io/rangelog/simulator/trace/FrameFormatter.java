@@ -32,6 +32,7 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.runtime.SharedConnection;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
 import java.util.ArrayList;
@@ -53,7 +54,8 @@ final class FrameFormatter {
 
   private static String formatPayload(FrameType type, byte[] payload) {
     return switch (type) {
-      case HELLO, HELLO_RESPONSE, HEARTBEAT -> "";
+      case HELLO, HELLO_RESPONSE, HEARTBEAT, SESSION_CLOSE -> "";
+      case SESSION_SELECT -> Long.toString(SharedConnection.readSessionId(payload));
       case CONTROL_REQUEST -> parseAndFormat(ControlRequest.parser(), payload);
       case CONTROL_RESPONSE -> parseAndFormat(ControlResponse.parser(), payload);
       case PRODUCE -> formatProduce(new ProduceRequest(payload));
