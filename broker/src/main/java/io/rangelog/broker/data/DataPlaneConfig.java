@@ -36,7 +36,7 @@ public record DataPlaneConfig(
    */
   public static final long TICK_NANOS = 100_000_000;
 
-  /** A gapless producer takes 72 bytes, so the tables fill 14% of the heap at the ID limit. */
+  /** A gapless producer takes 80 bytes, so the tables fill 16% of the heap at the ID limit. */
   private static final int HEAP_BYTES_PER_PRODUCER = 512;
 
   public static DataPlaneConfig createDefault() {

@@ -3,12 +3,13 @@ package io.rangelog.broker.producerstate;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table of fixed-size rows by producer ID, at 72 bytes per row. Rows are array elements, so
+ * A hash table of fixed-size rows by producer ID, at 80 bytes per row. Rows are array elements, so
  * the garbage collector has no object per producer to trace. The table grows by linear hashing:
  * each new row adds one bucket and splits one, so no insertion rehashes the table.
  */
@@ -21,6 +22,9 @@ final class ProducerRows {
     ID_LOW,
     FIRST_SEQUENCE,
     LAST_SEQUENCE,
+    /** A {@link SequenceBitmap}. It overflows exactly if the row has sparse sequences. */
+    LATER_SEQUENCES,
+
     VERSION,
     LAST_ACTIVE_NANOS
   }
@@ -32,6 +36,7 @@ final class ProducerRows {
   }
 
   private static final int CHUNK_ROW_COUNT = 256;
+  private static final int PREFETCHED_CHAIN_LENGTH = 3;
   private static final int LONG_COLUMN_COUNT = LongColumn.values().length;
   private static final int LINK_COLUMN_COUNT = LinkColumn.values().length;
 
@@ -51,6 +56,9 @@ final class ProducerRows {
   private int firstFreeRow = NO_ROW;
   private int producerCount;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
+  private long prefetchChecksum;
+
   /** Clients choose their IDs, so {@code hashSeed} must be unknown to them. */
   ProducerRows(long hashSeed) {
     hasher = Hashing.komihash5_0(hashSeed);
@@ -69,6 +77,30 @@ final class ProducerRows {
       row = getLink(row, LinkColumn.NEXT_IN_BUCKET);
     }
     return row;
+  }
+
+  /**
+   * Loads the rows of these producers into the CPU cache. A lookup is a chain of dependent cache
+   * misses, whereas the loads of each loop here are independent and overlap.
+   */
+  void prefetchRows(List<ProducerSummary> summaries) {
+    int[] rows = new int[summaries.size()];
+    for (int i = 0; i < rows.length; i++) {
+      ProducerId id = summaries.get(i).producerId();
+      rows[i] = computeBucket(id.high(), id.low());
+    }
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = getLink(rows[i], LinkColumn.BUCKET_HEAD);
+    }
+    long checksum = 0;
+    for (int depth = 0; depth < PREFETCHED_CHAIN_LENGTH; depth++) {
+      for (int i = 0; i < rows.length; i++) {
+        checksum +=
+            getLong(rows[i], LongColumn.ID_HIGH) + getLong(rows[i], LongColumn.LAST_ACTIVE_NANOS);
+        rows[i] = getLink(rows[i], LinkColumn.NEXT_IN_BUCKET);
+      }
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Adds a row, which the producer keeps until it is removed. The caller sets all but its ID. */

@@ -55,10 +55,7 @@ public final class ProducerState {
 
   /** Adds the sequences of a block that is committed, or at or below a closed stream's end. */
   public void addBlock(Block block) {
-    long nowNanos = loop.getMonotonicNanos();
-    for (ProducerSummary summary : block.readProducerSummaries()) {
-      table.addSummary(summary, nowNanos);
-    }
+    table.addSummaries(block.readProducerSummaries(), loop.getMonotonicNanos());
   }
 
   /** Declares that all blocks with records of the interval in these positions were added here. */

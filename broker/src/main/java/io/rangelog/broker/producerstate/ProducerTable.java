@@ -5,6 +5,7 @@ import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_SEQUENCE;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LATER_SEQUENCES;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.VERSION;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
@@ -16,12 +17,13 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact set of stored sequences of each producer of one topic. A set of one span is held in its
- * row, any other in a {@link SparseSequences}.
+ * The exact set of stored sequences of each producer of one topic. A set of one span and a {@link
+ * SequenceBitmap} is held in its row, any other in a {@link SparseSequences}.
  *
  * <p>A row has the version of its last change, and the block version of the last block summary that
  * named its producer. A reader uses either to skip the rows that it has.
@@ -72,7 +74,7 @@ public final class ProducerTable {
 
   /** Returns whether the producer has several spans or a floor. */
   public boolean isSparse(ProducerId producerId) {
-    return rows.getSparseSequences(rows.findRow(producerId)) != null;
+    return rows.getLong(rows.findRow(producerId), LATER_SEQUENCES) != 0;
   }
 
   int getProducerCount() {
@@ -81,6 +83,13 @@ public final class ProducerTable {
 
   long getVersion() {
     return version;
+  }
+
+  void addSummaries(List<ProducerSummary> summaries, long nowNanos) {
+    rows.prefetchRows(summaries);
+    for (ProducerSummary summary : summaries) {
+      addSummary(summary, nowNanos);
+    }
   }
 
   /** Adds a summary from a committed or sealed block. */
@@ -194,6 +203,7 @@ public final class ProducerTable {
     row = rows.addRow(producerId);
     rows.setLong(row, FIRST_SEQUENCE, 0);
     rows.setLong(row, LAST_SEQUENCE, -1);
+    rows.setLong(row, LATER_SEQUENCES, 0);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     countProducer(row, 1);
     return row;
@@ -207,7 +217,7 @@ public final class ProducerTable {
 
   /** The result is valid until the next call. */
   private SparseSequences loadSequences(int row) {
-    SparseSequences sequences = rows.getSparseSequences(row);
+    SparseSequences sequences = findSparseSequences(row);
     if (sequences != null) {
       return sequences;
     }
@@ -215,6 +225,7 @@ public final class ProducerTable {
     long lastSequence = rows.getLong(row, LAST_SEQUENCE);
     if (lastSequence >= 0) {
       scratchSequences.spans.add(rows.getLong(row, FIRST_SEQUENCE), lastSequence);
+      SequenceBitmap.addLaterSpans(rows.getLong(row, LATER_SEQUENCES), scratchSequences.spans);
     }
     return scratchSequences;
   }
@@ -222,7 +233,12 @@ public final class ProducerTable {
   @SuppressWarnings("ReferenceEquality") // A row takes ownership of the scratch object.
   private void storeSequences(int row, SparseSequences sequences) {
     SpanSet spans = sequences.spans;
-    if (spans.getSpanCount() == 1 && sequences.getStaleFloor() == 0) {
+    long bitmap =
+        spans.isEmpty() || sequences.getStaleFloor() != 0
+            ? SequenceBitmap.OVERFLOW
+            : SequenceBitmap.encodeLaterSpans(spans);
+    rows.setLong(row, LATER_SEQUENCES, bitmap);
+    if (bitmap != SequenceBitmap.OVERFLOW) {
       rows.setLong(row, FIRST_SEQUENCE, spans.getFirst(0));
       rows.setLong(row, LAST_SEQUENCE, spans.getLast(0));
       return;
@@ -234,8 +250,14 @@ public final class ProducerTable {
     }
   }
 
+  private @Nullable SparseSequences findSparseSequences(int row) {
+    return rows.getLong(row, LATER_SEQUENCES) == SequenceBitmap.OVERFLOW
+        ? rows.getSparseSequences(row)
+        : null;
+  }
+
   private void detachSparseSequences(int row) {
-    SparseSequences sequences = rows.getSparseSequences(row);
+    SparseSequences sequences = findSparseSequences(row);
     if (sequences != null) {
       rows.setSparseSequences(row, null);
       countSparseProducers(-1, -sequences.spans.getSpanCount());
