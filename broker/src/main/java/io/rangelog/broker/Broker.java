@@ -25,6 +25,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
 import io.rangelog.storage.LogStorage;
@@ -41,6 +42,7 @@ public final class Broker {
   private final BrokerRuntime runtime;
   private final Network network;
   private final Storage storage;
+  private final FlushPolicy flushPolicy = new FlushPolicy();
   private final DeliveryService delivery;
   private final ClusterNode clusterNode;
 
@@ -63,7 +65,7 @@ public final class Broker {
     this.storage = storage;
     delivery =
         new DeliveryService(
-            config.dataPlane(), runtime.dataLoop(), runtime.deliveryLoops(), storage);
+            config.dataPlane(), flushPolicy, runtime.dataLoop(), runtime.deliveryLoops(), storage);
     clusterNode =
         new ClusterNode(
             config.cluster(),
@@ -245,7 +247,8 @@ public final class Broker {
           .dataLoop()
           .execute(
               () -> {
-                DataNode node = new DataNode(context, delivery, Broker.this::answerHandshake);
+                DataNode node =
+                    new DataNode(context, delivery, flushPolicy, Broker.this::answerHandshake);
                 if (accessControl != null) {
                   node.setAccessControl(accessControl);
                 }

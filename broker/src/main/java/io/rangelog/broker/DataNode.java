@@ -28,6 +28,7 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import java.util.List;
 import java.util.function.Function;
@@ -49,6 +50,7 @@ final class DataNode {
   DataNode(
       DataContext context,
       DeliveryService delivery,
+      FlushPolicy flushPolicy,
       Function<Hello, Network.Admission> channelAcceptor) {
     this.context = context;
     this.delivery = delivery;
@@ -61,7 +63,7 @@ final class DataNode {
         new LeaderServices(
             context,
             new FollowerLinks(context),
-            new FlushPacer(context.loop(), totals),
+            new FlushPacer(context.loop(), flushPolicy, totals),
             producerStates,
             reportSender,
             totals);
@@ -70,6 +72,7 @@ final class DataNode {
         new ForwardingService(
             context.loop(),
             context.network(),
+            flushPolicy,
             context.createHello(ConnectionKind.PEER_FORWARDING),
             channelAcceptor);
     loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());

@@ -14,6 +14,7 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
@@ -62,12 +63,15 @@ final class TestDataNode implements ControlPlane {
             .setDiskId(storage.getDiskId())
             .setIncarnation(storage.getLineage().getIncarnation())
             .build();
+    FlushPolicy flushPolicy = new FlushPolicy();
     DeliveryService delivery =
-        new DeliveryService(config, loop, List.of(process.createLoop("delivery")), storage);
+        new DeliveryService(
+            config, flushPolicy, loop, List.of(process.createLoop("delivery")), storage);
     node =
         new DataNode(
             new DataContext(config, loop, network, storage, 1, identity, this),
             delivery,
+            flushPolicy,
             _ -> new Network.Refuse(Failure.getDefaultInstance()));
     node.start();
     network.listen(

@@ -1,44 +1,39 @@
 package io.rangelog.runtime;
 
 /**
- * Derives the interval between two socket writes from measured queueing: the smoothed round trip
- * minus the shortest recent one. A slow disk or a distant peer therefore delays nothing, while
- * machines that fall behind get fewer and larger packets (journal/flush-policy.md).
+ * Derives the flush intervals of one broker from its measured queueing delay: how late its timers
+ * run, and how far round trips to its peers exceed their minimum. A slow disk or a distant peer
+ * therefore delays nothing, while a machine that falls behind sends fewer and larger packets.
+ *
+ * <p>An interval is that delay times the square root of the flush's socket writes. For a given
+ * total rate of writes, this minimizes the sum of the intervals (journal/flush-policy.md).
  */
 public final class FlushPolicy {
-  private static final long MAX_INTERVAL_NANOS = 8_000_000;
+  private static final long MAX_QUEUEING_NANOS = 15_000_000;
 
-  /** Group commits and the shortest batching cause this much queueing on idle machines. */
-  private static final long TOLERATED_QUEUEING_NANOS = 2_000_000;
+  /** A sample counts at most this much above the estimate, which limits the effect of a pause. */
+  private static final long MAX_SAMPLE_EXCESS_NANOS = 6_000_000;
 
-  private static final long BASE_PERIOD_NANOS = 5_000_000_000L;
-  private static final int SMOOTHING_DIVISOR = 32;
+  /** After this time without a sample, the earlier ones no longer describe the load. */
+  private static final long SAMPLE_EXPIRY_NANOS = 1_000_000_000;
 
-  private long periodStartNanos;
-  private long periodMinNanos = Long.MAX_VALUE;
-  private long previousMinNanos = Long.MAX_VALUE;
-  private long queueingNanos;
-  private volatile long intervalNanos;
+  private static final int SMOOTHING_DIVISOR = 256;
+
+  private long lastSampleNanos;
+  private volatile long queueingNanos;
 
   /** Only one thread may call this. */
-  public void addRoundTrip(long roundTripNanos, long nowNanos) {
-    if (periodMinNanos == Long.MAX_VALUE || nowNanos - periodStartNanos > BASE_PERIOD_NANOS) {
-      periodStartNanos = nowNanos;
-      previousMinNanos = periodMinNanos;
-      periodMinNanos = roundTripNanos;
-    }
-    periodMinNanos = Math.min(periodMinNanos, roundTripNanos);
-    // The limit keeps a single stall from pacing the writes after it.
-    long sampleNanos =
-        Math.min(
-            roundTripNanos - Math.min(periodMinNanos, previousMinNanos), 4 * MAX_INTERVAL_NANOS);
-    queueingNanos += (sampleNanos - queueingNanos) / SMOOTHING_DIVISOR;
-    intervalNanos =
-        Math.max(0, Math.min(MAX_INTERVAL_NANOS, queueingNanos - TOLERATED_QUEUEING_NANOS));
+  public void addQueueingDelay(long delayNanos, long nowNanos) {
+    long previousNanos = nowNanos - lastSampleNanos > SAMPLE_EXPIRY_NANOS ? 0 : queueingNanos;
+    long sampleNanos = Math.max(0, Math.min(delayNanos, previousNanos + MAX_SAMPLE_EXCESS_NANOS));
+    queueingNanos = previousNanos + Math.floorDiv(sampleNanos - previousNanos, SMOOTHING_DIVISOR);
+    lastSampleNanos = nowNanos;
   }
 
-  /** Returns 0 without queueing. Any thread may call this. */
-  public long getIntervalNanos() {
-    return intervalNanos;
+  /**
+   * Returns the interval between flushes of {@code writeCount} writes. Any thread may call this.
+   */
+  public long getIntervalNanos(double writeCount) {
+    return (long) (Math.sqrt(writeCount) * (double) Math.min(queueingNanos, MAX_QUEUEING_NANOS));
   }
 }

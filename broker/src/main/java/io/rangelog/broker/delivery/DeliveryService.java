@@ -3,6 +3,7 @@ package io.rangelog.broker.delivery;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.List;
@@ -16,10 +17,14 @@ public final class DeliveryService {
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   public DeliveryService(
-      DataPlaneConfig config, EventLoop dataLoop, List<EventLoop> loops, Storage storage) {
+      DataPlaneConfig config,
+      FlushPolicy flushPolicy,
+      EventLoop dataLoop,
+      List<EventLoop> loops,
+      Storage storage) {
     workers =
         loops.stream()
-            .map(loop -> new DeliveryWorker(config, loop, storage, dataLoop, views))
+            .map(loop -> new DeliveryWorker(config, flushPolicy, loop, storage, dataLoop, views))
             .toList();
   }
 

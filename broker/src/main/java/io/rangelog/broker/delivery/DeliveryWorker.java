@@ -3,6 +3,7 @@ package io.rangelog.broker.delivery;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
 import java.util.ArrayDeque;
@@ -18,7 +19,8 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
  * flushes at once, and a flush that wrote to many connections is followed by a pause in which
- * commits accumulate.
+ * commits accumulate. The {@link FlushPolicy} sets the pause, above a minimum that bounds the CPU
+ * time of the writes.
  */
 final class DeliveryWorker {
   /** About three times the cost of one socket write, which caps their share of the loop. */
@@ -27,9 +29,13 @@ final class DeliveryWorker {
   /** About three times the cost of copying one byte into a socket. */
   private static final long FLUSH_DELAY_NANOS_PER_BYTE = 1;
 
+  /** Blocks pace this many writes well enough, and a second pause would only add latency. */
+  private static final int UNPACED_WRITE_COUNT = 8;
+
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 
   private final DataPlaneConfig config;
+  private final FlushPolicy flushPolicy;
   private final EventLoop loop;
   private final ViewFeed viewFeed;
   private final BlockReader blockReader;
@@ -46,11 +52,13 @@ final class DeliveryWorker {
 
   DeliveryWorker(
       DataPlaneConfig config,
+      FlushPolicy flushPolicy,
       EventLoop loop,
       Storage storage,
       EventLoop dataLoop,
       PublishedViews views) {
     this.config = config;
+    this.flushPolicy = flushPolicy;
     this.loop = loop;
     this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
@@ -130,11 +138,15 @@ final class DeliveryWorker {
     for (int count = waitingStreams.size(); count > 0; count--) {
       waitingStreams.remove().serve();
     }
-    long delayNanos =
+    long minDelayNanos =
         Math.min(
             writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
+    // A stream that asks again has a backlog, whose frames are full already.
+    int pacedWriteCount =
+        waitingStreams.isEmpty() ? Math.max(0, writtenConnectionCount - UNPACED_WRITE_COUNT) : 0;
+    long delayNanos = Math.max(minDelayNanos, flushPolicy.getIntervalNanos(pacedWriteCount));
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS && flushScheduled.compareAndSet(false, true)) {
       loop.schedule(delayNanos, this::flush);
     }

@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.channel.Link;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ public final class ForwardingService {
   private final Network network;
   private final Hello peerHello;
   private final Function<Hello, Network.Admission> acceptor;
-  private final LinkQueueing queueing = new LinkQueueing();
+  private final FlushPolicy flushPolicy;
   private final LinkPacer clientPacer;
   private final LinkPacer peerPacer;
   private final Set<ClientLink> clientLinks = new LinkedHashSet<>();
@@ -47,14 +48,16 @@ public final class ForwardingService {
   public ForwardingService(
       EventLoop loop,
       Network network,
+      FlushPolicy flushPolicy,
       Hello peerHello,
       Function<Hello, Network.Admission> acceptor) {
     this.loop = loop;
     this.network = network;
     this.peerHello = peerHello;
     this.acceptor = acceptor;
-    this.clientPacer = new LinkPacer(loop, queueing, "client");
-    this.peerPacer = new LinkPacer(loop, queueing, "peer");
+    this.flushPolicy = flushPolicy;
+    this.clientPacer = new LinkPacer(loop, flushPolicy);
+    this.peerPacer = new LinkPacer(loop, flushPolicy);
   }
 
   /** Sets the registered brokers, which are the only destinations that a client may name. */
@@ -94,8 +97,8 @@ public final class ForwardingService {
     return loop;
   }
 
-  LinkQueueing getQueueing() {
-    return queueing;
+  void addQueueingDelay(long delayNanos) {
+    flushPolicy.addQueueingDelay(delayNanos, loop.getMonotonicNanos());
   }
 
   LinkPacer getClientPacer() {

@@ -79,7 +79,7 @@ final class PeerLink extends Link {
     long roundTripNanos = getEchoes().getRoundTripNanos();
     periodMinRoundTripNanos = Math.min(periodMinRoundTripNanos, roundTripNanos);
     long baseNanos = Math.min(periodMinRoundTripNanos, previousMinRoundTripNanos);
-    service.getQueueing().addSample(roundTripNanos - baseNanos);
+    service.addQueueingDelay(roundTripNanos - baseNanos);
   }
 
   @Override

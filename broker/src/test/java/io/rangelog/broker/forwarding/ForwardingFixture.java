@@ -17,6 +17,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
@@ -191,6 +192,7 @@ final class ForwardingFixture {
         new ForwardingService(
             loop,
             brokerNetwork,
+            new FlushPolicy(),
             peerHello,
             hello -> new Network.Accept(loop, connection -> addLeaderEnd(hello, connection)));
     brokerNetwork.listen(
