@@ -31,9 +31,32 @@ Three details prevent a second cluster:
 - Answers carry a hash of the seed list. With the lists [A, B] and [B], A does not count B as a
   founder, and joins the cluster that B forms.
 
-A sole founder has nobody to ask. The other members of the root group probe it four times a second,
-and it waits 1 s for such a contact before it forms a cluster or confirms its disk. If it is wiped
-while all of them are down or cut off, it forms a new cluster; three seeds avoid that.
+### Why formation became an explicit step
+
+Release 0.1.0 formed a cluster as soon as all seeds had none. A sole founder has nobody to ask, so the
+root group probed it four times a second, and it waited 1 s for such a contact. Both halves were wrong,
+as scripts on real processes of that release confirmed: with the other brokers paused, the wiped founder
+formed a second cluster and created a topic in it, and a new broker at its address joined the old
+cluster. The two brokers have the same configuration and the same empty disk, so no rule can serve both.
+
+| Option, compared on paper | Outcome |
+|---|---|
+| A `new-cluster = true` setting | It stays in the file, and applies again after a wipe. |
+| A marker that a command writes into the data directory | A machine image or an early backup restores it. |
+| **A request, `cluster init`, that only the receiving process remembers** | Chosen. A founder's answer carries it to the proposer, so any seed may receive it. |
+
+`cluster up` first seemed to need only a record of the ID after the formation. But the brokers of a second
+directory on the same ports would by then have joined the first cluster through their seeds. It therefore
+draws the ID beforehand, and configures it as `cluster-id`. Such a broker forms a cluster only for a
+request that names this ID, which `cluster init` never does, so the command cannot create two clusters
+with one ID.
+
+A client learns the ID from its first control response instead of the handshake. That needed no change
+to either network runtime, and every data connection follows such a response anyway.
+
+The first version made a client forget any address that another cluster had refused. The simulator's
+address reuse then failed 2 of 400 seeds: each bootstrap address had been foreign at a different time,
+and none was left. Bootstrap addresses now stay, and a call fails only if all refuse it in a row.
 
 ## The root group
 
