@@ -68,7 +68,8 @@ final class LoadSampler {
             writeDelaySumNanos / tickCount,
             /* draining= */ false,
             producerBudget.encodeSketch(),
-            context.storage().getDiskSpace());
+            context.storage().getDiskSpace(),
+            context.network().isShortOfDescriptors());
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -30,7 +30,11 @@ public final class Findings {
   /** Returns false if the data still serves, with fewer copies or less space than it needs. */
   public static boolean isUnavailable(Finding finding) {
     return switch (finding.getKind()) {
-      case KEYS_UNDER_REPLICATED, HISTORY_UNDER_REPLICATED, METADATA_UNDER_REPLICATED, DISK_LOW ->
+      case KEYS_UNDER_REPLICATED,
+          HISTORY_UNDER_REPLICATED,
+          METADATA_UNDER_REPLICATED,
+          DISK_LOW,
+          DESCRIPTORS_LOW ->
           false;
       case KEYS_UNAVAILABLE,
           HISTORY_UNAVAILABLE,

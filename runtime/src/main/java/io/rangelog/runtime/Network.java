@@ -27,6 +27,11 @@ public interface Network {
     return false;
   }
 
+  /** Returns whether some connections are refused to keep file descriptors free. Thread-safe. */
+  default boolean isShortOfDescriptors() {
+    return false;
+  }
+
   /** The listener's answer to a handshake. */
   sealed interface Admission {}
 

@@ -19,7 +19,8 @@ public record BrokerLoad(
     long writeDelayNanos,
     boolean draining,
     ByteString producerIdSketch,
-    DiskSpace diskSpace) {
+    DiskSpace diskSpace,
+    boolean shortOfDescriptors) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -27,7 +28,7 @@ public record BrokerLoad(
 
   private static final int OUTLIER_FACTOR = 4;
 
-  /** Creates the load of a broker with sufficient disk space. */
+  /** Creates the load of a broker with sufficient disk space and file descriptors. */
   public BrokerLoad(
       long ledRecordsPerSecond,
       long replicatedBytesPerSecond,
@@ -44,7 +45,8 @@ public record BrokerLoad(
         writeDelayNanos,
         draining,
         producerIdSketch,
-        DiskSpace.SUFFICIENT);
+        DiskSpace.SUFFICIENT,
+        /* shortOfDescriptors= */ false);
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -69,6 +71,7 @@ public record BrokerLoad(
         writeDelayNanos,
         true,
         producerIdSketch,
-        diskSpace);
+        diskSpace,
+        shortOfDescriptors);
   }
 }

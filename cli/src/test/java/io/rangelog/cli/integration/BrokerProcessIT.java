@@ -53,7 +53,7 @@ class BrokerProcessIT {
   }
 
   @Test
-  void leakedConsumersAreRefusedWhileStorageAndOtherRequestsContinue() throws IOException {
+  void leakedConsumersAreRefusedWhileStorageAndOtherRequestsContinue() throws Exception {
     runCommand("produce parcels", createInput(0, 1));
     try (RangelogClient leakingClient = RangelogClient.connect(address)) {
       assertThatThrownBy(
@@ -68,6 +68,9 @@ class BrokerProcessIT {
               })
           .hasMessageStartingWith("RESOURCE_EXHAUSTED")
           .hasMessageContaining("file descriptors");
+      TestCluster.waitUntil(
+          "health names the shortage",
+          () -> runCommand("cluster status", "").contains("low-descriptors"));
 
       for (int index = 0; index < 10; index++) {
         runCommand("topic create orders-" + index, "");

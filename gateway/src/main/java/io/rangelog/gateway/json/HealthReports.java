@@ -31,13 +31,14 @@ public final class HealthReports {
     return report;
   }
 
-  /** Returns what {@code kind} is about: keys, history, metadata or disk. */
+  /** Returns what {@code kind} is about: keys, history, metadata, disk or descriptors. */
   public static String getSubject(Finding.Kind kind) {
     return switch (kind) {
       case KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> "keys";
       case HISTORY_UNAVAILABLE, HISTORY_UNDER_REPLICATED -> "history";
       case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
       case DISK_FULL, DISK_LOW -> "disk";
+      case DESCRIPTORS_LOW -> "descriptors";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
     };
   }
@@ -49,9 +50,11 @@ public final class HealthReports {
     if (findings.stream().anyMatch(Findings::isUnavailable)) {
       return "unavailable";
     }
-    return findings.stream().allMatch(finding -> finding.getKind() == Finding.Kind.DISK_LOW)
-        ? "low-disk-space"
-        : "under-replicated";
+    List<Finding.Kind> kinds = findings.stream().map(Finding::getKind).toList();
+    if (!List.of(Finding.Kind.DISK_LOW, Finding.Kind.DESCRIPTORS_LOW).containsAll(kinds)) {
+      return "under-replicated";
+    }
+    return kinds.contains(Finding.Kind.DISK_LOW) ? "low-disk-space" : "low-descriptors";
   }
 
   /** Returns the share of the hash space that the finding covers, from 0 to 1. */

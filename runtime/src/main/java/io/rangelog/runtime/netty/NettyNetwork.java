@@ -148,6 +148,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isShortOfDescriptors() {
+    return SocketBudget.PROCESS.isLow();
+  }
+
+  @Override
   public boolean usesTls() {
     return tls != null;
   }

@@ -30,6 +30,11 @@ public final class PeerTrafficMeter {
       }
 
       @Override
+      public boolean isShortOfDescriptors() {
+        return network.isShortOfDescriptors();
+      }
+
+      @Override
       public void listen(String address, Function<Hello, Admission> acceptor) {
         network.listen(address, hello -> wrapAdmission(hello, acceptor.apply(hello)));
       }

@@ -108,7 +108,8 @@ public final class SwimDriver implements SwimHost {
             load.getWriteDelayNanos(),
             load.getDraining(),
             load.getProducerIdSketch(),
-            load.getDiskSpace()));
+            load.getDiskSpace(),
+            load.getShortOfDescriptors()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -125,6 +126,7 @@ public final class SwimDriver implements SwimHost {
                 .setWriteDelayNanos(load.writeDelayNanos())
                 .setDraining(load.draining())
                 .setDiskSpace(load.diskSpace())
+                .setShortOfDescriptors(load.shortOfDescriptors())
                 .setProducerIdSketch(load.producerIdSketch()))
         .addAllLedGroups(ledGroups)
         .build();

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -39,6 +40,28 @@ public final class HealthCollector {
             }
           });
     }
+  }
+
+  /** Names the brokers that are short of file descriptors, unless the request is about a stop. */
+  static ControlResponse addDescriptorShortage(
+      GetHealth request, List<BrokerInfo> brokers, ControlResponse response) {
+    List<Integer> brokerIds =
+        brokers.stream()
+            .filter(broker -> broker.alive() && broker.load().shortOfDescriptors())
+            .map(BrokerInfo::getBrokerId)
+            .toList();
+    if (brokerIds.isEmpty() || request.getBrokerIdsCount() > 0 || !response.hasHealth()) {
+      return response;
+    }
+    ControlResponse.Builder builder = response.toBuilder();
+    builder
+        .getHealthBuilder()
+        .addFindingsBuilder()
+        .setKind(Finding.Kind.DESCRIPTORS_LOW)
+        .setShard(ClusterView.ROOT_GROUP)
+        .addAllMissingBrokerIds(brokerIds)
+        .setError("short of file descriptors: close unused consumers, or raise ulimit -n");
+    return builder.build();
   }
 
   private ControlResponse combineResponses() {

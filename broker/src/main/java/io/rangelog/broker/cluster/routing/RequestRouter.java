@@ -135,7 +135,10 @@ public final class RequestRouter {
           request.getGetHealth(),
           groups,
           this::routeRequest,
-          response -> responder.accept(addGroupWaits(response)));
+          response ->
+              responder.accept(
+                  HealthCollector.addDescriptorShortage(
+                      request.getGetHealth(), directory.getBrokers(), addGroupWaits(response))));
     } else if (request.hasShard() && view.hasGroup(request.getShard())) {
       admitCall(request.getShard(), request, responder);
     } else {
