@@ -1,6 +1,7 @@
 package io.rangelog.runtime.netty;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -10,6 +11,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import org.slf4j.LoggerFactory;
 
 /** The operating system interface. NIO rounds timers up to whole milliseconds; epoll does not. */
 public enum Transport {
@@ -27,7 +29,12 @@ public enum Transport {
    */
   public static void limitUnsentBytes(Channel channel) {
     if (channel instanceof EpollSocketChannel socket) {
-      socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+      try {
+        socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+      } catch (ChannelException e) {
+        // The client has already closed the connection, or the kernel lacks the option.
+        LoggerFactory.getLogger(Transport.class).debug("Cannot set TCP_NOTSENT_LOWAT", e);
+      }
     }
   }
 
