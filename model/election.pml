@@ -39,7 +39,8 @@ byte learners[ENTRY_LIMIT];
 byte verified[ENTRY_LIMIT]; /* The members whose lineage has not ended. */
 byte acknowledgers[ENTRY_LIMIT];
 byte committed_entries;
-byte surviving_entries; /* The committed entries that have always been on a disk that is not lost. */
+/* The entries that a majority has acknowledged, and that some disk has held ever since. */
+byte surviving_entries;
 
 byte last_entry[DISK_COUNT];
 byte term[DISK_COUNT];
@@ -258,7 +259,7 @@ end:
        }
        acknowledgers[LAST] = 0;
        committed_entries = committed_entries | prefix[LAST];
-       surviving_entries = surviving_entries | prefix[LAST];
+       surviving_entries = surviving_entries | BIT(LAST);
        leaders = (HAS(voters[LAST], SELF) -> leaders : leaders & ~BIT(SELF)) }
   /* A reboot. After a rollback it counts as the undetected rollback above. */
   :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT && !HAS(rolled_back_disks, SELF) ->
