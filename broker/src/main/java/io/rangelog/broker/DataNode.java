@@ -109,7 +109,7 @@ final class DataNode {
         replicas.countActiveReplicas(),
         replicas.getReplicaCount(),
         producerStates.getBudget().getProducerCount(),
-        producerStates.getBudget().getAdmission() == ProducerAdmission.ALL,
+        producerStates.getBudget().getAdmission().equals(ProducerAdmission.ALL),
         getLoad().writeDelayNanos(),
         context.storage().getDiskSpace(),
         forwarding.getStatistics());

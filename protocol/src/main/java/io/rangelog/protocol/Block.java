@@ -24,7 +24,10 @@ import java.util.zip.CRC32C;
 public final class Block {
   public static final int HEADER_BYTES = 45;
   public static final int MAX_BYTES = 8 << 20;
-  static final int VERSION = 1;
+
+  /** Version 1 differs only in that it has no automatic producer IDs with send times. */
+  static final int VERSION = 2;
+
   static final int CHECKSUM_OFFSET = 4;
   static final int CONTENT_OFFSET = 8;
   static final int INDEX_ENTRY_BYTES = 12;
@@ -154,7 +157,7 @@ public final class Block {
   }
 
   private void checkStructure() {
-    if (array[offset + CONTENT_OFFSET] != VERSION) {
+    if (array[offset + CONTENT_OFFSET] < 1 || array[offset + CONTENT_OFFSET] > VERSION) {
       throw new MalformedDataException(
           "unsupported block version " + array[offset + CONTENT_OFFSET]);
     }

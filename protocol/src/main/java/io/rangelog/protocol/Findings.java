@@ -34,7 +34,8 @@ public final class Findings {
           HISTORY_UNDER_REPLICATED,
           METADATA_UNDER_REPLICATED,
           DISK_LOW,
-          DESCRIPTORS_LOW ->
+          DESCRIPTORS_LOW,
+          PRODUCER_IDS_EXHAUSTED ->
           false;
       case KEYS_UNAVAILABLE,
           HISTORY_UNAVAILABLE,

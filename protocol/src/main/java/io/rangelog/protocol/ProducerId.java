@@ -3,13 +3,29 @@ package io.rangelog.protocol;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.random.RandomGenerator;
 
-/** A 128-bit producer ID: random, or the XXH3-128 hash of a caller-chosen name. */
+/**
+ * A 128-bit producer ID: the XXH3-128 hash of a caller-chosen name, or an <i>automatic</i> ID,
+ * which is a fixed 48-bit prefix and 80 random bits.
+ */
 public record ProducerId(long high, long low) {
+  private static final long AUTOMATIC_PREFIX = 0xd1b5_4a32_d192_0000L;
+  private static final long PREFIX_MASK = 0xffff_ffff_ffff_0000L;
+
+  public static ProducerId createAutomatic(RandomGenerator random) {
+    return new ProducerId(AUTOMATIC_PREFIX | (random.nextLong() & ~PREFIX_MASK), random.nextLong());
+  }
+
   public static ProducerId fromName(String name) {
     HashValue128 hash =
         Hashing.xxh3_128().hashBytesTo128Bits(name.getBytes(StandardCharsets.UTF_8));
-    return new ProducerId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+    ProducerId id = new ProducerId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+    return id.isAutomatic() ? new ProducerId(~id.high, id.low) : id;
+  }
+
+  public boolean isAutomatic() {
+    return (high & PREFIX_MASK) == AUTOMATIC_PREFIX;
   }
 
   public static ProducerId read(WireReader reader) {

@@ -6,11 +6,21 @@ package io.rangelog.protocol;
  * @param lowestUnresolvedSequence the producer retries nothing below this sequence
  * @param sequences in a request, sequences that the producer has seen acknowledged; in a block,
  *     those together with the block's own
+ * @param sendTimes covers the records of the section or block; encoded only for an automatic ID
  */
 public record ProducerSummary(
-    ProducerId producerId, long lowestUnresolvedSequence, SpanSet sequences) {
+    ProducerId producerId, long lowestUnresolvedSequence, SpanSet sequences, SendTimes sendTimes) {
+  public ProducerSummary(ProducerId producerId, long lowestUnresolvedSequence, SpanSet sequences) {
+    this(producerId, lowestUnresolvedSequence, sequences, SendTimes.NONE);
+  }
+
   public static ProducerSummary read(WireReader reader) {
-    return new ProducerSummary(ProducerId.read(reader), reader.readVarint(), SpanSet.read(reader));
+    ProducerId producerId = ProducerId.read(reader);
+    return new ProducerSummary(
+        producerId,
+        reader.readVarint(),
+        SpanSet.read(reader),
+        producerId.isAutomatic() ? SendTimes.read(reader) : SendTimes.NONE);
   }
 
   /** Returns this summary for the producer ID that XOR with {@code idMask} gives. */
@@ -18,12 +28,16 @@ public record ProducerSummary(
     return new ProducerSummary(
         new ProducerId(producerId.high(), producerId.low() ^ idMask),
         lowestUnresolvedSequence,
-        sequences);
+        sequences,
+        sendTimes);
   }
 
   public void write(WireWriter writer) {
     producerId.write(writer);
     writer.writeVarint(lowestUnresolvedSequence);
     sequences.write(writer);
+    if (producerId.isAutomatic()) {
+      sendTimes.write(writer);
+    }
   }
 }

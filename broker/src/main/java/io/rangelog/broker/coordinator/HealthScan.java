@@ -159,6 +159,11 @@ final class HealthScan {
             .map(ReplicaId::brokerId)
             .toList();
     addFullDisks(scan, stream);
+    if (stoppedIds.isEmpty() && assignments.getStatus(stream).getRefusesProducerIds()) {
+      scan.getFinding(Finding.Kind.PRODUCER_IDS_EXHAUSTED)
+          .addStream(List.of())
+          .addIntervals(stream.getOwnedIntervals());
+    }
     int workingCount = stream.getReplicas().size() - missingIds.size();
     if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)

@@ -90,7 +90,10 @@ final class RouteRequests {
       addresses.put(run.interval(), endpoints.getFirst().getAddress());
     }
     Routes.Builder routes =
-        Routes.newBuilder().setTopicId(topic.getTopicId()).setLossEpoch(topic.getLossEpoch());
+        Routes.newBuilder()
+            .setTopicId(topic.getTopicId())
+            .setLossEpoch(topic.getLossEpoch())
+            .setWallClockNanos(services.loop().getWallClockNanos());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()

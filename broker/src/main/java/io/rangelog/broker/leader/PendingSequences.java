@@ -2,6 +2,7 @@ package io.rangelog.broker.leader;
 
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class PendingSequences {
     @Nullable SpanSet nextBlockSequences;
     long lowestUnresolvedSequence;
     long highestSequence = -1;
+    SendTimes sendTimes = SendTimes.NONE;
 
     Producer(ProducerId producerId) {
       this.producerId = producerId;
@@ -70,8 +72,9 @@ final class PendingSequences {
     if (producer.contains(sequence)) {
       return false;
     }
-    SpanSet sequences = getNextBlockSequences(producer);
+    SpanSet sequences = getNextBlockSequences(producer, section);
     if (isNewSection) {
+      producer.sendTimes = producer.sendTimes.union(section.sendTimes());
       // Followers see only blocks, and need both facts to keep their tables small.
       if (section != mergedSection) {
         mergedSection = section;
@@ -92,7 +95,7 @@ final class PendingSequences {
   /** Adds the acknowledged spans of a section without records to the next block. */
   void addReport(ProducerSummary report) {
     Producer producer = producers.computeIfAbsent(report.producerId(), Producer::new);
-    getNextBlockSequences(producer).addAll(report.sequences());
+    getNextBlockSequences(producer, report).addAll(report.sequences());
     nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
   }
 
@@ -111,7 +114,9 @@ final class PendingSequences {
           producer.lowestUnresolvedSequence == Long.MAX_VALUE
               ? 0
               : producer.lowestUnresolvedSequence;
-      summaries.add(new ProducerSummary(producer.producerId, lowestUnresolvedSequence, sequences));
+      summaries.add(
+          new ProducerSummary(
+              producer.producerId, lowestUnresolvedSequence, sequences, producer.sendTimes));
       producer.uncommittedSequences.add(sequences);
       producer.nextBlockSequences = null;
     }
@@ -132,12 +137,13 @@ final class PendingSequences {
     }
   }
 
-  private SpanSet getNextBlockSequences(Producer producer) {
+  private SpanSet getNextBlockSequences(Producer producer, ProducerSummary section) {
     SpanSet sequences = producer.nextBlockSequences;
     if (sequences == null) {
       sequences = new SpanSet();
       producer.nextBlockSequences = sequences;
       producer.lowestUnresolvedSequence = Long.MAX_VALUE;
+      producer.sendTimes = section.sendTimes();
       nextBlockProducers.add(producer);
     }
     return sequences;

@@ -45,7 +45,11 @@ final class ScopeMap {
           new Translation(
               section,
               scope.getIdMask(),
-              new ProducerSummary(section.producerId(), section.lowestUnresolvedSequence(), spans)
+              new ProducerSummary(
+                      section.producerId(),
+                      section.lowestUnresolvedSequence(),
+                      spans,
+                      section.sendTimes())
                   .withIdMask(scope.getIdMask()));
     }
     return lastTranslation.result();

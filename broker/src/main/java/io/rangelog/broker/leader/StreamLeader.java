@@ -75,6 +75,7 @@ public final class StreamLeader implements ReplicaRole {
   private boolean flushRequested;
   private boolean commitUnsent;
   private DiskAdmission diskAdmission = DiskAdmission.APPEND;
+  private boolean refusesProducerIds;
   private boolean stalled;
   private boolean stopped;
 
@@ -165,13 +166,13 @@ public final class StreamLeader implements ReplicaRole {
     SequenceStatus status = producerTable.getStatus(producerId, record.sequence);
     if (status == SequenceStatus.STORED) {
       sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
-    } else if (status == SequenceStatus.STALE) {
+    } else if (status == SequenceStatus.STALE || producerTable.isExpired(section)) {
       sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
     } else if (diskAdmission == DiskAdmission.REFUSE
         && !pendingSequences.contains(producerId, record.sequence)) {
       sender.acknowledge(ProduceOutcome.DISK_FULL, record.serial);
     } else if (status == SequenceStatus.UNKNOWN_PRODUCER
-        && !canAdmitProducer(section)
+        && !canAdmitProducer(/* established= */ !section.sequences().isEmpty())
         && !pendingSequences.containsProducer(producerId)) {
       sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
     } else if (pendingSequences.add(section, record.sequence)) {
@@ -224,6 +225,10 @@ public final class StreamLeader implements ReplicaRole {
         uncommittedBlocks.isEmpty() ? 0 : nanosSinceCommit + DataPlaneConfig.TICK_NANOS;
     nanosSinceReport += DataPlaneConfig.TICK_NANOS;
     updateStalled();
+    if (refusesProducerIds == canAdmitProducer(/* established= */ false)) {
+      refusesProducerIds = !refusesProducerIds;
+      requestReport();
+    }
     long durationNanos = context.loop().getMonotonicNanos() - lastLoadReportNanos;
     if (durationNanos >= LOAD_REPORT_INTERVAL_NANOS) {
       lastLoadReportNanos += durationNanos;
@@ -333,11 +338,12 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   /** Returns whether all replicas have room for the unknown producer of {@code section}. */
-  private boolean canAdmitProducer(ProducerSummary section) {
-    boolean established = !section.sequences().isEmpty();
-    return services.producerStates().getBudget().getAdmission().admitsProducer(established)
+  private boolean canAdmitProducer(boolean established) {
+    return producerTable.admitsProducer(established)
         && followers.stream()
-            .allMatch(follower -> follower.getAdmission().admitsProducer(established));
+            .allMatch(
+                follower ->
+                    follower.getAdmission().admitsProducer(replica.getTopicId(), established));
   }
 
   private boolean isNextBlockFull() {
@@ -440,6 +446,7 @@ public final class StreamLeader implements ReplicaRole {
             .addAllCompletions(operations.getCompletions())
             .setSizeBytes(sizeBytes)
             .setLastRecordPosition(replica.getLastRecordPosition())
+            .setRefusesProducerIds(refusesProducerIds)
             .setHasQuorum(!stalled);
     for (FollowerProgress follower : followers) {
       if (follower.isFailed()) {

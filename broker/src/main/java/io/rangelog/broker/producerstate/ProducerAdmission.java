@@ -1,39 +1,35 @@
 package io.rangelog.broker.producerstate;
 
-import io.rangelog.protocol.MalformedDataException;
-import java.util.Arrays;
+import io.rangelog.broker.proto.ProducerLimits;
+import io.rangelog.protocol.Messages;
+import java.util.List;
 
 /**
  * The unknown producer IDs for which a broker has room. It is the payload of a follower's
  * heartbeat, because a follower cannot refuse what its leaders have admitted.
+ *
+ * @param fullTopicIds the topics that admit only <i>established</i> producers: those that report
+ *     acknowledged sequences, so that another broker has their ID already
+ * @param exhausted whether no ID is admitted at all
  */
-public enum ProducerAdmission {
-  ALL(0),
-  /** Producers that report acknowledged sequences, so that another broker has their ID already. */
-  ESTABLISHED(1),
-  NONE(2);
-
-  private final byte code;
-
-  ProducerAdmission(int code) {
-    this.code = (byte) code;
-  }
+public record ProducerAdmission(List<Long> fullTopicIds, boolean exhausted) {
+  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false);
 
   public static ProducerAdmission decode(byte[] payload) {
-    for (ProducerAdmission admission : values()) {
-      if (Arrays.equals(admission.encode(), payload)) {
-        return admission;
-      }
-    }
-    throw new MalformedDataException("invalid heartbeat payload of " + payload.length + " bytes");
+    ProducerLimits limits = Messages.parse(ProducerLimits.parser(), payload);
+    return new ProducerAdmission(limits.getFullTopicIdsList(), limits.getExhausted());
   }
 
   /** The usual case is an empty payload. */
   public byte[] encode() {
-    return this == ALL ? new byte[0] : new byte[] {code};
+    return ProducerLimits.newBuilder()
+        .addAllFullTopicIds(fullTopicIds)
+        .setExhausted(exhausted)
+        .build()
+        .toByteArray();
   }
 
-  public boolean admitsProducer(boolean established) {
-    return this == ALL || (this == ESTABLISHED && established);
+  public boolean admitsProducer(long topicId, boolean established) {
+    return !exhausted && (established || !fullTopicIds.contains(topicId));
   }
 }

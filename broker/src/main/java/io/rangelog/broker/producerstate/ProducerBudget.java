@@ -3,10 +3,16 @@ package io.rangelog.broker.producerstate;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.data.DataPlaneConfig;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** The memory use of all producer tables of one broker and of the cluster, and the limits on it. */
 public final class ProducerBudget {
-  /** Producers that other brokers have admitted may exceed the ID limit by this factor. */
+  /**
+   * Small topics, and producers that other brokers have admitted, may exceed the ID limit by this
+   * factor.
+   */
   private static final int ESTABLISHED_LIMIT_FACTOR = 2;
 
   /** Imports stop at this multiple of the ID limit, where rows fill 56% of the heap by default. */
@@ -24,14 +30,25 @@ public final class ProducerBudget {
   /** Below the ID limit divided by this, a broker spares the gossip its sketch. */
   private static final int MIN_SKETCH_DIVISOR = 1024;
 
+  /** Below the ID limit divided by this, automatic IDs are kept as long as named ones. */
+  private static final int EXPIRY_LIMIT_DIVISOR = 4;
+
+  private static final long AUTOMATIC_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** Twice the client's default send timeout. */
+  private static final long MIN_AUTOMATIC_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private static final int BROKERS_PER_REPLICA_SET = 3;
   private static final int SPANS_PER_ALLOWED_PRODUCER = 2;
   private static final int MIN_RESOLVED_SPAN_COUNT = 2;
 
   private final long maxProducerCount;
   private final int maxResolvedSpanCount;
   private final ProducerIdSketch sketch = new ProducerIdSketch();
+  private final Set<Long> fullTopicIds = new TreeSet<>();
   private long producerCount;
   private long clusterProducerCount;
+  private int replicaSetCount = 1;
   private long sparseProducerCount;
   private long sparseSpanCount;
 
@@ -45,13 +62,49 @@ public final class ProducerBudget {
   }
 
   public ProducerAdmission getAdmission() {
-    if (producerCount < maxProducerCount
-        && clusterProducerCount < maxProducerCount * CLUSTER_LIMIT_FACTOR) {
-      return ProducerAdmission.ALL;
+    return new ProducerAdmission(List.copyOf(fullTopicIds), isExhausted());
+  }
+
+  void setTopicFull(long topicId, boolean full) {
+    if (full) {
+      fullTopicIds.add(topicId);
+    } else {
+      fullTopicIds.remove(topicId);
     }
-    return producerCount < maxProducerCount * ESTABLISHED_LIMIT_FACTOR
-        ? ProducerAdmission.ESTABLISHED
-        : ProducerAdmission.NONE;
+  }
+
+  boolean isExhausted() {
+    return producerCount >= maxProducerCount * ESTABLISHED_LIMIT_FACTOR;
+  }
+
+  /** Above the ID limit, only a table that is smaller than the remaining space gets new IDs. */
+  boolean isTableFull(long rowCount) {
+    return (producerCount >= maxProducerCount
+            || clusterProducerCount >= maxProducerCount * CLUSTER_LIMIT_FACTOR)
+        && exceedsFreeSpace(rowCount);
+  }
+
+  /** Returns how long a table of {@code rowCount} rows can afford to keep idle automatic IDs. */
+  long getAutomaticTimeoutNanos(long rowCount) {
+    if (exceedsFreeSpace(2 * rowCount)) {
+      return MIN_AUTOMATIC_TIMEOUT_NANOS;
+    }
+    return Math.max(producerCount, clusterProducerCount) >= maxProducerCount / EXPIRY_LIMIT_DIVISOR
+        ? AUTOMATIC_TIMEOUT_NANOS
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * Compares a table with the space that all tables leave free, so that no topic can take it all.
+   * The topic's IDs in the cluster are estimated from its share of this broker's, and are at most
+   * one such table per replica set.
+   */
+  private boolean exceedsFreeSpace(long rowCount) {
+    long usedCount = Math.max(producerCount, clusterProducerCount);
+    long freeCount = maxProducerCount * ESTABLISHED_LIMIT_FACTOR - usedCount;
+    double clusterFactor =
+        Math.min(replicaSetCount, (double) usedCount / Math.max(1, producerCount));
+    return rowCount * clusterFactor >= freeCount;
   }
 
   /** Returns this broker's input to {@link #setClusterSketches}. */
@@ -64,6 +117,7 @@ public final class ProducerBudget {
   /** Handoffs form unions of tables, so only a limit on the union of all keeps them possible. */
   public void setClusterSketches(List<ByteString> sketches) {
     clusterProducerCount = ProducerIdSketch.estimateUnionCount(sketches);
+    replicaSetCount = Math.max(1, Math.ceilDiv(sketches.size(), BROKERS_PER_REPLICA_SET));
   }
 
   boolean canAcceptHandoff() {

@@ -26,6 +26,8 @@ final class ProducerRows {
     LATER_SEQUENCES,
 
     VERSION,
+    /** The highest send time of an automatic producer's records. */
+    SEND_SECONDS,
     LAST_ACTIVE_NANOS
   }
 
@@ -35,17 +37,36 @@ final class ProducerRows {
     NEXT_IN_BUCKET
   }
 
-  private static final int CHUNK_ROW_COUNT = 256;
   private static final int PREFETCHED_CHAIN_LENGTH = 3;
+  private static final int CHUNK_ROW_COUNT = 32;
   private static final int LONG_COLUMN_COUNT = LongColumn.values().length;
   private static final int LINK_COLUMN_COUNT = LinkColumn.values().length;
 
+  /** A chunk without producers frees its large arrays, so that other topics can use the memory. */
   private static final class Chunk {
-    final long[] longs = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+    // Never written.
+    private static final long[] ZEROS = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+
+    long[] longs = ZEROS;
     // A separate array, because a scan that a seal waits for reads this value of every row.
-    final long[] blockVersions = new long[CHUNK_ROW_COUNT];
+    long[] blockVersions = ZEROS;
     final int[] links = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
     final @Nullable SparseSequences[] sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
+    private int usedRowCount;
+
+    void addUsedRow() {
+      if (usedRowCount++ == 0) {
+        longs = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+        blockVersions = new long[CHUNK_ROW_COUNT];
+      }
+    }
+
+    void removeUsedRow() {
+      if (--usedRowCount == 0) {
+        longs = ZEROS;
+        blockVersions = ZEROS;
+      }
+    }
   }
 
   private final Hasher64 hasher;
@@ -111,6 +132,7 @@ final class ProducerRows {
     } else {
       firstFreeRow = getLink(row, LinkColumn.NEXT_IN_BUCKET);
     }
+    getChunk(row).addUsedRow();
     setLong(row, LongColumn.ID_HIGH, id.high());
     setLong(row, LongColumn.ID_LOW, id.low());
     insertIntoBucket(row);
@@ -130,6 +152,7 @@ final class ProducerRows {
     setLink(row, LinkColumn.NEXT_IN_BUCKET, firstFreeRow);
     setLong(row, LongColumn.VERSION, 0);
     setBlockVersion(row, 0);
+    getChunk(row).removeUsedRow();
     firstFreeRow = row;
     producerCount--;
   }

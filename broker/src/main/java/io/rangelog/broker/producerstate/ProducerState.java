@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One topic's producer table with its coverage, and their exchange as pages. */
 public final class ProducerState {
-  private static final int FORMAT_VERSION = 1;
+  /** Format 1 differs only in that it has no automatic IDs and no send time floor. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   /**
@@ -30,6 +32,8 @@ public final class ProducerState {
   private final int pageBytes;
   private final long tableId;
   private final ProducerTable table;
+  private final ProducerBudget budget;
+  private final AutomaticIdSweeper sweeper;
   private final Coverage coverage = new Coverage();
   // The part of the coverage that the rows with a block version stand for, without any import.
   private final Coverage blockCoverage = new Coverage();
@@ -46,6 +50,8 @@ public final class ProducerState {
     this.pageBytes = config.producerPageBytes();
     this.tableId = loop.getRandom().nextLong();
     this.table = new ProducerTable(budget, topicId, tableId);
+    this.budget = budget;
+    this.sweeper = new AutomaticIdSweeper(table, loop);
     this.onCoverageAdded = onCoverageAdded;
   }
 
@@ -122,6 +128,7 @@ public final class ProducerState {
         .setFormatVersion(FORMAT_VERSION)
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
+        .setSendTimeFloorSeconds(table.getSendTimeFloorSeconds())
         .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
   }
 
@@ -149,11 +156,12 @@ public final class ProducerState {
    * All earlier pages of its table must have been imported.
    */
   void importPage(ProducerStatePage page, @Nullable WireWriter changedEntries) {
-    if (page.getFormatVersion() != FORMAT_VERSION) {
+    if (page.getFormatVersion() < 1 || page.getFormatVersion() > FORMAT_VERSION) {
       throw new MalformedDataException(
           "unsupported producer state version " + page.getFormatVersion());
     }
     extendRetention(page.getRetentionMillis());
+    table.raiseSendTimeFloor(page.getSendTimeFloorSeconds());
     table.readEntries(
         new WireReader(page.getEntries().toByteArray()), changedEntries, loop.getMonotonicNanos());
     coverage.addAll(page.getCoverageList());
@@ -170,8 +178,10 @@ public final class ProducerState {
   }
 
   void removeIdleProducers() {
-    long timeoutMillis = Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS);
-    table.removeIdleProducers(
-        TimeUnit.MILLISECONDS.toNanos(timeoutMillis), loop.getMonotonicNanos());
+    long timeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS));
+    table.removeIdleProducers(timeoutNanos, loop.getMonotonicNanos());
+    sweeper.advanceSweep(
+        Math.min(timeoutNanos, budget.getAutomaticTimeoutNanos(table.getProducerCount())));
   }
 }

@@ -52,7 +52,16 @@ final class ProducerStateWriter {
     this.state = state;
     this.log = log;
     this.loop = loop;
-    for (byte[] entry : log.takeRecoveredEntries()) {
+    List<byte[]> entries = log.takeRecoveredEntries();
+    if (!entries.isEmpty()) {
+      // The log may hold several times more removed producers than the heap has room for.
+      state
+          .getTable()
+          .raiseSendTimeFloor(
+              Messages.parse(ProducerStatePage.parser(), entries.getLast())
+                  .getSendTimeFloorSeconds());
+    }
+    for (byte[] entry : entries) {
       state.importPage(Messages.parse(ProducerStatePage.parser(), entry), null);
     }
     appendedVersion = state.getTable().getVersion();

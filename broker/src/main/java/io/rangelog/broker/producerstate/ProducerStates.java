@@ -71,6 +71,7 @@ public final class ProducerStates {
     long phase = ++tickCount;
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {
       fetcher.getState().removeIdleProducers();
+      fetcher.getState().getTable().publishAdmission();
       // Topics take turns, so that hundreds of them do not share one loop pass.
       boolean checkpointDue = phase++ % CHECKPOINT_TICK_COUNT == 0;
       if (checkpointDue || fetcher.getWriter().isCheckpointDue()) {

@@ -6,6 +6,7 @@ import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_SEQUENCE;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LATER_SEQUENCES;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.SEND_SECONDS;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.VERSION;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row has the version of its last change, and the block version of the last block summary that
  * named its producer. A reader uses either to skip the rows that it has.
+ *
+ * <p>Removing an automatic producer raises the <i>send time floor</i> above the send times of its
+ * records, and records below the floor are refused. Clocks thus decide only which retries are
+ * refused, and never that one is stored twice.
  */
 public final class ProducerTable {
   /** Bounds the duration of one call of {@link #removeIdleProducers}. */
@@ -42,6 +47,7 @@ public final class ProducerTable {
   }
 
   private final ProducerBudget budget;
+  private final long topicId;
   private final Hasher64 idHasher;
   private final ProducerRows rows;
   // Holds the span of a row during one operation. Its floor is always 0.
@@ -49,6 +55,7 @@ public final class ProducerTable {
   private long sparseProducerCount;
   private long sparseSpanCount;
   private long version;
+  private long sendTimeFloorSeconds;
   // Where the sweep for idle producers continues, or NO_ROW between sweeps.
   private int sweepRow = NO_ROW;
   // Between sweeps, no producer was last active before this time.
@@ -56,6 +63,7 @@ public final class ProducerTable {
 
   ProducerTable(ProducerBudget budget, long topicId, long hashSeed) {
     this.idHasher = Hashing.komihash5_0(topicId);
+    this.topicId = topicId;
     this.budget = budget;
     this.rows = new ProducerRows(hashSeed);
   }
@@ -70,6 +78,30 @@ public final class ProducerTable {
       return SequenceStatus.STORED;
     }
     return sequence < sequences.getStaleFloor() ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
+  }
+
+  /** Returns whether the table may have dropped the fact that a record of the section is stored. */
+  public boolean isExpired(ProducerSummary section) {
+    return section.producerId().isAutomatic()
+        && section.sendTimes().minSeconds() < sendTimeFloorSeconds;
+  }
+
+  /** Returns whether this broker has room for an unknown ID. See {@link ProducerAdmission}. */
+  public boolean admitsProducer(boolean established) {
+    return !budget.isExhausted() && (established || !budget.isTableFull(getProducerCount()));
+  }
+
+  /** Updates what {@link ProducerBudget#getAdmission} says about this topic. */
+  void publishAdmission() {
+    budget.setTopicFull(topicId, budget.isTableFull(getProducerCount()));
+  }
+
+  long getSendTimeFloorSeconds() {
+    return sendTimeFloorSeconds;
+  }
+
+  void raiseSendTimeFloor(long floorSeconds) {
+    sendTimeFloorSeconds = Math.max(sendTimeFloorSeconds, floorSeconds);
   }
 
   /** Returns whether the producer has several spans or a floor. */
@@ -96,6 +128,7 @@ public final class ProducerTable {
   void addSummary(ProducerSummary summary, long nowNanos) {
     int row = findOrAddRow(summary.producerId(), nowNanos);
     mergeSequences(row, summary.sequences(), 0, summary.lowestUnresolvedSequence(), nowNanos);
+    raiseSendTime(row, summary.sendTimes().maxSeconds(), nowNanos);
     // Also if the set is unchanged: an import may have supplied the block's sequences earlier.
     rows.setBlockVersion(row, ++version);
   }
@@ -117,11 +150,15 @@ public final class ProducerTable {
 
   private void writeEntry(int row, WireWriter writer, long nowNanos) {
     SparseSequences sequences = loadSequences(row);
-    new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)).write(writer);
+    ProducerId producerId = getProducerId(row);
+    producerId.write(writer);
     writer.writeVarint(sequences.getStaleFloor());
     writer.writeVarint(
         TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
     sequences.spans.write(writer);
+    if (producerId.isAutomatic()) {
+      writer.writeVarint(rows.getLong(row, SEND_SECONDS));
+    }
   }
 
   /**
@@ -134,14 +171,22 @@ public final class ProducerTable {
       long staleFloor = reader.readVarint();
       long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(reader.readVarint());
       SpanSet spans = SpanSet.read(reader);
+      long sendSeconds = producerId.isAutomatic() ? reader.readVarint() : 0;
+      if (producerId.isAutomatic() && sendSeconds < sendTimeFloorSeconds) {
+        continue;
+      }
       int row = findOrAddRow(producerId, lastActiveNanos);
-      if (mergeSequences(row, spans, staleFloor, 0, lastActiveNanos) && changedEntries != null) {
+      boolean changed = mergeSequences(row, spans, staleFloor, 0, lastActiveNanos);
+      changed |= raiseSendTime(row, sendSeconds, lastActiveNanos);
+      if (changed && changedEntries != null) {
         writeEntry(row, changedEntries, nowNanos);
       }
     }
   }
 
-  /** Removes the producers idle for longer than {@code idleTimeoutNanos} from the next rows. */
+  /**
+   * Removes the named producers idle for longer than {@code idleTimeoutNanos} from the next rows.
+   */
   void removeIdleProducers(long idleTimeoutNanos, long nowNanos) {
     if (sweepRow == NO_ROW) {
       if (nowNanos - oldestActiveNanos <= idleTimeoutNanos) {
@@ -152,15 +197,36 @@ public final class ProducerTable {
     }
     for (int count = 0; count < MAX_SWEPT_ROW_COUNT && sweepRow != NO_ROW; count++) {
       long activeNanos = rows.getLong(sweepRow, LAST_ACTIVE_NANOS);
-      if (nowNanos - activeNanos > idleTimeoutNanos) {
-        detachSparseSequences(sweepRow);
-        countProducer(sweepRow, -1);
-        rows.removeRow(sweepRow);
-      } else {
+      if (nowNanos - activeNanos <= idleTimeoutNanos) {
         lowerOldestActiveTime(activeNanos);
+      } else if (!getProducerId(sweepRow).isAutomatic()) {
+        removeRow(sweepRow);
       }
       sweepRow = findNextRow(sweepRow);
     }
+  }
+
+  /**
+   * Removes the automatic producers whose send times are below {@code endSeconds} and that were
+   * last active before {@code endNanos}, from a bounded number of rows after {@code afterRow}.
+   * Returns the row after which to continue, or {@link ProducerRows#NO_ROW}.
+   */
+  int removeAutomaticProducers(int afterRow, long endSeconds, long endNanos) {
+    int row = afterRow;
+    for (int count = 0; count < MAX_SWEPT_ROW_COUNT; count++) {
+      row = findNextRow(row);
+      if (row == NO_ROW) {
+        break;
+      }
+      long sendSeconds = rows.getLong(row, SEND_SECONDS);
+      if (getProducerId(row).isAutomatic()
+          && sendSeconds < endSeconds
+          && rows.getLong(row, LAST_ACTIVE_NANOS) - endNanos < 0) {
+        raiseSendTimeFloor(sendSeconds + 1);
+        removeRow(row);
+      }
+    }
+    return row;
   }
 
   /** Returns the table's memory to the budget. The table must not be used afterwards. */
@@ -169,6 +235,27 @@ public final class ProducerTable {
       countProducer(row, -1);
     }
     countSparseProducers(-sparseProducerCount, -sparseSpanCount);
+    budget.setTopicFull(topicId, false);
+  }
+
+  private ProducerId getProducerId(int row) {
+    return new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW));
+  }
+
+  private void removeRow(int row) {
+    detachSparseSequences(row);
+    countProducer(row, -1);
+    rows.removeRow(row);
+  }
+
+  /** Returns whether the row changed. */
+  private boolean raiseSendTime(int row, long sendSeconds, long activeNanos) {
+    if (sendSeconds <= rows.getLong(row, SEND_SECONDS)) {
+      return false;
+    }
+    rows.setLong(row, SEND_SECONDS, sendSeconds);
+    markChanged(row, activeNanos);
+    return true;
   }
 
   private int findNextRow(int afterRow) {
@@ -204,6 +291,7 @@ public final class ProducerTable {
     rows.setLong(row, FIRST_SEQUENCE, 0);
     rows.setLong(row, LAST_SEQUENCE, -1);
     rows.setLong(row, LATER_SEQUENCES, 0);
+    rows.setLong(row, SEND_SECONDS, 0);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     countProducer(row, 1);
     return row;

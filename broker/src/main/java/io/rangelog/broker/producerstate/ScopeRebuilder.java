@@ -112,7 +112,7 @@ public final class ScopeRebuilder {
         ownSpans.add(first, spans.getLast(index));
       }
     }
-    return new ProducerSummary(summary.producerId(), 0, ownSpans);
+    return new ProducerSummary(summary.producerId(), 0, ownSpans, summary.sendTimes());
   }
 
   private long getReadPosition(Source source) {

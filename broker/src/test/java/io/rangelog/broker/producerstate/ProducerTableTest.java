@@ -11,6 +11,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -82,9 +83,10 @@ class ProducerTableTest {
 
   @Test
   void deletedTableReturnsItsBudget() {
-    budget.addProducer(/* idHash= */ 0, CONFIG.maxProducerCount() - 1);
+    budget.addProducer(/* idHash= */ 0, 2 * CONFIG.maxProducerCount() - 1);
     addSequence(0, 0, 0);
-    assertThat(budget.getAdmission()).isEqualTo(ProducerAdmission.ESTABLISHED);
+    table.publishAdmission();
+    assertThat(budget.getAdmission()).isEqualTo(new ProducerAdmission(List.of(1L), true));
 
     table.releaseBudget();
 

@@ -3,10 +3,12 @@ package io.rangelog.client.produce;
 import io.rangelog.client.SendException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
@@ -31,6 +33,10 @@ final class ProducerState {
   private final ProducerSequences sequences = new ProducerSequences();
   private long nextAutomaticSequence;
   private long recordsSinceReport;
+
+  /** Constant while any record is unresolved, so that a record's send time never changes. */
+  private long clockOffsetNanos;
+
   private long lossEpoch;
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
@@ -45,6 +51,9 @@ final class ProducerState {
   void addRecord(PendingRecord record) {
     if (automatic) {
       record.sequence = nextAutomaticSequence++;
+      if (sequences.getRecordCount() == 0) {
+        clockOffsetNanos = topic.getClock().getOffsetNanos(record.sendNanos);
+      }
     }
     sequences.addRecord(record);
     recordsSinceReport++;
@@ -64,7 +73,16 @@ final class ProducerState {
             && loop.getRandom()
                     .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
                 < sectionRecordCount;
-    return new ProducerSummary(id, sequences.getLowestSequence(), collectSpans(includeAll));
+    SendTimes sendTimes =
+        automatic && oldest != null
+            ? new SendTimes(toSendSeconds(oldest.sendNanos), toSendSeconds(nowNanos))
+            : SendTimes.NONE;
+    return new ProducerSummary(
+        id, sequences.getLowestSequence(), collectSpans(includeAll), sendTimes);
+  }
+
+  private long toSendSeconds(long monotonicNanos) {
+    return Math.max(0, TimeUnit.NANOSECONDS.toSeconds(monotonicNanos + clockOffsetNanos));
   }
 
   /** Records that were acknowledged before the topic's latest data loss may not be stored. */

@@ -75,7 +75,7 @@ public final class Sender implements Ticker.Listener {
     return submitCreation(
         topicName,
         topic -> {
-          ProducerId id = new ProducerId(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+          ProducerId id = ProducerId.createAutomatic(loop.getRandom());
           return new ProducerHandle.Automatic(
               this, new ProducerState(topic, id, producerCount++, /* automatic= */ true));
         });

@@ -45,6 +45,7 @@ final class TopicSender {
   private final List<EndedProbe> endedProbes = new ArrayList<>();
   private final WaitingRecords waitingRecords = new WaitingRecords();
   private long lossEpoch;
+  private BrokerClock clock;
   private boolean refreshing;
   private long refreshStartNanos;
 
@@ -65,6 +66,7 @@ final class TopicSender {
     this.name = name;
     this.topicId = initialRoutes.getTopicId();
     this.lossEpoch = initialRoutes.getLossEpoch();
+    this.clock = new BrokerClock(loop, initialRoutes.getWallClockNanos());
     this.refreshBackoff = new Backoff(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
     routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
@@ -76,6 +78,10 @@ final class TopicSender {
 
   long getLossEpoch() {
     return lossEpoch;
+  }
+
+  BrokerClock getClock() {
+    return clock;
   }
 
   boolean isTerminated() {
@@ -245,7 +251,8 @@ final class TopicSender {
     return route.phase() == Phase.READY && connections.isOpen(route.address());
   }
 
-  private void scheduleRefresh() {
+  /** Fetches the routes and the brokers' time. */
+  void scheduleRefresh() {
     if (refreshing) {
       return;
     }
@@ -267,6 +274,7 @@ final class TopicSender {
   private void applyRoutes(Routes freshRoutes) {
     refreshing = false;
     lossEpoch = Math.max(lossEpoch, freshRoutes.getLossEpoch());
+    clock = new BrokerClock(loop, freshRoutes.getWallClockNanos());
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
   }

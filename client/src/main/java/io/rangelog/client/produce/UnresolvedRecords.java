@@ -67,6 +67,10 @@ final class UnresolvedRecords {
     if (record.resolved) {
       return;
     }
+    if (outcome == ProduceOutcome.STALE_SEQUENCE && record.producer.automatic) {
+      // A wrong estimate of the brokers' time would have later records refused too.
+      record.producer.topic.scheduleRefresh();
+    }
     switch (outcome) {
       case APPENDED -> completeRecord(record, SendResult.APPENDED);
       // Only this client knows an automatic producer's ID, so the original is its own transmission.
@@ -96,7 +100,7 @@ final class UnresolvedRecords {
               new SendException(
                   ErrorCode.TOO_MANY_PRODUCERS,
                   record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
-                  "the broker accepts no new producer IDs"));
+                  "the topic has no room for new producer IDs: reuse producers, or raise the brokers' heap"));
     }
   }
 

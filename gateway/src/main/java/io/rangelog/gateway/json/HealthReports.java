@@ -17,21 +17,23 @@ public final class HealthReports {
   private HealthReports() {}
 
   /**
-   * Returns {@code health}, and the findings as {@code unavailable} and {@code underReplicated}.
+   * Returns {@code health}, and the findings as {@code unavailable}, {@code underReplicated} and
+   * {@code lowResources}.
    */
   public static ObjectNode describeHealth(Health health) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     report.put("health", summarizeFindings(health.getFindingsList()));
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
+    ArrayNode lowResources = report.putArray("lowResources");
     for (Finding finding : health.getFindingsList()) {
-      (Findings.isUnavailable(finding) ? unavailable : underReplicated)
-          .add(describeFinding(finding));
+      ArrayNode available = isResourceLow(finding) ? lowResources : underReplicated;
+      (Findings.isUnavailable(finding) ? unavailable : available).add(describeFinding(finding));
     }
     return report;
   }
 
-  /** Returns what {@code kind} is about: keys, history, metadata, disk or descriptors. */
+  /** Returns what {@code kind} is about, such as keys, history or metadata. */
   public static String getSubject(Finding.Kind kind) {
     return switch (kind) {
       case KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> "keys";
@@ -39,8 +41,14 @@ public final class HealthReports {
       case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
       case DISK_FULL, DISK_LOW -> "disk";
       case DESCRIPTORS_LOW -> "descriptors";
+      case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
     };
+  }
+
+  private static boolean isResourceLow(Finding finding) {
+    return finding.getKind() == Finding.Kind.DISK_LOW
+        || finding.getKind() == Finding.Kind.PRODUCER_IDS_EXHAUSTED;
   }
 
   private static String summarizeFindings(List<Finding> findings) {
@@ -50,11 +58,14 @@ public final class HealthReports {
     if (findings.stream().anyMatch(Findings::isUnavailable)) {
       return "unavailable";
     }
-    List<Finding.Kind> kinds = findings.stream().map(Finding::getKind).toList();
-    if (!List.of(Finding.Kind.DISK_LOW, Finding.Kind.DESCRIPTORS_LOW).containsAll(kinds)) {
+    if (findings.stream().anyMatch(finding -> !isResourceLow(finding))) {
       return "under-replicated";
     }
-    return kinds.contains(Finding.Kind.DISK_LOW) ? "low-disk-space" : "low-descriptors";
+    List<Finding.Kind> kinds = findings.stream().map(Finding::getKind).toList();
+    if (kinds.contains(Finding.Kind.DISK_LOW)) {
+      return "low-disk-space";
+    }
+    return kinds.contains(Finding.Kind.DESCRIPTORS_LOW) ? "low-descriptors" : "too-many-producers";
   }
 
   /** Returns the share of the hash space that the finding covers, from 0 to 1. */

@@ -1,0 +1,29 @@
+# Short-lived producers
+
+Every producer ID was kept for 7 days, under one limit for all topics. At 1.7 new producers per
+second, new producers of every topic were refused after a week, and health said `ok`.
+
+## Forgetting an ID without storing a retry twice
+
+The rejected options were rejected by reasoning, and not built.
+
+| Option | Result |
+|---|---|
+| The client releases its ID when it closes | A killed process never does. |
+| A flag on first transmissions, which need no row | A first transmission can arrive after its retry. |
+| A generation in the ID | A long-lived producer must change its ID with records in flight, and takes a row per generation. |
+| A floor on positions | One leader with a fast clock would lock out every producer. |
+| A send time per record, and a floor above the send times of removed rows | Chosen. It costs 6 bytes per section and 8 per row. |
+
+The invariant needs no clock: a stored record is in a row whose send time is at least the record's,
+or it is below the floor. Rows and floors merge by maximum, and every page carries the floor.
+
+Two consequences were found by model review. The state log may be four times its compacted size, so
+a restart reads the last floor first and skips removed rows. Tables never shrank, so bursts on
+successive topics would have filled the heap; a chunk of 32 free rows now frees most of its memory.
+
+## A limit per topic
+
+An equal share would be about 500 IDs with 1,000 topics. Instead, above the old limit, a topic may
+grow while it is smaller than the free space. The first topic stops where it did before, the second
+at half of that, and so on.

@@ -1,0 +1,32 @@
+package io.rangelog.protocol;
+
+/**
+ * Bounds on the <i>send times</i> of an automatic producer's records. A record's send time is the
+ * client's estimate of the brokers' Unix time when it was first sent. Deduplication needs only that
+ * it is the same in every transmission of the record, and not that it is accurate.
+ */
+public record SendTimes(long minSeconds, long maxSeconds) {
+  /** The value for producers with a caller-chosen ID. */
+  public static final SendTimes NONE = new SendTimes(0, 0);
+
+  static SendTimes read(WireReader reader) {
+    long maxSeconds = reader.readVarint();
+    long spreadSeconds = reader.readVarint();
+    if (spreadSeconds > maxSeconds) {
+      throw new MalformedDataException(
+          "send time spread " + spreadSeconds + " exceeds the send time " + maxSeconds);
+    }
+    return new SendTimes(maxSeconds - spreadSeconds, maxSeconds);
+  }
+
+  void write(WireWriter writer) {
+    writer.writeVarint(maxSeconds).writeVarint(maxSeconds - minSeconds);
+  }
+
+  public SendTimes union(SendTimes other) {
+    return equals(other)
+        ? this
+        : new SendTimes(
+            Math.min(minSeconds, other.minSeconds), Math.max(maxSeconds, other.maxSeconds));
+  }
+}

@@ -1,0 +1,113 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.rangelog.client.Producer;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.Sender;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Automatic producer IDs on brokers that have room for few. */
+@Execution(ExecutionMode.CONCURRENT)
+class ShortLivedProducerTest {
+  private static final int MAX_PRODUCER_COUNT = 60;
+
+  private final ScriptedRun run = new RunBuilder(1).setMaxProducerCount(MAX_PRODUCER_COUNT).start();
+  private int recordCount;
+
+  @Test
+  void producersExceedTheLimitOverTimeAndAnIdleOneContinues() {
+    ClientHost host = run.createClient(config -> config);
+    host.getProcess().setWallClockOffsetNanos(-Duration.ofDays(1).toNanos());
+    Sender idle = createSender(host);
+    sendAndWait(idle);
+
+    runShortLivedProducers(host, 3 * MAX_PRODUCER_COUNT);
+
+    sendAndWait(idle);
+    assertThat(run.finish()).hasSize(recordCount);
+  }
+
+  @Test
+  void requestDelayedPastTheRemovalOfItsProducerIsStoredOnce() {
+    ClientHost host = run.createClient(config -> config);
+    Sender sender = createSender(host);
+    SentRecord delayed = createRecord();
+    FrameRules.Rule request = run.getFrameRules().holdFirst(Frames.produces(delayed));
+    sender.sendRecord(delayed);
+    run.waitUntil("the held request", request::hasMatched);
+    FrameRules.Rule heartbeats =
+        run.getFrameRules()
+            .hold(frame -> frame.connection().equals(request.getMatches().getFirst().connection()));
+    run.waitUntil("the acknowledgement of the retry", delayed::isAcknowledged);
+
+    runShortLivedProducers(host, MAX_PRODUCER_COUNT);
+    request.release();
+    heartbeats.release();
+    run.runFor(Duration.ofSeconds(1));
+
+    assertThat(run.finish()).hasSize(recordCount).containsOnlyOnce(delayed);
+  }
+
+  @Test
+  void fullTopicIsReportedAndBlocksNoOtherTopic() {
+    run.await(run.getAdmin().createTopicAsync("full", 1, TopicSettings.getDefaultInstance()));
+    ClientHost host = run.createClient(config -> config);
+    Topic fullTopic = new Topic("full", run.getTopic().retentionNanos());
+    List<SentRecord> records = new ArrayList<>();
+    for (int index = 0; index < 3 * MAX_PRODUCER_COUNT; index++) {
+      SequencedProducer producer =
+          run.await(host.getSession().client().createProducerAsync("full", "job" + index));
+      SentRecord record =
+          run.getModel().getHistory().createRecord(fullTopic, "job" + index, Keys.LOWER, 16);
+      new Sender(
+              host.getSession(), sent -> producer.trySend(0, sent.encodeKey(), sent.encodeValue()))
+          .sendRecord(record);
+      records.add(record);
+      run.runFor(Duration.ofMillis(100));
+    }
+
+    runShortLivedProducers(host, MAX_PRODUCER_COUNT / 4);
+
+    assertThat(records).filteredOn(SentRecord::isAcknowledged).hasSize(MAX_PRODUCER_COUNT);
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList())
+        .extracting(Finding::getKind, Finding::getTopicName)
+        .containsExactly(tuple(Finding.Kind.PRODUCER_IDS_EXHAUSTED, "full"));
+  }
+
+  private void runShortLivedProducers(ClientHost host, int producerCount) {
+    for (int index = 0; index < producerCount; index++) {
+      sendAndWait(createSender(host));
+      run.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  private Sender createSender(ClientHost host) {
+    Producer producer =
+        run.await(host.getSession().client().createProducerAsync(run.getTopic().name()));
+    return Sender.createAutomatic(host.getSession(), producer);
+  }
+
+  private void sendAndWait(Sender sender) {
+    SentRecord record = createRecord();
+    sender.sendRecord(record);
+    run.waitUntil("the acknowledgement of " + record, record::isAcknowledged);
+  }
+
+  private SentRecord createRecord() {
+    return run.getModel()
+        .getHistory()
+        .createRecord(run.getTopic(), "producer" + recordCount++, Keys.LOWER, 16);
+  }
+}
