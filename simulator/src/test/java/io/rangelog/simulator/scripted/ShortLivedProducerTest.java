@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.rangelog.client.Producer;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.history.SentRecord;
@@ -40,24 +41,23 @@ class ShortLivedProducerTest {
   }
 
   @Test
-  void requestDelayedPastTheRemovalOfItsProducerIsStoredOnce() {
-    ClientHost host = run.createClient(config -> config);
-    Sender sender = createSender(host);
-    SentRecord delayed = createRecord();
-    FrameRules.Rule request = run.getFrameRules().holdFirst(Frames.produces(delayed));
-    sender.sendRecord(delayed);
-    run.waitUntil("the held request", request::hasMatched);
-    FrameRules.Rule heartbeats =
-        run.getFrameRules()
-            .hold(frame -> frame.connection().equals(request.getMatches().getFirst().connection()));
-    run.waitUntil("the acknowledgement of the retry", delayed::isAcknowledged);
+  void retryOfAPausedClientIsRefusedAfterTheRemovalOfItsProducer() {
+    ClientHost paused = run.createClient(config -> config.setSendTimeout(Duration.ofHours(1)));
+    Sender sender = createSender(paused);
+    SentRecord record = createRecord();
+    FrameRules.Rule acknowledgement =
+        run.getFrameRules().holdFirst(Frames.hasType(FrameType.PRODUCE_ACKNOWLEDGEMENT));
+    sender.sendRecord(record);
+    run.waitUntil("the held acknowledgement", acknowledgement::hasMatched);
+    paused.getProcess().pause();
 
-    runShortLivedProducers(host, MAX_PRODUCER_COUNT);
-    request.release();
-    heartbeats.release();
-    run.runFor(Duration.ofSeconds(1));
+    runShortLivedProducers(run.createClient(config -> config), MAX_PRODUCER_COUNT);
+    run.handOff(Keys.LOWER, run.selectReplicas(1));
+    paused.getProcess().resume();
+    run.waitUntil("the answer to the retry", () -> sender.getPendingCount() == 0);
 
-    assertThat(run.finish()).hasSize(recordCount).containsOnlyOnce(delayed);
+    assertThat(record.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.STALE_SEQUENCE);
+    assertThat(run.getModel().getOccurrences(record)).hasSize(1);
   }
 
   @Test
