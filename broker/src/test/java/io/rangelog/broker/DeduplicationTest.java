@@ -40,6 +40,19 @@ class DeduplicationTest extends DataPlaneFixture {
   }
 
   @Test
+  void cutOffLeaderOfAFencedStreamReportsNoDuplicate() {
+    producer.sendAndWait(LOWER_KEY, 0);
+    holdFrames(FrameType.STREAM_NOTICE, a);
+    source.fence(b);
+    source.fence(c);
+
+    long retry = producer.send(LOWER_KEY, 0);
+    runForMillis(200);
+
+    assertThat(producer.outcomesBySerial).doesNotContainKey(retry);
+  }
+
+  @Test
   void handoffCarriesProducerState() {
     for (int i = 0; i < 10; i++) {
       producer.producerName = "producer-" + i;

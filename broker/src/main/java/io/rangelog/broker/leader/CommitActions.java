@@ -22,6 +22,10 @@ final class CommitActions {
     last.serials.add(serial);
   }
 
+  boolean hasAcknowledgements() {
+    return !acknowledgements.isEmpty();
+  }
+
   void addCallback(Runnable callback) {
     callbacks.add(callback);
   }

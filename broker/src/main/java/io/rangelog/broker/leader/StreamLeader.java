@@ -165,7 +165,9 @@ public final class StreamLeader implements ReplicaRole {
     ProducerId producerId = section.producerId();
     SequenceStatus status = producerTable.getStatus(producerId, record.sequence);
     if (status == SequenceStatus.STORED) {
-      sender.acknowledge(ProduceOutcome.DUPLICATE, record.serial);
+      // Only a commit proves that the topic has not been deleted, and the record with it.
+      nextBlockActions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
+      requestFlush();
     } else if (status == SequenceStatus.STALE || producerTable.isExpired(section)) {
       sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
     } else if (diskAdmission == DiskAdmission.REFUSE
@@ -269,6 +271,14 @@ public final class StreamLeader implements ReplicaRole {
 
   void flushRecords() {
     if (blockBuilder.getRecordCount() == 0) {
+      if (nextBlockActions.hasAcknowledgements()) {
+        Block barrier =
+            blockBuilder.buildMarkerBlock(context.loop().getWallClockNanos(), List.of(BARRIER));
+        appendBlock(
+            new UncommittedBlock(
+                barrier, List.of(), nextBlockActions, context.loop().getMonotonicNanos()));
+        nextBlockActions = new CommitActions();
+      }
       return;
     }
     List<ProducerSummary> summaries = pendingSequences.finishBlock();
