@@ -1,5 +1,8 @@
 # Old disk detection (I8)
 
+The first design, with witnesses and timeouts, lost acknowledged records. It is described first, as it was
+written. [Lineages](#second-design-lineages) replaced it.
+
 ## Problem
 
 A disk that is restored from a backup looks valid, but has forgotten votes and acknowledgements. Only
@@ -72,3 +75,59 @@ keeps writing about once a second per broker. That write also reveals a hung dis
 At first a delayed data plane acknowledgement of the previous process could still be read after the
 peer had answered the restored broker, and commit a block that the disk no longer held. A witness now
 closes its replication connection to the requester before it answers, as it does on control links.
+
+## Second design: lineages
+
+"What is not detected" above was a list of ways to lose acknowledged records, and all were reproduced on real
+processes: restore one disk, pause the other holder for 30 s, and 1,000 records were gone with health `ok`. The
+20 s wait of a recovery had the same flaw. The wrong guess was that a timeout was the price of availability. Most
+restarts are not reboots, and need no peer at all.
+
+### The proof
+
+A sync counter in `/dev/shm` shows that a disk has lost nothing within one boot. The counter alone is not enough:
+after a restore, two copies of a directory can reach the same counter with different writes. Each process
+therefore also writes its incarnation as the first record of its first group.
+
+The design asked for a verified flag per replica, written before the first write. Making incarnations consecutive
+within a lineage made the flag unnecessary: a copy is verified if the incarnation that its stream names lies
+between the lineage's ID and the present incarnation. Nothing is written, so a second restart has nothing to get
+wrong. A later incarnation of the *same* lineage may still join a stream, against the design's letter, because it
+provably forgot no fence. Otherwise each kill would have cost a recovery of the streams opened during it.
+
+### Raft: a flag or a new member
+
+| Option | Result, on paper |
+|---|---|
+| The same member, unverified until it has caught up with a verified majority | With five voters, its old process may have voted in a term that only the candidate knows. It then votes again in that term, and a delayed first vote elects a second leader. |
+| **A member is (broker, disk, lineage)** | The old member has simply crashed for good, so Raft's own proof applies. |
+
+A leader replaces the old member by a learner in one entry, and promotes it. If too few old members are left, a
+candidate needs the vote of every disk, and its first entry names the responders. That ballot skips a random count
+of terms, since all logs may have forgotten one. The design's joint commit of membership changes was not built: a
+new leader cannot know that the old majority had the entry, and would wait for it. The ballot asks the learners,
+the members of uncommitted configurations and the brokers of the placement instead. After a known rollback it asks
+all brokers, and `/dev/shm` also remembers their count, for a backup that is older than the cluster's growth.
+
+One case remains open by construction. If a majority of an earlier configuration is restored *and* rebooted, and
+no broker that knows the later one is reachable, their state equals that after a site's power loss. Asking every
+registered broker would narrow this, but would make one missing machine stop all shards.
+
+### What was found on the way
+
+| Finder | Fault in the first version |
+|---|---|
+| Rereading | A restored disk used to take a new disk ID, which voided the marks of its closed copies. Now it keeps the ID, so the streams that it lacked were never repaired, and its marks could justify deleting a good copy. `LineageCheckDriver` asks each new lineage about them. |
+| Raft simulation with restores, 5 of 3,000 seeds | A leader that had removed itself held the longest log, refused every candidate, and did not campaign. One of the five was the test's own bound on idle entries. |
+| [Spin](lineage-models.md) | An uncommitted removal hid a voter that held a committed entry. |
+| Review during the modelling | A voter that did not yet know a declaration could still form a majority with the declared disks. Votes now need equal declarations. |
+| The same | `declare-lost` of the only holder, beside a disk that was known to be restored, lost records without the flag. |
+| Simulator | The command retired the disk that the broker was running on, if another was registered. |
+| `OldDiskIT` | A wait that was a second old made the command demand `--accept-data-loss`. |
+
+The rule was meant to go into the Spin model first. The model was written beside the code and finished 12 minutes
+after it was merged, so its counterexample was on main for about 25 minutes.
+
+Deleted: `DiskConfirmation`, `Witness`, `SyncCounterTable`, the counter in every peer frame and acknowledgement, the
+change of disk ID after a restore, and both timeouts. The witnesses' write once a second had also revealed a hung
+disk on an idle broker, so `DiskProbe` keeps that write.

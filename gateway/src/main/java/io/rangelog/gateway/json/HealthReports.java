@@ -48,6 +48,7 @@ public final class HealthReports {
 
   private static boolean isResourceLow(Finding finding) {
     return finding.getKind() == Finding.Kind.DISK_LOW
+        || finding.getKind() == Finding.Kind.DESCRIPTORS_LOW
         || finding.getKind() == Finding.Kind.PRODUCER_IDS_EXHAUSTED;
   }
 
