@@ -7,6 +7,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations.Kind;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -35,7 +36,10 @@ public final class Workload {
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration OUTBOX_REWIND = Duration.ofSeconds(5);
-  private static final int INITIAL_RANGE_COUNT = 32;
+
+  /** Every broker then leads the topic, so that the producers of a large cluster forward. */
+  private static final int INITIAL_RANGES_PER_BROKER = 16;
+
   private static final int MAIN_PRODUCER_COUNT = 2;
   private static final int OUTBOX_PRODUCER = MAIN_PRODUCER_COUNT;
   private static final long SIDE_INTERVAL_NANOS = 1_000_000;
@@ -58,12 +62,9 @@ public final class Workload {
     try (RangelogClient client = launcher.connectClient(Credential.ADMIN)) {
       TopicSettings settings =
           TopicSettings.newBuilder().setRetentionMillis(RETENTION.toMillis()).build();
-      client.getAdmin().createTopic(topic, INITIAL_RANGE_COUNT, settings);
-      racks =
-          client.getAdmin().getClusterStatus().getBrokersList().stream()
-              .map(broker -> broker.getEndpoint().getRack())
-              .distinct()
-              .toList();
+      List<ClusterStatus.Broker> brokers = client.getAdmin().getClusterStatus().getBrokersList();
+      client.getAdmin().createTopic(topic, INITIAL_RANGES_PER_BROKER * brokers.size(), settings);
+      racks = brokers.stream().map(broker -> broker.getEndpoint().getRack()).distinct().toList();
     }
     long originNanos = System.nanoTime() + WARM_UP.toNanos();
     long endNanos = originNanos + duration.toNanos();
@@ -182,7 +183,7 @@ public final class Workload {
   private void changeRanges(HistoryFile history, Admin admin, long endNanos) {
     history.append(new Event.ClockSampled(System.nanoTime(), System.currentTimeMillis()));
     SplittableRandom random = new SplittableRandom();
-    int rangeCount = INITIAL_RANGE_COUNT;
+    int rangeCount = 0;
     while (System.nanoTime() < endNanos) {
       Kind resize = random.nextInt(16, 96) > rangeCount ? Kind.SPLIT : Kind.MERGE;
       Kind kind = random.nextInt(3) == 0 ? Kind.HANDOFF : resize;
