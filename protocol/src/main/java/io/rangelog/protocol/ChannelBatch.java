@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <p>An instance iterates over the frames of a received payload.
  */
 public final class ChannelBatch {
-  public static final int HEADER_BYTES = 4 * Integer.BYTES;
+  public static final int HEADER_BYTES = 5 * Integer.BYTES;
 
   /**
    * The link's own fields. Timestamps wrap around, and 0 means none.
@@ -20,15 +20,21 @@ public final class ChannelBatch {
    * @param echoMicros the latest timestamp that the sender has received and not echoed before
    * @param echoDelayMicros the time since the sender received {@code echoMicros}
    * @param flushIntervalMicros the time that a client should leave between its batches
+   * @param clientCount the clients that use the sender as their forwarder
    */
   public record Header(
-      int timestampMicros, int echoMicros, int echoDelayMicros, int flushIntervalMicros) {
+      int timestampMicros,
+      int echoMicros,
+      int echoDelayMicros,
+      int flushIntervalMicros,
+      int clientCount) {
     /** Fills in the space that {@link #startBatch} has reserved. */
     public void write(WireWriter writer) {
       writer.setInt(0, timestampMicros);
       writer.setInt(Integer.BYTES, echoMicros);
       writer.setInt(2 * Integer.BYTES, echoDelayMicros);
       writer.setInt(3 * Integer.BYTES, flushIntervalMicros);
+      writer.setInt(4 * Integer.BYTES, clientCount);
     }
   }
 
@@ -42,13 +48,19 @@ public final class ChannelBatch {
 
   public ChannelBatch(byte[] payload) {
     reader = new WireReader(payload);
-    header = new Header(reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt());
+    header =
+        new Header(
+            reader.readInt(),
+            reader.readInt(),
+            reader.readInt(),
+            reader.readInt(),
+            reader.readInt());
   }
 
   /** Empties {@code writer}, and reserves space for the header. */
   public static void startBatch(WireWriter writer) {
     writer.clear();
-    writer.writeLong(0).writeLong(0);
+    writer.writeLong(0).writeLong(0).writeInt(0);
   }
 
   /** The caller then writes the {@code length} bytes of the frame's payload. */

@@ -36,7 +36,7 @@ final class ClientLink extends Link {
       return;
     }
     recentChannelCount = getChannelCount();
-    sendEchoIfDue(ForwardingService.TICK_NANOS);
+    scheduleEchoIfDue();
     long retainedBytes = 0;
     for (ForwardedChannel channel : forwardedChannels) {
       retainedBytes += channel.getQueuedBytes();
@@ -56,6 +56,11 @@ final class ClientLink extends Link {
   @Override
   protected long getPeerFlushIntervalNanos() {
     return service.getClientPacer().getIntervalNanos();
+  }
+
+  @Override
+  protected int getClientCount() {
+    return service.getClientCount();
   }
 
   @Override

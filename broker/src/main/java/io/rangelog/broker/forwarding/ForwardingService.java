@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A broker's forwarding links, to clients and to other brokers. It runs on the data loop. */
 public final class ForwardingService {
-  /** An echo waits one to two ticks for a batch to carry it. There are no ticks without links. */
+  /** There are no ticks without links. */
   static final long TICK_NANOS = 25_000_000;
 
   private final EventLoop loop;
@@ -37,6 +37,7 @@ public final class ForwardingService {
 
   private Map<String, Integer> brokerIdsByAddress = Map.of();
   private boolean tickScheduled;
+  private int clientCount;
   private long forwardedFrameCount;
   private long forwardedBytes;
 
@@ -109,6 +110,11 @@ public final class ForwardingService {
     return peerPacer;
   }
 
+  /** Returns the client links that had channels at the last tick. */
+  int getClientCount() {
+    return clientCount;
+  }
+
   int getBrokerId() {
     return peerHello.getSender().getBrokerId();
   }
@@ -171,6 +177,7 @@ public final class ForwardingService {
   private void onTick() {
     List.copyOf(peerLinks).forEach(PeerLink::onTick);
     List.copyOf(clientLinks).forEach(ClientLink::onTick);
+    clientCount = (int) clientLinks.stream().filter(link -> link.getChannelCount() > 0).count();
     tickScheduled = false;
     scheduleTick();
   }

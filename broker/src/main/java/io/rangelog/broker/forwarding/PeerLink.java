@@ -58,7 +58,7 @@ final class PeerLink extends Link {
       fail("the link has no channels");
     } else {
       sendProbeIfIdle(PROBE_INTERVAL_NANOS);
-      sendEchoIfDue(ForwardingService.TICK_NANOS);
+      scheduleEchoIfDue();
     }
   }
 

@@ -27,6 +27,11 @@ public final class ClientChannel extends ChannelEndpoint {
     return credit.getRemainingBytes();
   }
 
+  /** Returns the usual delay of the hop to the forwarder. */
+  public long estimateLinkDelayNanos() {
+    return link.estimateDelayNanos();
+  }
+
   /** Returns whether the channel has closed because a standby has replaced its forwarder. */
   public boolean isForwarderReplaced() {
     return link.isReplaced();

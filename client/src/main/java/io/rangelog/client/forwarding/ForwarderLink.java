@@ -21,7 +21,13 @@ final class ForwarderLink extends Link {
   private static final Hello HELLO =
       Hello.newBuilder().setKind(ConnectionKind.CLIENT_FORWARDING).build();
 
+  /** A forwarder holds an echo for up to 100 ms, and then until its next flush. */
+  private static final long LATE_ECHO_NANOS = 125_000_000;
+
+  // An idle link is probed after this time plus this many flush intervals.
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
+  private static final int FLUSHES_PER_PROBE = 40;
+
   private static final int MAX_UNUSED_TICK_COUNT = 4;
   private static final int SMOOTHING_TICK_COUNT = 32;
   private static final double MAX_SILENCE_FACTOR = 1.5;
@@ -34,6 +40,7 @@ final class ForwarderLink extends Link {
   private long flushIntervalNanos;
   private long smoothedRoundTripNanos;
   private int handshakeTickCount;
+  private int forwarderClientCount;
   private int sampleCount;
   private int unusedTickCount;
   private boolean echoReceived;
@@ -52,6 +59,11 @@ final class ForwarderLink extends Link {
 
   String getAddress() {
     return address;
+  }
+
+  /** Returns the count of clients that the forwarder has last reported, or 0. */
+  int getForwarderClientCount() {
+    return forwarderClientCount;
   }
 
   ClientChannel connectChannel(String leaderAddress, Hello hello, ConnectionHandler handler) {
@@ -76,7 +88,7 @@ final class ForwarderLink extends Link {
 
   /** Returns whether an echo is later than a forwarder's pacing and echo delay can explain. */
   boolean isEchoLate() {
-    return getEchoWaitNanos() > IngressGroup.LATE_ECHO_NANOS;
+    return getEchoWaitNanos() > LATE_ECHO_NANOS + 2 * flushIntervalNanos;
   }
 
   long getEchoWaitNanos() {
@@ -106,7 +118,8 @@ final class ForwarderLink extends Link {
       close();
     } else if (isOpen()) {
       sampleRoundTrip();
-      sendProbeIfIdle(sampleCount == 0 ? 0 : PROBE_INTERVAL_NANOS);
+      sendProbeIfIdle(
+          sampleCount == 0 ? 0 : PROBE_INTERVAL_NANOS + FLUSHES_PER_PROBE * flushIntervalNanos);
     }
   }
 
@@ -137,12 +150,18 @@ final class ForwarderLink extends Link {
   protected void onEcho(ChannelBatch.Header header) {
     silence.onFrame();
     echoReceived = true;
+    forwarderClientCount = header.clientCount();
     flushIntervalNanos = TimeUnit.MICROSECONDS.toNanos(header.flushIntervalMicros());
   }
 
   @Override
   protected void onLinkClose(Failure failure) {
-    if (!closedByClient) {
+    if (closedByClient) {
+      return;
+    }
+    if (isReplaced()) {
+      context.brokers().markDisconnected(address);
+    } else {
       context.brokers().markSuspected(address);
     }
   }

@@ -1,14 +1,14 @@
 package io.rangelog.client.forwarding;
 
+import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One client's forwarder and standby among the brokers of one ingress group. */
 final class IngressGroup {
-  /** A forwarder holds an echo for up to 50 ms. */
-  static final long LATE_ECHO_NANOS = 100_000_000;
+  /** Lets the standby answer, and a client that was itself paused read the forwarder's echo. */
+  private static final long CONFIRMATION_DELAY_NANOS = 60_000_000;
 
   /** A standby must be this much faster, so that a general overload moves no client. */
   private static final int MIN_SPEEDUP = 4;
@@ -21,12 +21,11 @@ final class IngressGroup {
   private static final int MEAN_REBALANCE_TICK_COUNT = 80;
 
   private final ForwarderLinks links;
-  private final RandomGenerator random;
+  private final EventLoop loop;
   private final List<String> addresses;
   private final Predicate<String> isUsable;
   private @Nullable ForwarderLink active;
   private @Nullable ForwarderLink standby;
-  private boolean wasEchoLate;
 
   /**
    * Creates a group that has no link until {@link #getOrConnectForwarder} is called.
@@ -34,12 +33,9 @@ final class IngressGroup {
    * @param isUsable tests whether a broker is believed to run
    */
   IngressGroup(
-      ForwarderLinks links,
-      RandomGenerator random,
-      List<String> addresses,
-      Predicate<String> isUsable) {
+      ForwarderLinks links, EventLoop loop, List<String> addresses, Predicate<String> isUsable) {
     this.links = links;
-    this.random = random;
+    this.loop = loop;
     this.addresses = addresses;
     this.isUsable = isUsable;
   }
@@ -49,36 +45,35 @@ final class IngressGroup {
     if (active == null || active.isClosed()) {
       active = standby != null && !standby.isClosed() ? standby : connectRandomMember("");
       standby = null;
-      wasEchoLate = false;
       connectStandby();
     }
     return active;
   }
 
-  /**
-   * Probes the standby when an echo is late, and changes over if one is still late at the next
-   * tick. That takes at most 350 ms, and a pause of the client itself never spans two ticks.
-   */
+  /** Returns 0 while the group has no forwarder that has reported its clients. */
+  int getForwarderClientCount() {
+    return active == null || active.isClosed() ? 0 : active.getForwarderClientCount();
+  }
+
+  /** Leaves a silent forwarder within 310 ms plus two flush intervals. */
   void onTick() {
     if (active == null || active.isClosed()) {
       return;
     }
     connectStandby();
-    boolean isEchoLate = active.isEchoLate();
-    if (isEchoLate && standby != null && standby.isOpen()) {
-      if (wasEchoLate
-          && !standby.getEchoes().isAwaitingEcho()
-          && standby.getEchoes().getRoundTripNanos() * MIN_SPEEDUP < active.getEchoWaitNanos()) {
-        active.fail("no response for " + active.getEchoWaitNanos() / 1_000_000 + " ms");
-        return;
-      }
-      standby.sendProbeIfIdle(0);
+    if (standby == null || !standby.isOpen()) {
+      return;
     }
-    wasEchoLate = isEchoLate;
-    if (!isEchoLate && standby != null && shouldRebalance(active, standby)) {
+    if (isFarSlower(active, standby)) {
+      standby.sendProbeIfIdle(0);
+      loop.schedule(
+          CONFIRMATION_DELAY_NANOS + standby.getEchoes().getRoundTripNanos(),
+          this::failOverIfConfirmed);
+    } else if (shouldRebalance(active, standby)) {
       ForwarderLink previous = active;
       active = standby;
       standby = previous;
+      connectStandby();
     }
   }
 
@@ -90,13 +85,34 @@ final class IngressGroup {
     }
   }
 
+  private static boolean isFarSlower(ForwarderLink link, ForwarderLink alternative) {
+    return link.isEchoLate()
+        && link.getEchoWaitNanos() > MIN_SPEEDUP * estimateStandbyDelayNanos(alternative);
+  }
+
+  /** A standby has few samples, so its smoothed delay lags behind a rise of the general load. */
+  private static long estimateStandbyDelayNanos(ForwarderLink link) {
+    return Math.max(link.estimateDelayNanos(), link.getEchoes().getRoundTripNanos());
+  }
+
+  private void failOverIfConfirmed() {
+    if (active != null
+        && standby != null
+        && standby.isOpen()
+        && !standby.getEchoes().isAwaitingEcho()
+        && isFarSlower(active, standby)) {
+      active.fail("no response for " + active.getEchoWaitNanos() / 1_000_000 + " ms");
+    }
+  }
+
   /** Moves forwarding work from slow or crowded brokers to others, a few clients at a time. */
   private boolean shouldRebalance(ForwarderLink from, ForwarderLink to) {
     return from.hasDelayEstimate()
         && to.hasDelayEstimate()
         && !to.isEchoLate()
-        && from.estimateDelayNanos() - MIN_GAIN_NANOS > to.estimateDelayNanos() * MIN_GAIN_FACTOR
-        && random.nextInt(MEAN_REBALANCE_TICK_COUNT) == 0;
+        && from.estimateDelayNanos() - MIN_GAIN_NANOS
+            > estimateStandbyDelayNanos(to) * MIN_GAIN_FACTOR
+        && loop.getRandom().nextInt(MEAN_REBALANCE_TICK_COUNT) == 0;
   }
 
   private void connectStandby() {
@@ -118,6 +134,6 @@ final class IngressGroup {
             .toList();
     return candidates.isEmpty()
         ? null
-        : links.getOrConnect(candidates.get(random.nextInt(candidates.size())));
+        : links.getOrConnect(candidates.get(loop.getRandom().nextInt(candidates.size())));
   }
 }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Divides each rack's brokers into groups of about the square root of the cluster size. All clients
  * compute the same groups, so a broker needs links only within its group. That is an optimization:
  * any broker forwards to any other.
+ *
+ * <p>With c clients and groups of g, a broker writes to c/g client links and g broker links. For a
+ * rack of r brokers, the rack as one group needs fewer links once c/g exceeds r.
  */
 final class IngressGroups {
   /** In a smaller cluster or group, the second hop costs more packets than the first one saves. */
@@ -38,6 +41,9 @@ final class IngressGroups {
   private final Map<String, IngressGroup> groupsByAddress = new HashMap<>();
   private final Set<String> aliveAddresses = new HashSet<>();
   private final Map<String, String> racksByAddress = new HashMap<>();
+  private ClusterStatus lastStatus = ClusterStatus.getDefaultInstance();
+  private double meanRackSize;
+  private boolean groupPerRack;
   private long nanosUntilRefresh;
   private boolean refreshing;
 
@@ -48,7 +54,7 @@ final class IngressGroups {
   }
 
   /** Returns the addresses of each group. A broker that is down keeps its group. */
-  static List<List<String>> divideBrokers(ClusterStatus status) {
+  static List<List<String>> divideBrokers(ClusterStatus status, boolean groupPerRack) {
     int brokerCount = status.getBrokersCount();
     if (brokerCount < MIN_BROKER_COUNT) {
       return List.of();
@@ -68,7 +74,7 @@ final class IngressGroups {
       int groupCount =
           Math.min(
               rackSize / MIN_GROUP_SIZE,
-              Math.max(1, (int) Math.round(rackSize / Math.sqrt(brokerCount))));
+              groupPerRack ? 1 : Math.max(1, (int) Math.round(rackSize / Math.sqrt(brokerCount))));
       for (int i = 0; i < groupCount; i++) {
         groups.add(addresses.subList(i * rackSize / groupCount, (i + 1) * rackSize / groupCount));
       }
@@ -106,6 +112,23 @@ final class IngressGroups {
   void onTick() {
     nanosUntilRefresh -= Ticker.INTERVAL_NANOS;
     groupsByMembers.values().forEach(IngressGroup::onTick);
+    reviewGroupSize();
+  }
+
+  /** The thresholds are a factor of two apart in the count of clients. */
+  private void reviewGroupSize() {
+    int clientCountSum = 0;
+    int reportCount = 0;
+    for (IngressGroup group : groupsByMembers.values()) {
+      clientCountSum += group.getForwarderClientCount();
+      reportCount += group.getForwarderClientCount() > 0 ? 1 : 0;
+    }
+    double threshold = groupPerRack ? Math.sqrt(lastStatus.getBrokersCount()) : 2 * meanRackSize;
+    boolean hasManyClients = clientCountSum > threshold * reportCount;
+    if (2 * reportCount > groupsByMembers.size() && hasManyClients != groupPerRack) {
+      groupPerRack = hasManyClients;
+      updateGroups();
+    }
   }
 
   private void applyStatus(ClusterStatus status) {
@@ -118,9 +141,16 @@ final class IngressGroups {
         aliveAddresses.add(broker.getEndpoint().getAddress());
       }
     }
-    List<List<String>> memberLists = divideBrokers(status);
-    groupsByMembers.keySet().retainAll(memberLists);
+    lastStatus = status;
+    meanRackSize =
+        (double) status.getBrokersCount() / new HashSet<>(racksByAddress.values()).size();
+    updateGroups();
     groupsByMembers.values().forEach(IngressGroup::replaceStandby);
+  }
+
+  private void updateGroups() {
+    List<List<String>> memberLists = divideBrokers(lastStatus, groupPerRack);
+    groupsByMembers.keySet().retainAll(memberLists);
     groupsByAddress.clear();
     for (List<String> members : memberLists) {
       IngressGroup group = groupsByMembers.computeIfAbsent(members, this::createGroup);
@@ -136,7 +166,7 @@ final class IngressGroups {
   private IngressGroup createGroup(List<String> members) {
     return new IngressGroup(
         links,
-        context.loop().getRandom(),
+        context.loop(),
         members,
         address -> aliveAddresses.contains(address) && !context.brokers().isSuspected(address));
   }

@@ -50,6 +50,15 @@ final class CongestionWindow {
     return sizeBytes;
   }
 
+  long getSmoothedDelayNanos() {
+    return smoothedDelayNanos;
+  }
+
+  /** Returns whether acknowledgements were already late, which points to overload. */
+  boolean isCongested() {
+    return smoothedDelayNanos > QUEUEING_LIMIT_NANOS;
+  }
+
   /** Returns the least time since the last request at which {@code queuedBytes} may be sent. */
   long getPacingIntervalNanos(long queuedBytes, long inFlightBytes) {
     if (inFlightBytes == 0 || Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {

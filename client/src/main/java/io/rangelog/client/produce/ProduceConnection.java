@@ -51,6 +51,7 @@ final class ProduceConnection implements LeaderPath.Handler {
   /** A channel that waits for answers asks for a heartbeat after each such silence. */
   private static final long HEARTBEAT_INTERVAL_NANOS = 2 * Ticker.INTERVAL_NANOS;
 
+  private static final int TIMEOUT_EXTENSION_FACTOR = 4;
   private static final byte[] EMPTY_PAYLOAD = {};
 
   /** Receives the events that affect routes or records. */
@@ -183,10 +184,7 @@ final class ProduceConnection implements LeaderPath.Handler {
     if (closed) {
       return;
     }
-    boolean isFirstHopOpen = channel != null && channel.getLink().isOpen();
-    if (open
-        ? checkSilence()
-        : context.exceedsSilenceTimeout(++handshakeTickCount, isFirstHopOpen)) {
+    if (open ? checkSilence() : checkHandshake()) {
       pathSuspected = true;
       close(/* avoidsPath= */ true);
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
@@ -255,7 +253,8 @@ final class ProduceConnection implements LeaderPath.Handler {
     }
     pathSuspected = channel == null && !open;
     // A channel also closes when only the hop from its forwarder to the leader has failed.
-    close(/* avoidsPath= */ pathSuspected || channel != null);
+    // If the leader is overloaded, though, direct connections would multiply its packets.
+    close(/* avoidsPath= */ pathSuspected || (channel != null && !congestionWindow.isCongested()));
     listener.onClose(this, failure.getMessage());
   }
 
@@ -271,7 +270,24 @@ final class ProduceConnection implements LeaderPath.Handler {
     if (channel != null && silence.getSilentNanos() % HEARTBEAT_INTERVAL_NANOS == 0) {
       connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
     }
-    return silence.getSilentNanos() > silence.getTimeoutNanos();
+    return silence.getSilentNanos() > silence.getTimeoutNanos() + computeTimeoutExtensionNanos();
+  }
+
+  /** Counts one tick, and returns whether the handshake has timed out. */
+  private boolean checkHandshake() {
+    int extensionTickCount = (int) (computeTimeoutExtensionNanos() / Ticker.INTERVAL_NANOS);
+    boolean isFirstHopOpen = channel != null && channel.getLink().isOpen();
+    return context.exceedsSilenceTimeout(++handshakeTickCount - extensionTickCount, isFirstHopOpen);
+  }
+
+  /** A slow channel gets more time, since its links detect a failed broker by themselves. */
+  private long computeTimeoutExtensionNanos() {
+    if (channel == null) {
+      return 0;
+    }
+    long delayNanos =
+        Math.max(channel.estimateLinkDelayNanos(), congestionWindow.getSmoothedDelayNanos());
+    return TIMEOUT_EXTENSION_FACTOR * Math.min(delayNanos, silence.getTimeoutNanos());
   }
 
   private void changePathIfDrained() {

@@ -12,7 +12,8 @@ class IngressGroupsTest {
   @CsvSource({"9,3,3", "12,3,3", "9,1,3", "30,3,6", "90,3,9", "91,2,10", "1000,3,33"})
   void groupsDivideEachRackAndGrowWithTheSquareRoot(
       int brokerCount, int rackCount, int expectedGroupCount) {
-    List<List<String>> groups = IngressGroups.divideBrokers(createStatus(brokerCount, rackCount));
+    List<List<String>> groups =
+        IngressGroups.divideBrokers(createStatus(brokerCount, rackCount), false);
 
     assertThat(groups).hasSize(expectedGroupCount);
     assertThat(groups.stream().flatMap(List::stream)).hasSize(brokerCount).doesNotHaveDuplicates();
@@ -25,7 +26,7 @@ class IngressGroupsTest {
   @ParameterizedTest
   @CsvSource({"3,3", "8,1", "12,6"})
   void smallClustersAndSmallRacksHaveNoGroups(int brokerCount, int rackCount) {
-    assertThat(IngressGroups.divideBrokers(createStatus(brokerCount, rackCount))).isEmpty();
+    assertThat(IngressGroups.divideBrokers(createStatus(brokerCount, rackCount), false)).isEmpty();
   }
 
   private static ClusterStatus createStatus(int brokerCount, int rackCount) {

@@ -29,7 +29,7 @@ public final class EchoTracker {
     return sentMicros != 0;
   }
 
-  /** Returns an upper bound on the age of the oldest batch that was not echoed, or 0 if none. */
+  /** Estimates the age of the oldest batch that was not echoed; 0 if there is none. */
   public long getWaitNanos(long nowNanos) {
     return isAwaitingEcho() ? nowNanos - awaitedSinceNanos : 0;
   }
@@ -48,7 +48,8 @@ public final class EchoTracker {
     return receivedMicros == 0 ? 0 : nowNanos - echoOwedSinceNanos;
   }
 
-  ChannelBatch.Header createHeader(boolean requestsEcho, long flushIntervalNanos, long nowNanos) {
+  ChannelBatch.Header createHeader(
+      boolean requestsEcho, long flushIntervalNanos, int clientCount, long nowNanos) {
     if (requestsEcho) {
       if (!isAwaitingEcho()) {
         awaitedSinceNanos = nowNanos;
@@ -61,7 +62,8 @@ public final class EchoTracker {
         requestsEcho ? sentMicros : 0,
         echoMicros,
         echoMicros == 0 ? 0 : toMicros(nowNanos - receivedNanos),
-        toMicros(flushIntervalNanos));
+        toMicros(flushIntervalNanos),
+        clientCount);
   }
 
   /** Returns whether {@code header} contains an echo. */
@@ -79,7 +81,8 @@ public final class EchoTracker {
     long ageNanos = Math.max(0, toMicros(nowNanos) - header.echoMicros()) * NANOS_PER_MICRO;
     roundTripNanos = Math.max(0, ageNanos - header.echoDelayMicros() * NANOS_PER_MICRO);
     lastEchoNanos = nowNanos;
-    awaitedSinceNanos = nowNanos - ageNanos;
+    // A batch that was sent earlier than this would have been the one echoed.
+    awaitedSinceNanos = nowNanos - roundTripNanos;
     if (header.echoMicros() == sentMicros) {
       sentMicros = 0;
     }

@@ -29,6 +29,9 @@ public abstract class Link implements ConnectionHandler {
   /** A batch of this size is worth a packet of its own, and is flushed at once. */
   private static final int FULL_BATCH_BYTES = 32 << 10;
 
+  /** Longer than a commit, so that nearly every echo travels with an acknowledgement. */
+  private static final long ECHO_DELAY_NANOS = 75_000_000;
+
   private final EventLoop loop;
   private final LatencyStage stage;
   private final CoalescedTask handshakeFlushTask;
@@ -73,6 +76,11 @@ public abstract class Link implements ConnectionHandler {
 
   /** Returns the flush interval that this side asks of a client. */
   protected long getPeerFlushIntervalNanos() {
+    return 0;
+  }
+
+  /** Returns the count of its clients that this side reports to a client. */
+  protected int getClientCount() {
     return 0;
   }
 
@@ -144,7 +152,7 @@ public abstract class Link implements ConnectionHandler {
     }
   }
 
-  /** Returns whether there were frames to send. */
+  /** Returns whether there was anything to send. */
   public final boolean flushScheduledBatch() {
     flushScheduled = false;
     return flushFrames();
@@ -158,10 +166,10 @@ public abstract class Link implements ConnectionHandler {
     }
   }
 
-  /** Sends an echo that has waited {@code maxDelayNanos} for a batch to carry it. */
-  public final void sendEchoIfDue(long maxDelayNanos) {
-    if (echoes.getEchoOwedNanos(loop.getMonotonicNanos()) >= maxDelayNanos) {
-      sendBatch(/* requestsEcho= */ hasFrames());
+  /** Schedules a flush if an echo has waited too long for a batch to carry it. */
+  public final void scheduleEchoIfDue() {
+    if (isEchoDue()) {
+      requestFlush();
     }
   }
 
@@ -265,18 +273,28 @@ public abstract class Link implements ConnectionHandler {
     } else if (type == FrameType.CHANNEL_OPEN || (type == FrameType.CREDIT && frameNumber == 0)) {
       // Records wait for this handshake, and it is too rare to need pacing.
       handshakeFlushTask.request();
-    } else if (!flushScheduled) {
+    } else {
+      requestFlush();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushScheduled) {
       flushScheduled = true;
       scheduleFlush();
     }
   }
 
   private boolean flushFrames() {
-    if (!hasFrames()) {
+    if (!hasFrames() && !isEchoDue()) {
       return false;
     }
-    sendBatch(/* requestsEcho= */ true);
+    sendBatch(/* requestsEcho= */ hasFrames());
     return true;
+  }
+
+  private boolean isEchoDue() {
+    return echoes.getEchoOwedNanos(loop.getMonotonicNanos()) >= ECHO_DELAY_NANOS;
   }
 
   private boolean hasFrames() {
@@ -288,7 +306,9 @@ public abstract class Link implements ConnectionHandler {
     if (hasFrames()) {
       loop.recordLatency(stage, nowNanos - batchStartNanos, 1);
     }
-    echoes.createHeader(requestsEcho, getPeerFlushIntervalNanos(), nowNanos).write(batch);
+    echoes
+        .createHeader(requestsEcho, getPeerFlushIntervalNanos(), getClientCount(), nowNanos)
+        .write(batch);
     getConnection().send(FrameType.CHANNEL_BATCH, batch);
     if (batch.getSize() > 2 * FULL_BATCH_BYTES) {
       // One large request must not occupy memory for the life of the link.

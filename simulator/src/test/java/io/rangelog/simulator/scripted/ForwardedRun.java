@@ -9,14 +9,20 @@ import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.FrameObserver;
+import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Nine leaders in three racks, and a producer that reaches each through an ingress group. */
@@ -40,25 +46,31 @@ final class ForwardedRun implements FrameObserver {
 
   ForwardedRun(long seed) {
     run = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).start();
-    for (int rangeCount = 1; rangeCount < BROKER_COUNT; rangeCount++) {
-      run.forceOperation(ForceOperations.Kind.SPLIT);
-    }
-    keys =
-        run
-            .await(run.getAdmin().describeTopicAsync(run.getTopic().name(), true))
-            .getRangesList()
-            .stream()
-            .map(range -> findKey(HashInterval.fromProto(range.getInterval())))
-            .toList();
-    for (int index = 0; index < BROKER_COUNT; index++) {
-      moveKey(index, index);
-    }
+    keys = createKeyPerBroker(run, BROKER_COUNT);
     producer = run.startProducer("producer");
     run.getNetwork().addObserver(this);
     producer.startTraffic(keys, SEND_INTERVAL);
     run.runFor(Duration.ofSeconds(2));
     assertThat(firstHopIdsByLeaderId).hasSize(BROKER_COUNT);
     assertThat(directLeaderIds).isEmpty();
+  }
+
+  /** Splits the topic, and returns keys of which broker i leads the one at index i. */
+  static List<String> createKeyPerBroker(ScriptedRun run, int brokerCount) {
+    for (int rangeCount = 1; rangeCount < brokerCount; rangeCount++) {
+      run.forceOperation(ForceOperations.Kind.SPLIT);
+    }
+    List<String> keys =
+        run
+            .await(run.getAdmin().describeTopicAsync(run.getTopic().name(), true))
+            .getRangesList()
+            .stream()
+            .map(range -> findKey(HashInterval.fromProto(range.getInterval())))
+            .toList();
+    for (int index = 0; index < brokerCount; index++) {
+      run.handOff(keys.get(index), listReplicaIds(index, brokerCount));
+    }
+    return keys;
   }
 
   String getClientHost() {
@@ -84,6 +96,38 @@ final class ForwardedRun implements FrameObserver {
         });
   }
 
+  /** Runs with the matching batches delayed. The last two arguments receive the elapsed time. */
+  void delayBatches(
+      Predicate<Frame> filter,
+      UnaryOperator<Duration> getDelay,
+      Predicate<Duration> shouldContinue) {
+    long startNanos = run.getNowNanos();
+    Supplier<Duration> elapsed = () -> Duration.ofNanos(run.getNowNanos() - startNanos);
+    IdentityHashMap<byte[], Long> dueNanosByPayload = new IdentityHashMap<>();
+    SimulatedNetwork network = run.getNetwork();
+    network.addObserver(
+        new FrameObserver() {
+          @Override
+          public void onSend(Frame frame) {
+            if (frame.type() == FrameType.CHANNEL_BATCH && filter.test(frame)) {
+              dueNanosByPayload.put(
+                  frame.payload(), run.getNowNanos() + getDelay.apply(elapsed.get()).toNanos());
+            }
+          }
+        });
+    network.setInterceptor(
+        frame ->
+            dueNanosByPayload.getOrDefault(frame.payload(), 0L) > run.getNowNanos()
+                ? FrameInterceptor.Action.HOLD
+                : FrameInterceptor.Action.DELIVER);
+    while (shouldContinue.test(elapsed.get())) {
+      run.runFor(Duration.ofMillis(5));
+      network.releaseHeldFrames();
+    }
+    network.setInterceptor(null);
+    network.releaseHeldFrames();
+  }
+
   static int getNextRackMemberId(int brokerId) {
     return (brokerId + RACK_COUNT) % BROKER_COUNT;
   }
@@ -91,7 +135,8 @@ final class ForwardedRun implements FrameObserver {
   /** Returns a forwarder that no longer leads, so that its failure needs no recovery. */
   int selectForwarderWithoutKeys() {
     int forwarderId = getFirstHopId((run.getCoordinatorId() + 1) % BROKER_COUNT);
-    moveKey(forwarderId, getNextRackMemberId(forwarderId));
+    run.handOff(
+        keys.get(forwarderId), listReplicaIds(getNextRackMemberId(forwarderId), BROKER_COUNT));
     run.runFor(Duration.ofMillis(500));
     return forwarderId;
   }
@@ -131,10 +176,10 @@ final class ForwardedRun implements FrameObserver {
     }
   }
 
-  private void moveKey(int keyIndex, int leaderId) {
-    List<Integer> replicaIds =
-        IntStream.range(leaderId, leaderId + RACK_COUNT).mapToObj(id -> id % BROKER_COUNT).toList();
-    run.handOff(keys.get(keyIndex), replicaIds);
+  private static List<Integer> listReplicaIds(int leaderId, int brokerCount) {
+    return IntStream.range(leaderId, leaderId + RACK_COUNT)
+        .mapToObj(id -> id % brokerCount)
+        .toList();
   }
 
   private static String findKey(HashInterval interval) {

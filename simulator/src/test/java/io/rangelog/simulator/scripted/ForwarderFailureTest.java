@@ -2,16 +2,11 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulated.ConnectionInfo;
-import io.rangelog.simulated.Frame;
-import io.rangelog.simulated.FrameInterceptor;
-import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -140,6 +135,23 @@ class ForwarderFailureTest {
     assertThat(test.getFirstHopId(ForwardedRun.getNextRackMemberId(leaderId)))
         .isEqualTo(forwarderId);
     test.finishWithinDelay(MAX_FAILOVER_DELAY);
+  }
+
+  @SeededTest
+  void clientKeepsItsPathsWhenAllForwardersAreSlow(long seed) {
+    ForwardedRun test = new ForwardedRun(seed);
+    List<ConnectionInfo> links = listClientLinks(test);
+    test.producer.startTraffic(test.keys, Duration.ofMillis(20));
+
+    // The delay applies to three of a round trip's four hops, and so exceeds the silence timeout.
+    test.delayBatches(
+        frame -> !frame.getSourceHost().equals(test.getClientHost()),
+        elapsed -> elapsed.dividedBy(20),
+        elapsed -> elapsed.toSeconds() < 8);
+
+    assertThat(listClientLinks(test)).isEqualTo(links);
+    test.finishWithinDelay(MAX_FAILOVER_DELAY);
+    assertNoDuplicateOutcome(test);
   }
 
   @SeededTest
@@ -304,36 +316,11 @@ class ForwarderFailureTest {
   private static void delayBatches(
       ForwardedRun test, int forwarderId, Duration delay, Duration timeout) {
     String forwarderHost = Hosts.formatBrokerHost(forwarderId);
-    IdentityHashMap<byte[], Long> sendNanosByPayload = new IdentityHashMap<>();
-    test.run
-        .getNetwork()
-        .addObserver(
-            new FrameObserver() {
-              @Override
-              public void onSend(Frame frame) {
-                if (frame.type() == FrameType.CHANNEL_BATCH
-                    && frame.getSourceHost().equals(forwarderHost)) {
-                  sendNanosByPayload.put(frame.payload(), test.run.getNowNanos());
-                }
-              }
-            });
-    test.run
-        .getNetwork()
-        .setInterceptor(
-            frame -> {
-              Long sendNanos = sendNanosByPayload.get(frame.payload());
-              return sendNanos != null && test.run.getNowNanos() - sendNanos < delay.toNanos()
-                  ? FrameInterceptor.Action.HOLD
-                  : FrameInterceptor.Action.DELIVER;
-            });
-    long endNanos = test.run.getNowNanos() + timeout.toNanos();
     int leaderId = ForwardedRun.getNextRackMemberId(forwarderId);
-    while (test.getFirstHopId(leaderId) == forwarderId && test.run.getNowNanos() < endNanos) {
-      test.run.runFor(Duration.ofMillis(5));
-      test.run.getNetwork().releaseHeldFrames();
-    }
-    test.run.getNetwork().setInterceptor(null);
-    test.run.getNetwork().releaseHeldFrames();
+    test.delayBatches(
+        frame -> frame.getSourceHost().equals(forwarderHost),
+        _ -> delay,
+        elapsed -> test.getFirstHopId(leaderId) == forwarderId && elapsed.compareTo(timeout) < 0);
   }
 
   private static List<ConnectionInfo> listClientLinks(ForwardedRun test) {

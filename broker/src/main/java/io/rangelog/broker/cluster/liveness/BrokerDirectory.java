@@ -179,12 +179,6 @@ public final class BrokerDirectory {
     return incarnation != 0 && incarnation == process.getIncarnation();
   }
 
-  /** Returns whether a live broker is registered at {@code address}. */
-  public boolean isAliveAt(String address) {
-    return entries.values().stream()
-        .anyMatch(entry -> entry.alive && entry.getRegisteredAddress().equals(address));
-  }
-
   /**
    * Returns whether the broker has been alive for {@code durationNanos}, is neither stopping nor
    * drained, and has no slow disk.
