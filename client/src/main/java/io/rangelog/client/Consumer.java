@@ -8,7 +8,8 @@ import java.time.Duration;
  *
  * <p>Broker failures only delay records. A poll throws {@link RangelogException} for a permanent
  * error ({@link ErrorCode#CURSOR_EXPIRED}, {@link ErrorCode#TOPIC_NOT_FOUND}), after the records
- * that were fetched before it, and every later poll throws it again.
+ * that were fetched before it, and every later poll throws it again. A {@link DataLostException}
+ * has a cursor from which a new consumer can continue.
  */
 public interface Consumer extends AutoCloseable {
   default RecordBatch poll(Duration timeout) {

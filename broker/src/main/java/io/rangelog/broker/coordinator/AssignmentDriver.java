@@ -114,6 +114,12 @@ final class AssignmentDriver {
     return getState(stream).status;
   }
 
+  /** Returns the size in the leader's latest status, or 0 after {@link #onStreamEnded}. */
+  long getReportedSizeBytes(long streamId) {
+    LeaderState state = statesByStreamId.get(streamId);
+    return state == null ? 0 : state.status.getSizeBytes();
+  }
+
   /** Returns whether the stream can be expected to commit a marker. */
   boolean isAvailable(OpenStream stream) {
     ClusterView cluster = services.brokers().getView();

@@ -64,6 +64,25 @@ final class ClosureDriver {
     }
   }
 
+  /** Takes a lower bound of the stream's size, from its last leader or a complete copy. */
+  void recordSize(ClosedStream stream, long sizeBytes) {
+    if (sizeBytes > stream.sizeBytes()) {
+      uncommittedSizesByStreamId.merge(stream.streamId(), sizeBytes, Math::max);
+    }
+  }
+
+  /** Returns the known bytes of the topic's closed streams that the metadata does not count yet. */
+  long getUncommittedSizeBytes(Topic topic) {
+    long sizeBytes = 0;
+    for (Map.Entry<Long, Long> entry : uncommittedSizesByStreamId.entrySet()) {
+      ClosedStream stream = services.metadata().findClosedStream(entry.getKey());
+      if (stream != null && stream.topicId() == topic.getTopicId()) {
+        sizeBytes += entry.getValue() - stream.sizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+
   void onStreamsDeleted(List<DeletedStream> streams) {
     for (DeletedStream stream : streams) {
       stream
@@ -94,8 +113,8 @@ final class ClosureDriver {
       } else {
         getIncompleteIds(sender.brokerId()).add(stream.streamId());
       }
-      if (isComplete && stream.sizeBytes() == 0 && status.getSizeBytes() > 0) {
-        uncommittedSizesByStreamId.put(stream.streamId(), status.getSizeBytes());
+      if (isComplete) {
+        recordSize(stream, status.getSizeBytes());
       }
       Copy copy = new Copy(stream.streamId(), sender);
       if (isComplete == stream.completeReplicas().contains(sender)) {
@@ -131,8 +150,8 @@ final class ClosureDriver {
                         .setSetStreamSize(
                             Change.SetStreamSize.newBuilder()
                                 .setStreamId(streamId)
-                                .setSizeBytes(sizeBytes))));
-    uncommittedSizesByStreamId.clear();
+                                .setSizeBytes(sizeBytes)),
+                    () -> uncommittedSizesByStreamId.remove(streamId, sizeBytes)));
     incompleteIdsByBroker.forEach(this::resendCloses);
     sendDeletes();
   }

@@ -7,6 +7,7 @@ import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.proto.LeaderStatus;
@@ -67,7 +68,8 @@ final class TopicCoordinator implements ShardCoordinator {
     forcedRequests = new ForcedRequestDriver(services, planner);
     autoscaler = new Autoscaler(services, planner);
     routeRequests = new RouteRequests(services);
-    adminRequests = new AdminRequests(services, new TopicDescriber(planner, retention), deletions);
+    adminRequests =
+        new AdminRequests(services, new TopicDescriber(planner, retention, closures), deletions);
     healthRequests = new HealthRequests(services, assignments, detector, closures);
   }
 
@@ -158,9 +160,13 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onEffects(Effects effects) {
     // Close precedes the successor's Assign: replicas derive their producer state coverage from it.
     for (long streamId : effects.closedStreamIds()) {
+      long leaderSizeBytes = assignments.getReportedSizeBytes(streamId);
       onStreamEnded(streamId);
       ClosedStream stream = metadata.findClosedStream(streamId);
       if (stream != null) {
+        if (stream.runs().stream().noneMatch(Run::lost)) {
+          closures.recordSize(stream, leaderSizeBytes);
+        }
         closures.onStreamChanged(stream);
         repairs.onStreamChanged(stream);
       }

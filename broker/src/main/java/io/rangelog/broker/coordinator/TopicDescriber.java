@@ -28,10 +28,12 @@ final class TopicDescriber {
   private final Planner planner;
 
   private final RetentionDriver retention;
+  private final ClosureDriver closures;
 
-  TopicDescriber(Planner planner, RetentionDriver retention) {
+  TopicDescriber(Planner planner, RetentionDriver retention, ClosureDriver closures) {
     this.planner = planner;
     this.retention = retention;
+    this.closures = closures;
   }
 
   static TopicState.Run describeRun(Run run) {
@@ -84,7 +86,9 @@ final class TopicDescriber {
   }
 
   private long getSizeBytes(Topic topic) {
-    return topic.getClosedSizeBytes() + retention.getOpenSizeBytes(topic);
+    return topic.getClosedSizeBytes()
+        + closures.getUncommittedSizeBytes(topic)
+        + retention.getOpenSizeBytes(topic);
   }
 
   private static ControlResponse createSizeFailure(Topic topic) {

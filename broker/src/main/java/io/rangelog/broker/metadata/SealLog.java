@@ -2,6 +2,7 @@ package io.rangelog.broker.metadata;
 
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.SealList.Seal;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -10,7 +11,9 @@ import java.util.List;
 public final class SealLog {
   private static final int MAX_SEAL_COUNT = 1 << 14;
 
-  private final ArrayDeque<Seal> seals;
+  /** Encoded, which takes a third of the heap. */
+  private final ArrayDeque<byte[]> seals = new ArrayDeque<>();
+
   private long lastSealNumber;
   private long splitCount;
   private long mergeCount;
@@ -18,7 +21,7 @@ public final class SealLog {
   private long recoveryCount;
 
   SealLog(Snapshot.SealLog snapshot) {
-    seals = new ArrayDeque<>(snapshot.getSealsList());
+    snapshot.getSealsList().forEach(seal -> seals.add(seal.toByteArray()));
     lastSealNumber = snapshot.getLastSealNumber();
     splitCount = snapshot.getSplitCount();
     mergeCount = snapshot.getMergeCount();
@@ -48,6 +51,7 @@ public final class SealLog {
 
   public List<Seal> getSealsAfter(long sealNumber) {
     return seals.reversed().stream()
+        .map(SealLog::decodeSeal)
         .takeWhile(seal -> seal.getSealNumber() > sealNumber)
         .toList()
         .reversed();
@@ -81,12 +85,13 @@ public final class SealLog {
             .setInterval(interval.toProto())
             .setPosition(position)
             .addAllParentDepths(mergedRanges.stream().map(HashInterval::getDepth).toList())
-            .build());
+            .build()
+            .toByteArray());
   }
 
   /** Drops the oldest seals below {@code position}, so that a quiet topic's log stays short. */
   void trimBefore(long position) {
-    while (!seals.isEmpty() && seals.getFirst().getPosition() < position) {
+    while (!seals.isEmpty() && decodeSeal(seals.getFirst()).getPosition() < position) {
       seals.removeFirst();
     }
   }
@@ -98,7 +103,11 @@ public final class SealLog {
         .setMergeCount(mergeCount)
         .setHandoffCount(handoffCount)
         .setRecoveryCount(recoveryCount)
-        .addAllSeals(seals)
+        .addAllSeals(getSealsAfter(0))
         .build();
+  }
+
+  private static Seal decodeSeal(byte[] bytes) {
+    return Messages.parse(Seal.parser(), bytes);
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one topic shard. */
@@ -27,7 +28,7 @@ public final class ShardMetadata {
 
   final TreeMap<String, Topic> topicsByName = new TreeMap<>();
   final Map<Long, Topic> topicsById = new HashMap<>();
-  final Map<Long, Topic> topicsByStreamId = new HashMap<>();
+  final Map<Long, Topic> topicsByStreamId = new Long2ObjectHashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
   final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();

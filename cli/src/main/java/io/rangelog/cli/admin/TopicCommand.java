@@ -159,7 +159,7 @@ public final class TopicCommand {
         }
       }
     }
-    return report;
+    return report.put("topicCount", rows.size());
   }
 
   private static <T> T callAdmin(ClientOptions options, Function<Admin, T> call) {

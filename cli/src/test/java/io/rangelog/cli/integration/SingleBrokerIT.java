@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
+import io.rangelog.client.RangelogClient;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -63,6 +64,56 @@ class SingleBrokerIT {
 
     CLUSTER.runCommand("topic delete managed");
     CLUSTER.tryCommand("produce managed", "").requireFailure("TOPIC_NOT_FOUND", "managed");
+  }
+
+  @Test
+  void retentionSizeDeletesOldRecordsAndExpiresTheirCursors() throws Exception {
+    CLUSTER
+        .tryCommand("topic create sized --retention-bytes 1gb", "")
+        .requireFailure("INVALID_ARGUMENT", "--retention-bytes");
+    CLUSTER.runCommand("topic create sized --retention-bytes 1GiB");
+    String consume = "consume sized --until-end --cursor-file " + directory.resolve("cursor");
+    CLUSTER.runCommand(consume);
+    CLUSTER.tryCommand("produce sized", NumberedRecords.createInput(0, 1000)).requireSuccess();
+    CLUSTER.runCommand("topic alter sized --retention-bytes 10KB");
+    TestCluster.waitUntil(
+        "the stream has rolled",
+        () ->
+            CLUSTER
+                    .runCommand("topic describe sized --json")
+                    .parseOutput()
+                    .get("handoffCount")
+                    .asInt()
+                > 0);
+    CLUSTER.tryCommand("produce sized", NumberedRecords.createInput(1000, 2000)).requireSuccess();
+    TestCluster.waitUntil(
+        "the first stream is deleted",
+        () -> CLUSTER.tryCommand("consume sized --until-end", "").getOutputLines().size() == 1000);
+
+    NumberedRecords.assertExactRecords(
+        CLUSTER.runCommand("consume sized --until-end").output(), 1000, 2000);
+    CLUSTER.tryCommand(consume, "").requireFailure("CURSOR_EXPIRED", "sized");
+    assertThat(CLUSTER.runCommand("topic list --sizes").output())
+        .containsPattern("sized +7d +10000 +[1-9][0-9]{4}\n");
+  }
+
+  @Test
+  void newProducerFindsTopicThatAnotherClientHasRecreated() throws Exception {
+    CLUSTER.runCommand("topic create reused");
+    try (RangelogClient client = CLUSTER.connectClient()) {
+      client.createProducer("reused").send(new byte[1], new byte[1]).get();
+      CLUSTER.runCommand("topic delete reused");
+      CLUSTER.runCommand("topic create reused");
+      client.createProducer("reused").send(new byte[1], new byte[1]).get();
+    }
+    assertThat(CLUSTER.runCommand("consume reused --until-end").getOutputLines()).hasSize(1);
+  }
+
+  @Test
+  void cursorFileThatIsADirectoryIsNamed() throws IOException {
+    CLUSTER
+        .tryCommand("consume any --cursor-file " + directory, "")
+        .requireFailure("IO_ERROR", directory.toString());
   }
 
   @Test

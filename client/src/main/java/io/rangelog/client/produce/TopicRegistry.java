@@ -18,13 +18,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics that a client produces to. A name is resolved at most once a second, so that creating
- * many producers costs few requests, while a recreated topic is still noticed.
+ * The topics that a client produces to. Each new producer resolves its name again, so that it finds
+ * a topic that another client has recreated. Only within a burst of creations is the result reused,
+ * for a second.
  */
 final class TopicRegistry {
   private static final long NAME_CACHE_NANOS = 1_000_000_000;
 
-  private record CachedName(TopicSender topic, long resolvedNanos) {}
+  /** A name that was resolved this often in a row, without a pause, is in a burst. */
+  private static final int BURST_LOOKUP_COUNT = 64;
+
+  private record CachedName(TopicSender topic, long resolvedNanos, int lookupCount) {}
 
   private record Waiter(Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {}
 
@@ -46,9 +50,7 @@ final class TopicRegistry {
       String name, Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {
     CachedName cached = cachedNames.get(name);
     TopicSender previous = cached == null || cached.topic().isTerminated() ? null : cached.topic();
-    if (cached != null
-        && previous != null
-        && loop.getMonotonicNanos() - cached.resolvedNanos() < NAME_CACHE_NANOS) {
+    if (previous != null && getRecentLookupCount(name) >= BURST_LOOKUP_COUNT) {
       onResolved.accept(previous);
       return;
     }
@@ -79,6 +81,13 @@ final class TopicRegistry {
     topicsById.values().removeIf(TopicSender::isTerminated);
   }
 
+  private int getRecentLookupCount(String name) {
+    CachedName cached = cachedNames.get(name);
+    return cached != null && loop.getMonotonicNanos() - cached.resolvedNanos() < NAME_CACHE_NANOS
+        ? cached.lookupCount()
+        : 0;
+  }
+
   private final class Lookup {
     private final String name;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -92,11 +101,13 @@ final class TopicRegistry {
           ControlRequest.newBuilder()
               .setTopicName(name)
               .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE)),
-          response -> completeWaiters(getOrCreateTopic(response.getRoutes())),
+          response ->
+              completeWaiters(
+                  getOrCreateTopic(response.getRoutes()), getRecentLookupCount(name) + 1),
           this::failWaiters);
       if (previous != null) {
         // New producers of a known topic must not depend on available metadata.
-        loop.schedule(NAME_CACHE_NANOS, () -> completeWaiters(previous));
+        loop.schedule(NAME_CACHE_NANOS, () -> completeWaiters(previous, BURST_LOOKUP_COUNT));
       }
     }
 
@@ -105,9 +116,9 @@ final class TopicRegistry {
           routes.getTopicId(), id -> topicFactory.apply(name, routes));
     }
 
-    private void completeWaiters(TopicSender topic) {
+    private void completeWaiters(TopicSender topic, int lookupCount) {
       if (lookups.remove(name, this)) {
-        cachedNames.put(name, new CachedName(topic, loop.getMonotonicNanos()));
+        cachedNames.put(name, new CachedName(topic, loop.getMonotonicNanos(), lookupCount));
       }
       waiters.forEach(waiter -> waiter.onResolved().accept(topic));
       waiters.clear();

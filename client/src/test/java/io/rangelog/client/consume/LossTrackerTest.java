@@ -1,0 +1,81 @@
+package io.rangelog.client.consume;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LossTrackerTest {
+  private static final HashInterval LOWER = HashInterval.ALL.getLowerHalf();
+  private static final HashInterval UPPER = HashInterval.ALL.getUpperHalf();
+  private static final List<TopicState.Run> LOST_RUNS =
+      List.of(
+          createRun(LOWER, 10, 20),
+          createRun(LOWER, 20, 50),
+          createRun(UPPER, 30, 60),
+          createRun(UPPER, 900, 950));
+
+  private FetchProgress progress;
+  private LossTracker tracker;
+
+  @Test
+  void lossesOfOneTimeSpanAreReportedOnceAllKeysHaveReachedThem() {
+    startTracker(null);
+    reachLoss(LOWER, 10);
+    assertThat(tracker.findError()).isEmpty();
+
+    reachLoss(UPPER, 30);
+    assertThat(getResumePositions()).containsExactly(50L, 60L);
+  }
+
+  @Test
+  void resumeCursorDoesNotCoverRecordsAboveTheEnd() {
+    startTracker(createLine(15));
+    progress.advanceIntervals(IntervalSet.of(UPPER), 25);
+    reachLoss(LOWER, 10);
+    assertThat(getResumePositions()).containsExactly(50L, 15L);
+  }
+
+  private void startTracker(IntervalMap<Long> endLine) {
+    ResolvedStart start =
+        new ResolvedStart(
+            "parcels", new TopicCursor(1, 1, createLine(0)), endLine, /* earliest= */ false);
+    EventLoop loop = new Scheduler(1).createProcess("client").createLoop("io");
+    progress = new FetchProgress(start, new PrefetchQueue(loop, 1));
+    tracker = new LossTracker(start, progress);
+  }
+
+  private void reachLoss(HashInterval interval, long position) {
+    progress.advanceIntervals(IntervalSet.of(interval), position);
+    tracker.stopIntervals(IntervalSet.of(interval), LOST_RUNS);
+  }
+
+  private List<Long> getResumePositions() {
+    TopicCursor cursor =
+        CursorCodec.decode(tracker.findError().orElseThrow().getResumeCursor().toBytes());
+    return cursor.positions().getEntries().stream().map(IntervalMap.Entry::value).toList();
+  }
+
+  private static IntervalMap<Long> createLine(long position) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, position);
+    return line;
+  }
+
+  private static TopicState.Run createRun(
+      HashInterval interval, long startPosition, long endPosition) {
+    return TopicState.Run.newBuilder()
+        .setInterval(interval.toProto())
+        .setStartPosition(startPosition)
+        .setEndPosition(endPosition)
+        .build();
+  }
+}
