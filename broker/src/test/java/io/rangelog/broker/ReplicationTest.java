@@ -10,6 +10,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest extends DataPlaneFixture {
@@ -231,12 +232,26 @@ class ReplicationTest extends DataPlaneFixture {
 
   @Test
   void deletedStreamStaysFenced() {
+    checkDeletedStreamStaysFenced(TestDataNode::restart);
+  }
+
+  /** A kill keeps the lineage, so only the deletion floor keeps the followers from starting. */
+  @Test
+  void deletedStreamStaysFencedAfterKill() {
+    checkDeletedStreamStaysFenced(
+        follower -> {
+          follower.process.crash();
+          follower.start();
+        });
+  }
+
+  private void checkDeletedStreamStaysFenced(Consumer<TestDataNode> restartFollower) {
     TestStream unstarted = new TestStream(d, e, f);
     for (TestDataNode follower : List.of(e, f)) {
       unstarted.fence(follower);
       unstarted.delete(follower);
       runForMillis(50);
-      follower.restart();
+      restartFollower.accept(follower);
     }
 
     unstarted.assign(createOpen(ALL, 0));

@@ -5,9 +5,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.stream.CompactStream;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +39,12 @@ final class StreamCatalog {
   }
 
   List<CompactStream> listStreams() {
-    List<CompactStream> streams = new ArrayList<>(entries.values());
-    streams.sort(Comparator.comparingLong(CompactStream::getStreamId));
-    return streams;
+    // Inserting them in hash order into another such map would take quadratic time.
+    return entries.keySet().stream()
+        .mapToLong(Long::longValue)
+        .sorted()
+        .mapToObj(entries::get)
+        .toList();
   }
 
   @Nullable CompactStream findStream(long streamId) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -176,6 +177,33 @@ final class LogStorageTest {
     assertThat(fixture.fatalErrors).isEmpty();
     assertThat(fixture.restartAfterPowerLoss().getRecoveredStreams()).hasSize(1);
     fixture.assertStreamEquals(2, blocks);
+  }
+
+  @Test
+  void reserveKeepsStateLogsWritableAfterAnotherProgramFillsTheDisk() {
+    fixture.disk.setCapacityBytes(1 << 20);
+    List<Block> blocks = fixture.writeStream(1, 100, 1000);
+    fixture.scheduler.runFor(20 * SECOND_NANOS);
+    List<String> reserveNames = fixture.listFiles("reserve-.*");
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      // The second round also takes the spare log segments that the first one has freed.
+      for (int round = 0; round < 2; round++) {
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+        fixture.scheduler.runFor(2 * SECOND_NANOS);
+      }
+      storage = fixture.restartAfterPowerLoss();
+      assertThat(storage.getDiskSpace()).isEqualTo(DiskSpace.EXHAUSTED);
+      StateLog log = storage.openStateLog("raft-1", fixture.controlLoop);
+      assertThat(log.takeRecoveredEntries()).hasSize(restartCount);
+      fixture.waitForCallback(onDurable -> log.append(new byte[500], onDurable));
+      fixture.waitForCheckpoint();
+    }
+    fixture.assertStreamEquals(1, blocks);
+
+    fixture.disk.setCapacityBytes(1 << 20);
+    fixture.scheduler.runFor(20 * SECOND_NANOS);
+    assertThat(storage.getDiskSpace()).isEqualTo(DiskSpace.SUFFICIENT);
+    assertThat(fixture.listFiles("reserve-.*")).hasSameSizeAs(reserveNames);
   }
 
   @Test
