@@ -2,6 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.producerstate.ProducerBudget;
@@ -49,7 +50,12 @@ final class LoadSampler {
         Math.max(context.storage().getWriteDelayNanos(), context.storage().getLastCommitNanos());
     tickCount++;
     long nowNanos = context.loop().getMonotonicNanos();
-    if (nowNanos - previous.timeNanos() < SAMPLE_INTERVAL_NANOS) {
+    // Keys may wait until the coordinators know of a full disk.
+    long intervalNanos =
+        load.diskSpace() == context.storage().getDiskSpace()
+            ? SAMPLE_INTERVAL_NANOS
+            : DataPlaneConfig.TICK_NANOS;
+    if (nowNanos - previous.timeNanos() < intervalNanos) {
       return;
     }
     Sample current =

@@ -113,6 +113,7 @@ final class SpaceMonitor {
         Math.max(config.logSegmentBytes(), budget.getAvailableBytes() / LOG_SPACE_DIVISOR));
     if (refillDue.getAndSet(false) && isReserveFileNeeded(budget)) {
       allocationFailed = !reserve.addFile();
+      requestMeasurement();
     }
   }
 

@@ -38,7 +38,7 @@ class DiskSpacePolicyTest {
                         "rack-" + id % 3,
                         true,
                         false,
-                        new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY, spaces[id])))
+                        new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY, spaces[id], false)))
             .toList();
     ClusterView cluster = new ClusterView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();
