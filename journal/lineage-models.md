@@ -16,3 +16,6 @@ finished after the first version of the code, not before it as planned.
 Selecting each step's argument with `select` made the election model too slow to finish. One guarded
 step per disk is faster. The new variants take `bin/check-model` from 12 s to 43 s with two jobs, on a
 busy machine.
+
+With the final property, the search with 3 entries and 2 faults was stopped after 20 minutes, with no
+violation until then.

@@ -27,3 +27,16 @@ successive topics would have filled the heap; a chunk of 32 free rows now frees 
 An equal share would be about 500 IDs with 1,000 topics. Instead, above the old limit, a topic may
 grow while it is smaller than the free space. The first topic stops where it did before, the second
 at half of that, and so on.
+
+## On real processes
+
+Three brokers ran with the default 512 MiB heap on a shared machine, and each producer sent one record.
+
+| Load | Result |
+|---|---|
+| 5,000 new automatic producers per second | 1,500,000 were accepted, and none was refused. |
+| Then also 1,300,000 named producers on a second topic, and 100 automatic ones per second on a third | The second stopped at 577,618. The first, of similar size, was refused at times too. Health named both. The third stored 42,000 of 42,000. |
+| A client is paused during 900,000 other producers and two restarts of all brokers | 182 records failed with `STALE_SEQUENCE`, and later ones were stored. None of 901,818 records was read twice. |
+
+The first test of a late retry delayed a request on an old connection, and passed without the floor.
+The mutation showed that, and the test now pauses the client.
