@@ -16,6 +16,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,8 +38,9 @@ import org.slf4j.LoggerFactory;
  * is assigned and no request is served meanwhile.
  *
  * <p>Every broker fences all of the shard's streams. Each stream that is open in the metadata is
- * then closed at its longest surviving copy, with a possible loss that reaches above every position
- * that any broker holds. The ordinary coordinator takes over, and deletes the forgotten streams.
+ * then closed at its longest surviving copy, once a majority holds that, with a possible loss that
+ * reaches above every position that any broker holds. The ordinary coordinator takes over, and
+ * deletes the forgotten streams.
  */
 final class ReconcilingCoordinator implements ShardCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(ReconcilingCoordinator.class);
@@ -85,6 +87,15 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (successor != null) {
       successor.onRequest(request, responder);
+    } else if (request.hasGetHealth()) {
+      Health.Finding.Builder finding =
+          Health.Finding.newBuilder()
+              .setKind(Health.Finding.Kind.METADATA_UNAVAILABLE)
+              .setShard(services.metadata().getShard())
+              .setError("it is reconciling after a loss of log entries")
+              .setWait(createWait());
+      responder.accept(
+          ControlResponse.newBuilder().setHealth(Health.newBuilder().addFindings(finding)).build());
     } else {
       responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, describeWait()));
     }
@@ -132,11 +143,22 @@ final class ReconcilingCoordinator implements ShardCoordinator {
 
   private void advanceReconciliation() {
     listUnfencedBrokerIds().forEach(services.sender()::sendShardFence);
-    copiesByStream.forEach(
-        (stream, copies) ->
-            copies.getAwaitedBrokerIds().forEach(id -> services.sender().sendFence(id, stream)));
-    if (!proposed && !fencedBrokerIds.isEmpty() && getAwaitedBrokerIds().isEmpty()) {
+    copiesByStream.forEach(this::sendCommands);
+    if (!proposed
+        && !fencedBrokerIds.isEmpty()
+        && getAwaitedBrokerIds().isEmpty()
+        && copiesByStream.values().stream()
+            .allMatch(copies -> copies.getLaggingBrokerIds().isEmpty())) {
       proposeRecoveries();
+    }
+  }
+
+  private void sendCommands(OpenStream stream, SurvivingCopies copies) {
+    copies.getAwaitedBrokerIds().forEach(id -> services.sender().sendFence(id, stream));
+    if (!proposed && copies.getAwaitedBrokerIds().isEmpty()) {
+      copies
+          .getLaggingBrokerIds()
+          .forEach(id -> services.sender().sendCopy(id, stream, copies.getEndPosition()));
     }
   }
 
@@ -186,14 +208,28 @@ final class ReconcilingCoordinator implements ShardCoordinator {
 
   private SortedSet<Integer> getAwaitedBrokerIds() {
     SortedSet<Integer> brokerIds = new TreeSet<>(listUnfencedBrokerIds());
-    copiesByStream.values().forEach(copies -> brokerIds.addAll(copies.getAwaitedBrokerIds()));
+    for (SurvivingCopies copies : copiesByStream.values()) {
+      brokerIds.addAll(copies.getAwaitedBrokerIds());
+      if (!copies.getLaggingBrokerIds().isEmpty()) {
+        // The copying needs its source as well as its targets.
+        brokerIds.addAll(copies.getDeadBrokerIds());
+      }
+    }
     return brokerIds;
   }
 
+  private DiskWait createWait() {
+    return DiskWait.newBuilder()
+        .addAllBrokerIds(getAwaitedBrokerIds())
+        .setNeedsDataLoss(true)
+        .build();
+  }
+
   private String describeWait() {
-    DiskWait wait =
-        DiskWait.newBuilder().addAllBrokerIds(getAwaitedBrokerIds()).setNeedsDataLoss(true).build();
+    DiskWait wait = createWait();
     return "shard %d has lost log entries, and its topics %s"
-        .formatted(services.metadata().getShard(), Findings.describeWait(wait));
+        .formatted(
+            services.metadata().getShard(),
+            wait.getBrokerIdsCount() == 0 ? "are being recovered" : Findings.describeWait(wait));
   }
 }

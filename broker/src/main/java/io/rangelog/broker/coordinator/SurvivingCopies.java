@@ -44,6 +44,40 @@ final class SurvivingCopies {
         .orElse(0);
   }
 
+  /**
+   * Returns the listed brokers that lack blocks through the end, or none if a majority holds them.
+   * A broker counts with its present disk, and not at all if that is declared lost.
+   */
+  List<Integer> getLaggingBrokerIds() {
+    long endPosition = getEndPosition();
+    List<ReplicaId> remaining =
+        replicas.stream()
+            .map(brokers::getCurrentReplica)
+            .filter(replica -> !brokers.isDeclaredLost(replica))
+            .toList();
+    List<Integer> laggingIds =
+        remaining.stream()
+            .filter(
+                replica ->
+                    statusesByReplica
+                            .getOrDefault(replica, ReplicaStatus.getDefaultInstance())
+                            .getLastPosition()
+                        < endPosition)
+            .map(ReplicaId::brokerId)
+            .toList();
+    return 2 * (remaining.size() - laggingIds.size()) > replicas.size() ? List.of() : laggingIds;
+  }
+
+  /** Returns the listed brokers that are down, and not declared lost. */
+  List<Integer> getDeadBrokerIds() {
+    return replicas.stream()
+        .filter(
+            replica ->
+                !brokers.getView().isAlive(replica.brokerId()) && !brokers.isDeclaredLost(replica))
+        .map(ReplicaId::brokerId)
+        .toList();
+  }
+
   /** Returns a replica set that starts with the survivors, or nothing if no broker is alive. */
   Optional<NewStream> selectMembers(RandomGenerator random) {
     List<Integer> brokerIds = ReplicaId.getBrokerIds(listSurvivors());

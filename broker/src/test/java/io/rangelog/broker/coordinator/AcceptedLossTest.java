@@ -81,6 +81,22 @@ class AcceptedLossTest {
     assertThat(cluster.brokers).allMatch(broker -> broker.getCopy(forgotten) == null);
   }
 
+  @Test
+  void shardThatLostEntriesCopiesLongestLogToMajorityBeforeClosing() {
+    OpenStream stream = moveTopic(0, 1, 2);
+    cluster.setUniformTraffic(0);
+    long endPosition = ++cluster.brokers.get(0).getCopy(stream).lastPosition;
+    cluster.dropsCommand = (_, command) -> command.hasCopy();
+    cluster.loseEntriesAfter(SnapshotEncoder.encode(cluster.getMetadata()));
+    cluster.runForSeconds(30);
+    assertThat(cluster.isOpen(stream)).isTrue();
+
+    cluster.dropsCommand = (_, _) -> false;
+    cluster.waitUntilReplaced(stream, 5);
+    assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition())
+        .isEqualTo(endPosition);
+  }
+
   /** Returns the new stream, after it has taken records. */
   private OpenStream moveTopic(Integer... brokerIds) {
     ControlRequest.Builder request = cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 1);
