@@ -87,7 +87,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (successor != null) {
       successor.onRequest(request, responder);
-    } else if (request.hasGetHealth()) {
+    } else if (request.hasGetHealth() && request.getGetHealth().getBrokerIdsCount() == 0) {
       Health.Finding.Builder finding =
           Health.Finding.newBuilder()
               .setKind(Health.Finding.Kind.METADATA_UNAVAILABLE)
@@ -95,7 +95,12 @@ final class ReconcilingCoordinator implements ShardCoordinator {
               .setError("it is reconciling after a loss of log entries")
               .setWait(createWait());
       responder.accept(
-          ControlResponse.newBuilder().setHealth(Health.newBuilder().addFindings(finding)).build());
+          ControlResponse.newBuilder()
+              .setHealth(
+                  Health.newBuilder()
+                      .addFindings(finding)
+                      .addShards(Health.Shard.newBuilder().setShard(finding.getShard())))
+              .build());
     } else {
       responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, describeWait()));
     }
