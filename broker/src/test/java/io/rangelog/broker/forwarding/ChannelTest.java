@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.forwarding.ForwardingFixture.RawLink;
 import io.rangelog.broker.forwarding.ForwardingFixture.RecordingHandler;
+import io.rangelog.broker.security.AccessControl;
+import io.rangelog.broker.security.Grant;
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The rules of channels, for a client whose forwarder is broker 0. */
@@ -179,6 +184,26 @@ class ChannelTest {
   }
 
   @Test
+  void leaderClosesAndRefusesOnlyTheChannelsOfARevokedToken() {
+    String keptLines = Tokens.FILE_HEADER + "\n" + formatTokenLine("kept");
+    fixture.accessControl =
+        new AccessControl(
+            TokenTable.parse(keptLines + formatTokenLine("revoked")),
+            fixture.services.get(1).getLoop(),
+            (_, _) -> {});
+    RecordingHandler kept =
+        fixture.connectClient(0, Hello.newBuilder().setToken("kept")).openChannel(2, 1);
+    RawLink revoked = fixture.connectClient(0, Hello.newBuilder().setToken("revoked"));
+    revoked.openChannel(2, 1);
+
+    fixture.runOnBroker(1, () -> fixture.accessControl.replaceTokens(TokenTable.parse(keptLines)));
+
+    assertThat(revoked.listReceivedTypes(2)).containsExactly(CREDIT, CHANNEL_CLOSE);
+    assertThat(revoked.openChannel(4, 1)).isNull();
+    assertThat(kept.closed).isFalse();
+  }
+
+  @Test
   void forwarderDialsNoAddressThatIsNotRegistered() {
     fixture.startBroker(9);
 
@@ -214,5 +239,9 @@ class ChannelTest {
     assertThat(fixture.network.listConnections())
         .filteredOn(connection -> !connection.involvesHost("client"))
         .hasSize(1);
+  }
+
+  private static String formatTokenLine(String token) {
+    return TokenTable.formatLine(token, new Grant(token, Map.of(), false)) + "\n";
   }
 }

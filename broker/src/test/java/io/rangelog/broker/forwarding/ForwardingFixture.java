@@ -3,6 +3,7 @@ package io.rangelog.broker.forwarding;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.security.AccessControl;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
@@ -126,6 +127,9 @@ final class ForwardingFixture {
     }
   }
 
+  /** If not null, it checks the token of each channel. */
+  AccessControl accessControl;
+
   long maxRetainedBytes;
   final Scheduler scheduler = new Scheduler(1);
   final SimulatedNetwork network = new SimulatedNetwork(scheduler);
@@ -194,7 +198,10 @@ final class ForwardingFixture {
             brokerNetwork,
             new FlushPolicy(),
             peerHello,
-            hello -> new Network.Accept(loop, connection -> addLeaderEnd(hello, connection)));
+            hello ->
+                accessControl == null
+                    ? acceptChannel(loop, hello)
+                    : accessControl.admit(hello, (checked, _) -> acceptChannel(loop, checked)));
     brokerNetwork.listen(
         formatAddress(brokerId),
         hello ->
@@ -206,6 +213,10 @@ final class ForwardingFixture {
                         : service.acceptClient(hello, new AccountedConnection(connection))));
     processes.add(process);
     services.add(service);
+  }
+
+  private Network.Admission acceptChannel(EventLoop loop, Hello hello) {
+    return new Network.Accept(loop, connection -> addLeaderEnd(hello, connection));
   }
 
   private RecordingHandler addLeaderEnd(Hello hello, Connection connection) {

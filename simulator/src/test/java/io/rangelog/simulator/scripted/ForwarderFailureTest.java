@@ -216,27 +216,13 @@ class ForwarderFailureTest {
   @SeededTest
   void pausedLeaderDelaysNoOtherChannelOfItsForwarder(long seed) {
     ForwardedRun test = new ForwardedRun(seed);
-    int leaderId = ForwardedRun.getNextRackMemberId(test.getFirstHopId(0));
-
-    test.run.getProcess(leaderId).pause();
-    test.run.runFor(FAULT_DURATION);
-    test.run.getProcess(leaderId).resume();
-
-    test.finishWithinDelay(MAX_FAILOVER_DELAY);
-    assertOtherKeysAreNotDelayed(test, leaderId, MAX_STANDBY_DELAY);
+    pauseLeaderAndCheckDelays(test, ForwardedRun.getNextRackMemberId(test.getFirstHopId(0)));
   }
 
   @SeededTest
   void pausedForwarderThatLeadsDelaysOnlyItsOwnKeysByAFailover(long seed) {
     ForwardedRun test = new ForwardedRun(seed);
-    int forwarderId = test.getFirstHopId(0);
-
-    test.run.getProcess(forwarderId).pause();
-    test.run.runFor(FAULT_DURATION);
-    test.run.getProcess(forwarderId).resume();
-
-    test.finishWithinDelay(MAX_FAILOVER_DELAY);
-    assertOtherKeysAreNotDelayed(test, forwarderId, MAX_STANDBY_DELAY);
+    pauseLeaderAndCheckDelays(test, test.getFirstHopId(0));
   }
 
   @SeededTest
@@ -321,6 +307,15 @@ class ForwarderFailureTest {
         frame -> frame.getSourceHost().equals(forwarderHost),
         _ -> delay,
         elapsed -> test.getFirstHopId(leaderId) == forwarderId && elapsed.compareTo(timeout) < 0);
+  }
+
+  private static void pauseLeaderAndCheckDelays(ForwardedRun test, int leaderId) {
+    test.run.getProcess(leaderId).pause();
+    test.run.runFor(FAULT_DURATION);
+    test.run.getProcess(leaderId).resume();
+
+    test.finishWithinDelay(MAX_FAILOVER_DELAY);
+    assertOtherKeysAreNotDelayed(test, leaderId, MAX_STANDBY_DELAY);
   }
 
   private static List<ConnectionInfo> listClientLinks(ForwardedRun test) {

@@ -1,0 +1,82 @@
+# Forwarding through ingress groups
+
+At 1.5 M records/s, 300 clients and 90 brokers had 27,000 produce connections of 55 records/s each,
+and a p99 of 580 to 631 ms. The broker process used half a core; packets used the rest.
+[overload.md](overload.md) had rejected a second hop by calculation. A model of the packets alone showed
+that this was wrong: direct connections reach a p99 of 123 ms at best, and one hop 50 to 63 ms.
+[docs/forwarding.md](../docs/forwarding.md) describes the result.
+
+## The two designs
+
+| Design | Commit | Mechanism |
+|---|---|---|
+| Direct, paced | fc71ca8, removed by 641b4e2 | Each connection waits 0 to 80 ms between requests, by the queueing delay of its acknowledgements |
+| Ingress groups | 73899db, 2b5054d | One link per group, with channels to the group's leaders |
+
+All runs below are `surge-one-topic.json` at its peak (220 B, five readers per record, 2 ms fsync), on 90
+virtual machines of 2 cores. Each row is one run, and gives the median second.
+
+| Variant | p50 / p99, ms |
+|---|---|
+| 02c387f, on an earlier cluster | 190 to 221 / 580 to 631 |
+| Groups alone; client, peer and block intervals of 8, 4 and 4 ms | 66 / 200 to 300 |
+| The same with 16, 8 and 8 ms | 47 / 120 |
+| The same with 24, 12 and 12 ms | 49 / 112 |
+| 16, 8 and 8 ms, with a faster producer table | 39 / 87 |
+| **Adaptive intervals**, with that table | 41 / 89 |
+| Adaptive intervals of half the length | p99 130 |
+| The packet model on these machines | 24 / 46 |
+
+The model's best intervals were too short for the real broker. Each socket write runs the network tunnel for
+about 100 µs on the data loop's core, and the slowest machines saturated. The first cap on the interval, set
+from the model, was therefore wrong by a factor of 2.5. A longer interval for acknowledgements than for
+requests gained nothing. With adaptive intervals, a record costs 0.12 client writes and 0.22 broker writes.
+
+## What forwarding costs
+
+| Cost | Amount |
+|---|---|
+| Bytes, by calculation | Nine of ten requests cross the rack once more. A frame has about 7 bytes of header in place of 5, and a batch 25. With two followers and five readers, that is 8.9 copies of a record in place of 8. |
+| CPU of the broker process | 0.48 cores with the faster producer table, against 0.50 before both. Forwarding alone was not isolated. |
+| Latency at low load | One more hop. Clusters under nine brokers, and clients of few leaders, are unchanged. |
+| TLS | One more decryption and encryption per request, and 18 handshakes per client in place of 90. Drawing new standbys adds 9 handshakes per 30 s. Not timed. |
+| Failures | A paused broker delays the keys of its group by up to 0.3 s for a tenth of the clients. |
+
+## Decisions
+
+- **The forwarder runs on the data loop.** Another thread would add wake-ups on two cores, and a tenth of the
+  channels end at the forwarder itself.
+- **The forwarder sets its clients' interval.** Only it knows how many links it serves. See
+  [flush-policy.md](flush-policy.md) for the rule.
+- **Liveness is an echoed timestamp, not a heartbeat.** The age of the oldest batch without an echo detects a
+  paused, a slow and a half-connected forwarder alike. Heartbeats detect only the first.
+- **A client leaves a forwarder only for a standby that is provably faster.** A fixed timeout of 250 ms would
+  make all clients reconnect whenever the whole cluster is slow.
+- **A voluntary change of path probes first, and drains.** Closing at once is as safe, but a sequenced producer
+  would see `DUPLICATE` without any failure.
+- **A client whose forwarder and standby are both silent goes to another rack at once.** The design tried the
+  leader directly first, which would add 750 ms to a rack cut.
+- **Clients balance by two choices.** The first version ranked the members at random and returned to the
+  first. That gives 30 ± 5.5 links per broker and ignores slow machines. Its gain was not measured alone.
+
+## What failed
+
+- The rule for full batches first counted transmitted bytes. A slow channel's credit kept that rate under the
+  threshold, so the client stayed forwarded with a backlog of 11 to 20 s in the simulator. It now counts queued
+  bytes, and the longest delay is 0.9 s.
+- **2,000 clients collapsed** at 73899db: p50 / p99 of 30 / 83 ms at 150,000 records/s, 130 / 500 ms at 500,000,
+  and 470 / 13,000 ms at the peak, with 5,709 ranges falsely recovered and nothing lost. An echo left unpaced
+  after 50 ms, so longer intervals saved no packet. Timeouts then moved clients to standbys and to direct
+  connections. 2b5054d paces the echoes, scales the timeouts, and makes each rack one group when there are
+  many clients. That is 67 + 29 links per broker in place of 200 + 9. The grid of two hops was not built.
+- The standby's smoothed delay lagged behind a general slowdown, because it has few samples, so clients still
+  failed over. `clientKeepsItsPathsWhenAllForwardersAreSlow` found that. Its latest round trip now counts too.
+
+## Checks
+
+`ChannelTest` has a test for each rule of channels, and `mutations/channel-*.patch` removes five of them. Two
+model-run audits on one heavily loaded machine paused and killed the busiest forwarder, and paused a rack. Both
+had no violation: 12 brokers with 598,000 appended records, and 9 brokers with TLS, tokens and 538,000. Every
+broker forwarded. The first also found that a socket option on an already closed connection halted a resumed broker.
+
+A campaign of 71 random seeds, changed to draw only 9 to 12 brokers, passed at 2b5054d. 70 of them forwarded.
