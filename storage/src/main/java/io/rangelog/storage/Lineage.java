@@ -27,20 +27,27 @@ public final class Lineage {
   private static final int FOUND_SYNC_COUNTER_SLOT = 4;
   private static final int ROLLED_BACK_SLOT = 5;
   private static final int BROKER_COUNT_SLOT = 6;
+  private static final int DAMAGED_SLOT = 7;
 
   private final BootMemory memory;
   private final long id;
   private final long incarnation;
   private final boolean rolledBack;
+  private final boolean damaged;
 
   /**
    * Continues the lineage in {@code memory} if the disk is as its last process left it.
    *
    * @param storedIncarnation the last process that wrote to the disk, or 0. It tells two copies of
    *     the data directory apart that have reached the same sync counter with different writes.
+   * @param salvaged whether this start-up has dropped damaged parts of the data directory
    */
   public Lineage(
-      BootMemory memory, long storedIncarnation, long syncCounter, RandomGenerator random) {
+      BootMemory memory,
+      long storedIncarnation,
+      long syncCounter,
+      boolean salvaged,
+      RandomGenerator random) {
     this.memory = memory;
     long expectedSyncCounter = memory.getValue(SYNC_COUNTER_SLOT);
     boolean isLatestCopy =
@@ -48,15 +55,20 @@ public final class Lineage {
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
                 && syncCounter == memory.getValue(FOUND_SYNC_COUNTER_SLOT));
     boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0;
-    if (memory.getValue(ID_SLOT) != 0 && isLatestCopy && syncCounter >= expectedSyncCounter) {
+    if (!salvaged
+        && memory.getValue(ID_SLOT) != 0
+        && isLatestCopy
+        && syncCounter >= expectedSyncCounter) {
       id = memory.getValue(ID_SLOT);
       incarnation = memory.getValue(INCARNATION_SLOT) + 1;
       rolledBack = memory.getValue(ROLLED_BACK_SLOT) != 0;
+      damaged = memory.getValue(DAMAGED_SLOT) != 0;
     } else {
       id = random.nextLong(1, Long.MAX_VALUE / 2);
       incarnation = id;
-      rolledBack = isSameBoot;
-      if (rolledBack) {
+      rolledBack = isSameBoot || salvaged;
+      damaged = salvaged;
+      if (rolledBack && !damaged) {
         LOGGER.warn(
             "The data directory was restored or has lost writes: its sync counter is {}, and the"
                 + " last process reached {}. Its contents count only as a lower bound.",
@@ -71,6 +83,7 @@ public final class Lineage {
     memory.setValue(FOUND_INCARNATION_SLOT, storedIncarnation);
     memory.setValue(FOUND_SYNC_COUNTER_SLOT, syncCounter);
     memory.setValue(ROLLED_BACK_SLOT, rolledBack ? 1 : 0);
+    memory.setValue(DAMAGED_SLOT, damaged ? 1 : 0);
     memory.setValue(ID_SLOT, id);
   }
 
@@ -96,6 +109,13 @@ public final class Lineage {
   /** Returns whether the lineage began with a known loss of writes, and not just with a reboot. */
   public boolean isRolledBack() {
     return rolledBack;
+  }
+
+  /**
+   * Returns whether that loss was damage, which unlike a restore has no consistent earlier state.
+   */
+  public boolean isDamaged() {
+    return damaged;
   }
 
   /**

@@ -35,7 +35,6 @@ public final class LogStorage implements Storage {
   private final EventLoop dataLoop;
   private final Lineage lineage;
   private final long diskId;
-  private final boolean newDisk;
   private final StreamTable streams;
   private final FileNames fileNames;
   private final Mutations mutations;
@@ -56,7 +55,6 @@ public final class LogStorage implements Storage {
       throws IOException {
     this.dataLoop = dataLoop;
     this.diskId = result.manifest().getDiskId();
-    this.newDisk = result.newDisk();
     this.streams = result.streams();
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
@@ -68,6 +66,7 @@ public final class LogStorage implements Storage {
                 ? 0
                 : new WireReader(incarnations.getFirst().toByteArray()).readLong(),
             result.log().getLastGroupNumber(),
+            result.salvaged(),
             dataLoop.getRandom());
     this.checkpointer =
         new Checkpointer(
@@ -122,11 +121,6 @@ public final class LogStorage implements Storage {
   @Override
   public Lineage getLineage() {
     return lineage;
-  }
-
-  @Override
-  public boolean isNewDisk() {
-    return newDisk;
   }
 
   @Override

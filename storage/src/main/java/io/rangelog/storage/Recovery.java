@@ -54,12 +54,13 @@ final class Recovery {
   /** Streams whose data file lacks durable blocks. That is normal if the log deletes them. */
   private final List<StoredStream> truncatedStreams = new ArrayList<>();
 
+  private final List<String> damagedStateLogNames = new ArrayList<>();
   private boolean diskFull;
 
   /** The recovered state, all of it durable. */
   record Result(
       Manifest manifest,
-      boolean newDisk,
+      boolean salvaged,
       RecoveredLog log,
       StreamTable streams,
       DurableState state,
@@ -84,10 +85,13 @@ final class Recovery {
       first.deleteOrphanFiles();
       return result;
     }
-    boolean newDisk = !first.problems.isEmpty();
-    first.writeCheckpoint(newDisk ? first.resetIdentity(random) : advanceManifest(result));
+    boolean salvaged = !first.problems.isEmpty();
+    first.writeCheckpoint(
+        salvaged
+            ? first.salvageState(result.manifest().getDiskId(), random)
+            : advanceManifest(result));
     Recovery second = new Recovery(config, disk);
-    result = second.readState(newDisk);
+    result = second.readState(salvaged && result.manifest().getDiskId() != 0);
     if (!second.isIntact()) {
       throw new IOException("a new checkpoint cannot be read back: " + second.problems);
     }
@@ -99,7 +103,7 @@ final class Recovery {
     return problems.isEmpty() && truncatedStreams.isEmpty();
   }
 
-  private Result readState(boolean newDisk) throws IOException {
+  private Result readState(boolean salvaged) throws IOException {
     Manifest manifest = readManifest();
     state.getFileNames().reserveNumber(manifest.getNextFileNumber() - 1);
     for (StateFile file : manifest.getStateFilesList()) {
@@ -125,7 +129,7 @@ final class Recovery {
     truncatedStreams.forEach(
         stream -> LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
-    return new Result(manifest, newDisk, log, streams, state, stateEntriesByName);
+    return new Result(manifest, salvaged, log, streams, state, stateEntriesByName);
   }
 
   private Manifest readManifest() throws IOException {
@@ -232,17 +236,25 @@ final class Recovery {
             (name, contents) -> {
               stateEntriesByName.put(name, contents.entries());
               if (!contents.intact()) {
+                damagedStateLogNames.add(name);
                 problems.add("state log " + name + " is damaged");
               }
             });
   }
 
-  /** Drops the state logs, marks all streams damaged, and returns a new identity. */
-  private Manifest resetIdentity(RandomGenerator random) throws IOException {
-    if (existingNames.contains(FileNames.MANIFEST) || !listNamesByNumber().isEmpty()) {
+  /**
+   * Marks all streams damaged, and returns the manifest of an empty log. The intact state logs stay
+   * as a lower bound, because they may be the last copy of the metadata.
+   *
+   * @param diskId 0 if the manifest is unreadable
+   */
+  private Manifest salvageState(long diskId, RandomGenerator random) throws IOException {
+    if (diskId != 0) {
+      LOGGER.error("Continuing with the intact part of the data directory, because {}", problems);
+    } else if (existingNames.contains(FileNames.MANIFEST) || !listNamesByNumber().isEmpty()) {
       LOGGER.error("Taking a new disk ID and dropping all state logs, because {}", problems);
     }
-    stateEntriesByName.keySet().forEach(state.getStateFiles()::delete);
+    damagedStateLogNames.forEach(state.getStateFiles()::delete);
     state.getFlusher().flushNow();
     // Their deletion is still queued, and would otherwise remove a file after its adoption.
     for (StoredStream stream : state.getDeletedStreams()) {
@@ -260,7 +272,7 @@ final class Recovery {
     }
     state.getCatalog().setExtent(FileExtent.getDefaultInstance());
     return Manifest.newBuilder()
-        .setDiskId(random.nextLong(1, Long.MAX_VALUE))
+        .setDiskId(diskId != 0 ? diskId : random.nextLong(1, Long.MAX_VALUE))
         .setLogSalt(random.nextLong(1, Long.MAX_VALUE))
         .build();
   }

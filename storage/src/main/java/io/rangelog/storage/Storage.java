@@ -23,9 +23,6 @@ public interface Storage {
   /** Returns which earlier processes' durable writes the disk provably holds. */
   Lineage getLineage();
 
-  /** Returns whether this process initialized the data directory. */
-  boolean isNewDisk();
-
   /**
    * Returns a durable counter that increases with each group commit, before its callbacks run, and
    * is unchanged by a restart until the first write. Any thread may call this.

@@ -85,7 +85,6 @@ final class CrashConsistencyTest {
           .isEqualTo(!rebooted);
       assertThat(fixture.storage.getLineage().isRolledBack()).isFalse();
       assertThat(fixture.storage.getDiskId()).isEqualTo(diskId);
-      assertThat(fixture.storage.isNewDisk()).isFalse();
       model.checkRecoveredState();
       if (fixture.random.nextBoolean()) {
         model.checkAllBlocks();

@@ -40,28 +40,34 @@ final class DamageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1230, 1600})
-  void damageInMiddleOfLogGivesNewDiskId(int byteOffset) {
+  void damageInMiddleOfLogKeepsEarlierStateInADamagedLineage(int byteOffset) {
     fixture.storage.putStreamMetadata(1, new byte[] {1});
     appendStateEntry();
     fixture.writeStream(1, 3, 800);
     Storage storage = flipBitAndRestart("wal-0", byteOffset);
-    assertThat(storage.getDiskId()).isNotEqualTo(diskId);
-    assertThat(storage.isNewDisk()).isTrue();
-    assertThat(storage.getRecoveredStateLogNames()).isEmpty();
+    assertThat(storage.getDiskId()).isEqualTo(diskId);
+    assertThat(storage.getLineage().isRolledBack()).isTrue();
+    assertThat(storage.getLineage().isDamaged()).isTrue();
+    assertThat(storage.getLineage().getId()).isEqualTo(storage.getLineage().getIncarnation());
+    assertThat(storage.getRecoveredStateLogNames()).containsExactly("raft-1");
     assertThat(storage.getRecoveredStreams()).singleElement().matches(RecoveredStream::damaged);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"manifest", "catalog-.*", "state-.*"})
-  void damageOfUnknownExtentKeepsStreamFilesUnderNewDiskId(String filePattern) {
+  @ValueSource(strings = {"manifest", "catalog-.*", "state-raft.*"})
+  void damageOfUnknownExtentKeepsStreamFilesInANewLineage(String filePattern) {
     List<Block> first = fixture.writeStream(1, 5, 100);
     List<Block> second = fixture.writeStream(2, 5, 100);
     appendStateEntry();
     fixture.waitForCheckpoint();
+    long incarnation = fixture.storage.getLineage().getIncarnation();
     long newDiskId = flipBitAndRestart(filePattern, 12).getDiskId();
+    assertThat(fixture.storage.getLineage().containsIncarnation(incarnation)).isFalse();
     Storage storage = fixture.restartAfterPowerLoss();
-    assertThat(storage.getDiskId()).isEqualTo(newDiskId).isNotEqualTo(diskId);
-    assertThat(storage.getRecoveredStateLogNames()).isEmpty();
+    assertThat(storage.getDiskId()).isEqualTo(newDiskId);
+    assertThat(newDiskId != diskId).isEqualTo(filePattern.equals("manifest"));
+    assertThat(storage.getRecoveredStateLogNames())
+        .isEqualTo(filePattern.startsWith("catalog") ? List.of("raft-1") : List.of());
     assertThat(storage.getRecoveredStreams()).hasSize(2).allMatch(RecoveredStream::damaged);
     assertThat(storage.getRecoveredStreams().getLast().metadata().toByteArray()).containsExactly(2);
     fixture.assertStreamEquals(1, first);

@@ -116,12 +116,12 @@ final class LineageTest {
   void killDuringStartUpDoesNotHideRollback() {
     for (int storeCount = 0; storeCount < START_UP_STORE_COUNT; storeCount++) {
       InterruptibleMemory memory = new InterruptibleMemory();
-      Lineage old = new Lineage(memory, 0, 0, fixture.random);
+      Lineage old = new Lineage(memory, 0, 0, false, fixture.random);
       old.onGroupDurable(5);
       memory.remainingStoreCount = storeCount;
-      assertThatThrownBy(() -> new Lineage(memory, old.getIncarnation(), 4, fixture.random))
+      assertThatThrownBy(() -> new Lineage(memory, old.getIncarnation(), 4, false, fixture.random))
           .isInstanceOf(CancellationException.class);
-      Lineage lineage = new Lineage(memory, old.getIncarnation(), 4, fixture.random);
+      Lineage lineage = new Lineage(memory, old.getIncarnation(), 4, false, fixture.random);
       assertThat(lineage.containsIncarnation(old.getIncarnation())).isFalse();
       assertThat(lineage.isRolledBack()).as("after %d stores", storeCount).isTrue();
     }

@@ -42,7 +42,6 @@ final class LogStorageTest {
 
   @Test
   void syncCounterChangesOnlyWithWritesAndOncePerProcess() {
-    assertThat(storage.isNewDisk()).isTrue();
     fixture.writeStream(1, 3, 10);
     for (int i = 0; i < 3; i++) {
       storage = fixture.restartAfterPowerLoss();

@@ -408,7 +408,13 @@ public final class StreamReplica {
       return isComplete() ? ReplicaStatus.State.COMPLETE : ReplicaStatus.State.INCOMPLETE;
     }
     boolean blockLost = repair != null && repair.isSourceMissing();
-    return metadata.getDamaged() || blockLost || !context.isReplicaOf(getDescriptor())
+    // The damage may have removed the copy's creation too.
+    boolean predatesDamage =
+        context.storage().getLineage().isDamaged() && !context.mayAcknowledge(getDescriptor());
+    return metadata.getDamaged()
+            || predatesDamage
+            || blockLost
+            || !context.isReplicaOf(getDescriptor())
         ? ReplicaStatus.State.UNKNOWN
         : ReplicaStatus.State.FENCED;
   }

@@ -104,7 +104,23 @@ final class Ballot {
     return LogEntry.newBuilder()
         .setMembership(
             new Membership(voters.isEmpty() ? List.of(self) : voters, List.of()).toProto())
-        .setEntriesLost(listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent());
+        .setEntriesLost(
+            listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent()
+                || isGroupRewound());
+  }
+
+  /**
+   * Returns whether every voter has lost writes, while other brokers may remember their effects. A
+   * restore of all brokers, which are all witnesses then, is consistent by itself.
+   */
+  private boolean isGroupRewound() {
+    return membership.voters().stream().allMatch(this::isRolledBack)
+        && (disks.isDamaged() || !rolledBackMembers.containsAll(grantorsByDisk.values()));
+  }
+
+  private boolean isRolledBack(MemberId voter) {
+    return rolledBackMembers.stream()
+        .anyMatch(member -> member.hasSameDisk(voter) && !member.equals(voter));
   }
 
   /** Returns null if the ballot lacks no response and no decision of an operator. */
@@ -171,12 +187,8 @@ final class Ballot {
 
   /** Returns the missing voters that form a majority together with the rolled-back ones. */
   private Stream<MemberId> listVotersOfFailedQuorums(Predicate<MemberId> isMissing) {
-    Predicate<MemberId> isRolledBack =
-        voter ->
-            rolledBackMembers.stream()
-                .anyMatch(member -> member.hasSameDisk(voter) && !member.equals(voter));
     return unsettledMemberships.stream()
-        .filter(members -> members.hasMajority(isMissing.or(isRolledBack)))
+        .filter(members -> members.hasMajority(isMissing.or(this::isRolledBack)))
         .flatMap(members -> members.voters().stream())
         .filter(isMissing);
   }

@@ -16,6 +16,9 @@ public interface DiskRegistry {
   /** Returns whether the local disk is known to have lost writes of this member's predecessor. */
   boolean isRolledBack();
 
+  /** Returns whether damage caused that, and not a restore. */
+  boolean isDamaged();
+
   /** Returns the disks that may have become members without this member's log showing it. */
   List<MemberId> listWitnesses();
 }

@@ -55,6 +55,14 @@ final class Follower {
       index++;
       // Only a conflict truncates: a delayed request must not remove later entries.
       if (!log.matches(index, entry.getTerm())) {
+        if (index <= log.getCommitIndex()) {
+          // The leader's log is the restored one, and this response makes it stop.
+          sendResponse(
+              AppendResponse.newBuilder()
+                  .setRejectedIndex(index)
+                  .setRetryIndex(log.getCommitIndex()));
+          return;
+        }
         log.truncate(index);
         log.append(entry);
       }

@@ -75,6 +75,14 @@ final class Replicator {
   }
 
   void onAppendResponse(AppendResponse response) {
+    boolean rejectsCommittedIndex =
+        response.getRejectedIndex() > 0 && response.getRetryIndex() >= response.getRejectedIndex();
+    if (rejectsCommittedIndex || response.getAcceptedIndex() > log.getLastIndex()) {
+      throw new IllegalStateException(
+          ("broker %d has committed metadata that broker %d lacks, so a part of the cluster was restored from"
+                  + " backups and continued alone; empty the restored data directories, or restore all others too")
+              .formatted(follower.brokerId(), context.self().brokerId()));
+    }
     recordContact();
     acknowledgedReadRound = Math.max(acknowledgedReadRound, response.getReadRound());
     matchIndex = Math.max(matchIndex, response.getDurableIndex());

@@ -138,6 +138,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isDamaged() {
+    return false;
+  }
+
+  @Override
   public boolean isRolledBack() {
     return false;
   }

@@ -68,11 +68,6 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
-  public boolean isNewDisk() {
-    return delegate.isNewDisk();
-  }
-
-  @Override
   public long getSyncCounter() {
     return delegate.getSyncCounter();
   }

@@ -144,6 +144,11 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public boolean isDamaged() {
+    return environment.local().getStorage().getLineage().isDamaged();
+  }
+
+  @Override
   public boolean isRolledBack() {
     return environment.local().getStorage().getLineage().isRolledBack();
   }
