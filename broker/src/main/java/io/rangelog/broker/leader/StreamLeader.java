@@ -241,7 +241,7 @@ public final class StreamLeader implements ReplicaRole {
     }
     if (nanosSinceReport >= IDLE_REPORT_INTERVAL_NANOS
         || (nanosSinceReport >= MARKER_REPORT_INTERVAL_NANOS
-            && operations.hasUnconfirmedMarker())) {
+            && (operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL))) {
       requestReport();
     }
   }
