@@ -181,7 +181,9 @@ final class CrashConsistencyTest {
     String flippedName = flipBit.apply(fixture, model);
     restartThroughFailures(fixture);
     Storage storage = fixture.storage;
-    if (storage.getDiskId() != diskId) {
+    // Only a salvage starts the log again. An interrupted start-up may have done it.
+    if (storage.getSyncCounter() == 0
+        && storage.getRecoveredStreams().stream().allMatch(RecoveredStream::damaged)) {
       assertThat(flippedName).doesNotStartWith("stream-");
       assertThat(storage.getLineage().containsIncarnation(incarnation)).isFalse();
       checkSalvagedState(fixture, model);
@@ -238,7 +240,7 @@ final class CrashConsistencyTest {
   }
 
   private static void checkSalvagedState(StorageFixture fixture, StorageModel model) {
-    assertThat(fixture.storage.getRecoveredStateLogNames()).isEmpty();
+    model.checkSalvagedStateLogs();
     for (RecoveredStream stream : fixture.storage.getRecoveredStreams()) {
       assertThat(stream.damaged()).isTrue();
       List<Block> blocks = fixture.readStream(stream.streamId());

@@ -165,6 +165,17 @@ final class StorageModel {
                     && TestBlocks.copyBytes(stream.blocks()).equals(actual));
   }
 
+  /** Checks that each state log is absent, or whole as it was at some time. */
+  void checkSalvagedStateLogs() {
+    for (String name : fixture.storage.getRecoveredStateLogNames()) {
+      List<ByteString> entries =
+          fixture.storage.openStateLog(name, fixture.controlLoop).takeRecoveredEntries().stream()
+              .map(ByteString::copyFrom)
+              .toList();
+      assertThat(logs.get(name).getStates()).contains(Optional.of(entries));
+    }
+  }
+
   void checkAllBlocks() {
     getStreams().forEach((id, stream) -> fixture.assertStreamEquals(id, stream.blocks()));
   }

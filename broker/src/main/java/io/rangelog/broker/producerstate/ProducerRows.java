@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table of fixed-size rows by producer ID, at 80 bytes per row. Rows are array elements, so
+ * A hash table of fixed-size rows by producer ID, at 88 bytes per row. Rows are array elements, so
  * the garbage collector has no object per producer to trace. The table grows by linear hashing:
  * each new row adds one bucket and splits one, so no insertion rehashes the table.
  */

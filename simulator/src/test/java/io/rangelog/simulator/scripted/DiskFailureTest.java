@@ -104,6 +104,8 @@ class DiskFailureTest {
               }
             });
 
+    long oldLineageId =
+        Objects.requireNonNull(member.getRunningBroker()).storage().getLineage().getId();
     member.crash();
     // A Raft log begins with its snapshot.
     DiskFiles.flipBit(member, DiskFiles.findFile(member, "state-raft-shard-0-.*"), 128, seed);
@@ -113,7 +115,16 @@ class DiskFailureTest {
             .record(
                 Frames.isTo(member.getBrokerId())
                     .and(frame -> Frames.parseShardMessage(frame).hasSnapshotChunk()));
-    restartAsNewMember(run, member);
+    FrameRules.Rule raftMessages = recordRaftMessages(run, member);
+    member.start();
+    waitForLearner(run, member);
+    // It keeps its disk ID, and takes part in ballots only as a successor, which no majority
+    // counts.
+    assertThat(raftMessages.getMatches())
+        .map(Frames::parseShardMessage)
+        .noneMatch(message -> message.getSender().getLineageId() == oldLineageId)
+        .noneMatch(
+            message -> message.hasVoteRequest() && !message.getVoteRequest().getNeedsUnanimity());
     run.waitUntil("the member's leadership", () -> run.getCoordinatorId() == member.getBrokerId());
     producer.sendBacklog(1);
     // Each replica reports its streams to the new coordinator, which could answer with deletions.
@@ -322,7 +333,10 @@ class DiskFailureTest {
   private static void restartAsNewMember(ScriptedRun run, BrokerHost broker) {
     FrameRules.Rule raftMessages = recordRaftMessages(run, broker);
     broker.start();
-    waitForLearner(run, broker, raftMessages);
+    waitForLearner(run, broker);
+    assertThat(raftMessages.getMatches())
+        .map(Frames::parseShardMessage)
+        .noneMatch(message -> message.hasVoteRequest() || message.getVoteResponse().getGranted());
   }
 
   /** Records what the broker sends to the topic's shard on connections that do not exist yet. */
@@ -339,9 +353,8 @@ class DiskFailureTest {
                 .and(frame -> Frames.parseShardMessage(frame).hasSender()));
   }
 
-  /** Waits until the shard adds the broker as a learner, before which it must not have voted. */
-  private static void waitForLearner(
-      ScriptedRun run, BrokerHost broker, FrameRules.Rule raftMessages) {
+  /** Waits until the shard adds the broker as a learner. */
+  private static void waitForLearner(ScriptedRun run, BrokerHost broker) {
     FrameRules.Rule additions =
         run.getFrameRules()
             .record(
@@ -350,9 +363,6 @@ class DiskFailureTest {
                         .flatMap(membership -> membership.getLearnersList().stream())
                         .anyMatch(learner -> learner.getBrokerId() == broker.getBrokerId()));
     run.waitUntil("the addition of a learner", additions::hasMatched);
-    assertThat(raftMessages.getMatches())
-        .map(Frames::parseShardMessage)
-        .noneMatch(message -> message.hasVoteRequest() || message.getVoteResponse().getGranted());
   }
 
   /** Finishes the run after showing that {@code broker} and one other of three are a quorum. */
