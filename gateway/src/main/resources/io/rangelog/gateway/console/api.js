@@ -18,7 +18,8 @@
  *   seals: Seal[]}} KeySpace
  * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
  *   commandsIfLost: string[]}} Finding
- * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[]}} Health
+ * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],
+ *   lowResources: Finding[]}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";

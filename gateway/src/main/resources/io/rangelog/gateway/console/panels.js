@@ -49,6 +49,7 @@ export function createFindings(health) {
   const lines = [
     ...health.unavailable.map((finding) => formatFinding("Unavailable", finding)),
     ...health.underReplicated.map((finding) => formatFinding("At risk", finding)),
+    ...health.lowResources.map((finding) => formatFinding("Low", finding)),
   ];
   return [...new Set(lines)].map((line) => createElement("li", line));
 }
