@@ -3,6 +3,8 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetHealth;
@@ -10,6 +12,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,11 @@ class OldDiskTest {
   private final TestBroker holder = cluster.getBroker(1);
   private final TestBroker bystander = cluster.getBroker(2);
   private final long diskId = subject.identity.getDiskId();
+
+  private static Optional<RaftStatus> findRootStatus(TestBroker broker) {
+    return Optional.ofNullable(broker.node.getMemberStatus())
+        .map(status -> status.raftStatusesByGroup().get(ClusterView.ROOT_GROUP));
+  }
 
   /** Commits a name on the subject and the holder only, then restores the subject's older disk. */
   private void restoreSubjectAfterCommitWithHolder() {
@@ -82,6 +90,27 @@ class OldDiskTest {
     holder.startProcess();
     cluster.waitUntilHealthy(1_500);
     assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
+  }
+
+  @Test
+  void killedMemberRejoinsTheRootMajorityAfterHalfOfTheBrokersAreDestroyed() {
+    cluster = TestCluster.startFounders(4);
+    List<TestBroker> survivors =
+        cluster.brokers.stream()
+            .filter(broker -> findRootStatus(broker).isPresent())
+            .limit(2)
+            .toList();
+    cluster.brokers.stream()
+        .filter(broker -> !survivors.contains(broker))
+        .forEach(TestBroker::losePower);
+    TestBroker restarted = survivors.getFirst();
+    long restartedDiskId = restarted.identity.getDiskId();
+
+    restarted.restartProcess();
+
+    cluster.waitUntil(restarted::isServing, 100);
+    cluster.waitUntil(() -> findRootStatus(restarted).map(RaftStatus::leader).isPresent(), 3_000);
+    assertThat(restarted.identity.getDiskId()).isEqualTo(restartedDiskId);
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ class RandomFaultTest {
   private final List<TestBroker> wipedBrokers = new ArrayList<>();
   private TestCluster cluster;
   private RandomGenerator random;
+  private boolean roundHasReboot;
 
   static LongStream listSeeds() {
     long first = Long.getLong("seed.first", 0);
@@ -82,7 +83,10 @@ class RandomFaultTest {
     } else {
       switch (random.nextInt(16)) {
         case 0 -> broker.crash();
-        case 1 -> broker.losePower();
+        case 1 -> {
+          broker.losePower();
+          roundHasReboot = true;
+        }
         case 2 -> broker.restartProcess();
         case 3 -> broker.process.pause();
         case 4 -> cluster.isolate(broker);
@@ -108,8 +112,10 @@ class RandomFaultTest {
         broker.process.resume();
       }
     }
-    cluster.waitUntilHealthyWithOperator(wipedBrokers, 15_000);
+    // Without a reboot the other members are verified, so a wiped disk needs no declaration.
+    cluster.waitUntilHealthyWithOperator(roundHasReboot ? wipedBrokers : List.of(), 15_000);
     wipedBrokers.clear();
+    roundHasReboot = false;
     cluster.runFor(5_000);
     int memberCount = cluster.brokers.size() < 5 ? 3 : 5;
     cluster.waitForStatus(
