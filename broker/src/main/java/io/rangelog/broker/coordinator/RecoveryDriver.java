@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -180,7 +181,7 @@ final class RecoveryDriver {
         .values()
         .removeIf(
             reply -> services.brokers().isDeclaredLost(ReplicaId.fromIdentity(reply.sender())));
-    if (!(decideEnd(recovery) instanceof End(Reply longest, boolean possibleLoss))) {
+    if (!(decideEnd(recovery) instanceof End(ReplicaStatus longest, boolean possibleLoss))) {
       return;
     }
     long endPosition = longest.getLastPosition();
@@ -190,6 +191,14 @@ final class RecoveryDriver {
             .count();
     int remainingCount = recovery.repliesByBrokerId.size() + listSilentBrokerIds(recovery).size();
     if (holderCount >= Math.min(recovery.stream.getMajorityCount(), remainingCount)) {
+      Optional<NewStream> successor =
+          recovery.repliesByBrokerId.isEmpty()
+              ? new SurvivingCopies(services.brokers(), recovery.stream.getReplicas())
+                  .selectMembers(services.loop().getRandom())
+              : Optional.of(selectSuccessor(recovery, endPosition));
+      if (successor.isEmpty()) {
+        return;
+      }
       recovery.proposed = true;
       services
           .proposer()
@@ -199,9 +208,9 @@ final class RecoveryDriver {
                       Change.RecoverStream.newBuilder()
                           .setStreamId(recovery.stream.getStreamId())
                           .setEndPosition(endPosition)
-                          .setLastRecordPosition(longest.status().getLastRecordPosition())
+                          .setLastRecordPosition(longest.getLastRecordPosition())
                           .setPossibleLoss(possibleLoss)
-                          .setSuccessor(selectSuccessor(recovery, endPosition))));
+                          .setSuccessor(successor.get())));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;

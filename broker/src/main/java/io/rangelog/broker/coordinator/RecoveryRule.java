@@ -37,8 +37,8 @@ final class RecoveryRule {
 
   sealed interface Decision {}
 
-  /** The stream ends with the log of {@code reply}. */
-  record End(Reply reply, boolean possibleLoss) implements Decision {}
+  /** The stream ends with the log of {@code status}, which is empty if no copy is left. */
+  record End(ReplicaStatus status, boolean possibleLoss) implements Decision {}
 
   /** An acknowledged block may be on a disk that has not replied, or may be destroyed. */
   record Undecided(DiskWait diskWait) implements Decision {}
@@ -67,7 +67,7 @@ final class RecoveryRule {
   static Decision decideEnd(OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
     RecoveryRule rule = new RecoveryRule(stream, replies, losses);
     return rule.findProvenEnd()
-        .<Decision>map(reply -> new End(reply, false))
+        .<Decision>map(reply -> new End(reply.status(), false))
         .orElseGet(rule::decideFromAllDisks);
   }
 
@@ -101,7 +101,10 @@ final class RecoveryRule {
         voters.stream()
             .filter(voter -> findReply(voter).filter(Reply::isIntact).isEmpty())
             .toList();
-    long longestPosition = sortedReplies.isEmpty() ? 0 : sortedReplies.getLast().getLastPosition();
+    ReplicaStatus longest =
+        sortedReplies.isEmpty()
+            ? ReplicaStatus.getDefaultInstance()
+            : sortedReplies.getLast().status();
     // If every disk is present, no copy survives outside the replies, and no operator can help.
     long rolledBackCount =
         failed.isEmpty()
@@ -115,15 +118,16 @@ final class RecoveryRule {
     boolean possibleLoss =
         failed.size() + rolledBackCount >= stream.getMajorityCount()
             || sortedReplies.stream()
-                .anyMatch(reply -> reply.status().getUnreadablePosition() > longestPosition);
+                .anyMatch(
+                    reply -> reply.status().getUnreadablePosition() > longest.getLastPosition());
     List<ReplicaId> awaited =
         Stream.concat(
                 silent.stream(),
                 failed.stream().filter(voter -> possibleLoss && !isLossAccepted(voter, failed)))
             .distinct()
             .toList();
-    if (awaited.isEmpty() && !sortedReplies.isEmpty()) {
-      return new End(sortedReplies.getLast(), possibleLoss);
+    if (awaited.isEmpty()) {
+      return new End(longest, possibleLoss);
     }
     return new Undecided(
         DiskWait.newBuilder()

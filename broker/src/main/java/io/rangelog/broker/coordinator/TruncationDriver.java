@@ -43,7 +43,10 @@ final class TruncationDriver {
     } else if (status.getState() == ReplicaStatus.State.INCOMPLETE
         && status.getReplicaListVersion() == stream.replicaListVersion()
         && isLossAccepted(stream)) {
-      getCopies(stream).putStatus(ReplicaId.fromIdentity(sender), status);
+      getCopies(stream)
+          .putStatus(
+              ReplicaId.fromIdentity(sender),
+              status.toBuilder().setLastPosition(getRetainedPosition(sender, status)).build());
       truncateIfDecided(stream);
     }
   }
@@ -76,6 +79,15 @@ final class TruncationDriver {
         topic.getClosedStreams().forEach(stream -> onStreamChanged(stream.streamId()));
       }
     }
+  }
+
+  /**
+   * An end at a damaged block also gives up the blocks after it, so it needs its own acceptance.
+   */
+  private long getRetainedPosition(BrokerIdentity sender, ReplicaStatus status) {
+    return services.brokers().getLosses().isDamageAccepted(sender.getIncarnation())
+        ? status.getLastPosition()
+        : Math.max(status.getLastPosition(), status.getUnreadablePosition());
   }
 
   private SurvivingCopies getCopies(ClosedStream stream) {

@@ -233,19 +233,19 @@ public final class StreamReplica {
       return;
     }
     ReplicaStatus.Builder status = createStatus(getReportedState());
+    long position = Math.min(durablePosition, getEndPosition());
+    if (repair != null && repair.isSourceMissing()) {
+      status.setUnreadablePosition(position);
+      position = Math.min(position, repair.getIntactPosition());
+    }
     if (!isClosed()) {
-      long position = durablePosition;
-      if (repair != null && repair.isSourceMissing()) {
-        position = Math.min(position, repair.getIntactPosition());
-        status.setUnreadablePosition(durablePosition);
-      }
       status
           .setLastPosition(position)
           .setLastRecordPosition(Math.min(position, durableRecordPosition))
           .setRolledBack(context.storage().getLineage().isRolledBack())
           .setLineageId(context.storage().getLineage().getId());
     } else {
-      status.setLastPosition(Math.min(durablePosition, getEndPosition())).setSizeBytes(sizeBytes);
+      status.setLastPosition(position).setSizeBytes(sizeBytes);
     }
     nanosSinceReport = 0;
     store.getReportSender().send(status.build());

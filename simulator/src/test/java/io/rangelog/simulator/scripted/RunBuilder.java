@@ -107,33 +107,36 @@ final class RunBuilder {
 
   /** Forms the cluster, and creates a topic with one range and no automatic scaling. */
   ScriptedRun start() {
+    return new ScriptedRun(createScenario());
+  }
+
+  Scenario createScenario() {
     ClusterTimeouts timeouts = ClusterTimeouts.createDefault();
     Topic topic = new Topic("topic", retention.toNanos());
-    return new ScriptedRun(
-        new Scenario(
-            seed,
-            /* founderCount= */ brokerCount,
-            brokerCount,
-            RACK_COUNT,
-            /* shardCount= */ 1,
-            /* deliveryLoopCount= */ 1,
-            /* clientCount= */ 0,
-            /* maxPassDelayNanos= */ 50_000,
-            /* syncDelayNanos= */ new SplittableRandom(seed).nextLong(200_000, 2_000_000),
-            /* maxClockSkewNanos= */ 50_000_000,
-            /* durationNanos= */ 0,
-            NetworkConfig.createDefault(),
-            new ClusterTimeouts(
-                timeouts.peerTimeoutNanos(),
-                timeouts.diskTimeoutNanos(),
-                memberReplacementDelay.toNanos(),
-                timeouts.absenceTimeoutNanos()),
-            raft,
-            createCoordinatorConfig(),
-            storage,
-            createDataPlaneConfig(),
-            List.of(new TopicPlan(topic, 1, /* autoscale= */ false, 100, /* keyCount= */ 0)),
-            FaultPlan.NONE));
+    return new Scenario(
+        seed,
+        /* founderCount= */ brokerCount,
+        brokerCount,
+        RACK_COUNT,
+        /* shardCount= */ 1,
+        /* deliveryLoopCount= */ 1,
+        /* clientCount= */ 0,
+        /* maxPassDelayNanos= */ 50_000,
+        /* syncDelayNanos= */ new SplittableRandom(seed).nextLong(200_000, 2_000_000),
+        /* maxClockSkewNanos= */ 50_000_000,
+        /* durationNanos= */ 0,
+        NetworkConfig.createDefault(),
+        new ClusterTimeouts(
+            timeouts.peerTimeoutNanos(),
+            timeouts.diskTimeoutNanos(),
+            memberReplacementDelay.toNanos(),
+            timeouts.absenceTimeoutNanos()),
+        raft,
+        createCoordinatorConfig(),
+        storage,
+        createDataPlaneConfig(),
+        List.of(new TopicPlan(topic, 1, /* autoscale= */ false, 100, /* keyCount= */ 0)),
+        FaultPlan.NONE);
   }
 
   private CoordinatorConfig createCoordinatorConfig() {

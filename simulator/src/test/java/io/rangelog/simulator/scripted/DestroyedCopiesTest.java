@@ -1,0 +1,191 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.Tile;
+import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Every copy of some records is destroyed, while their metadata shard keeps its majority. The
+ * cluster runs without the checkers, because these tests lose acknowledged records.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class DestroyedCopiesTest {
+  private static final String TOPIC_NAME = "topic";
+  private static final int BROKER_COUNT = 9;
+  private static final int RECORD_COUNT = 20;
+
+  /** Stands for a {@link DataLostException} among the sequences that a consumer has read. */
+  private static final int DATA_LOST = -1;
+
+  private Scheduler scheduler;
+  private ClusterModel model;
+  private SimulatedCluster cluster;
+  private RangelogClient client;
+  private SequencedProducer producer;
+  private List<Integer> replicaIds;
+  private List<Integer> survivorIds;
+
+  @SeededTest
+  void openStreamContinuesOnOtherBrokersWhenNoReplicaCanReply(long seed) {
+    startCluster(seed);
+    handOffTopic(survivorIds);
+    sendRecord(0);
+    handOffTopic(replicaIds);
+    sendRecord(1);
+
+    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    acceptLosses(replicaIds);
+
+    assertThat(sendRecord(0)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(sendRecord(1)).isEqualTo(SendResult.APPENDED);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1);
+  }
+
+  @SeededTest
+  void closedStreamEndsBeforeABlockThatIsDamagedInItsLastCopy(long seed) {
+    startCluster(seed);
+    StreamModel stream = handOffTopic(replicaIds);
+    List<Integer> sequences = IntStream.range(0, RECORD_COUNT).boxed().toList();
+    sequences.forEach(this::sendRecord);
+    handOffTopic(survivorIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+
+    List<Integer> destroyedIds = replicaIds.subList(0, 2);
+    destroyedIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    BrokerHost holder = cluster.getBroker(replicaIds.getLast());
+    String fileName = DiskFiles.findDataFile(holder, stream);
+    holder.crash();
+    holder.getDisk().flipBit(fileName, holder.getDisk().getFileSizeBytes(fileName) / 2 * Byte.SIZE);
+    holder.start();
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    acceptLosses(destroyedIds);
+    assertThat(readSequences()).doesNotContain(DATA_LOST);
+
+    acceptLosses(List.of(holder.getBrokerId()));
+
+    List<SendResult> results = sequences.stream().map(this::sendRecord).toList();
+    int survivingCount = results.indexOf(SendResult.APPENDED);
+    assertThat(survivingCount).isPositive();
+    List<Integer> expected = new ArrayList<>(sequences);
+    expected.add(survivingCount, DATA_LOST);
+    assertThat(readSequences()).isEqualTo(expected);
+  }
+
+  private void startCluster(long seed) {
+    Scenario scenario = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
+    scheduler = new Scheduler(seed);
+    SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+    model = new ClusterModel(new History(), scheduler::getNowNanos);
+    cluster = new SimulatedCluster(scheduler, network, model, scenario);
+    IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
+    scheduler.runFor(Duration.ofSeconds(2).toNanos());
+
+    ClientConfig.Builder config = ClientConfig.createBuilder(scenario.getSeedAddresses());
+    client = new ClientHost(scheduler, network, "client", config).getSession().client();
+    Admin admin = client.getAdmin();
+    awaitResult(
+        admin.createTopicAsync(TOPIC_NAME, 1, scenario.topics().getFirst().createSettings()));
+    producer = awaitResult(client.createProducerAsync(TOPIC_NAME, "producer"));
+    for (int sequence = 0; sequence < RECORD_COUNT; sequence++) {
+      model
+          .getHistory()
+          .createRecord(
+              scenario.topics().getFirst().topic(), "producer", Keys.UPPER, /* valueBytes= */ 32);
+    }
+
+    List<Integer> memberIds =
+        awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
+    survivorIds = memberIds.subList(0, 3);
+    replicaIds =
+        IntStream.range(0, BROKER_COUNT)
+            .boxed()
+            .filter(brokerId -> !memberIds.contains(brokerId))
+            .limit(3)
+            .toList();
+  }
+
+  private StreamModel handOffTopic(List<Integer> brokerIds) {
+    ForceOperations handoff =
+        ForceOperations.newBuilder()
+            .setKind(ForceOperations.Kind.HANDOFF)
+            .setCount(1)
+            .addAllTargetBrokerIds(brokerIds)
+            .build();
+    awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, handoff));
+    return model.getStreams().stream()
+        .filter(stream -> stream.owns(Keys.hashKey(Keys.UPPER), Tile.OPEN_END))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void acceptLosses(List<Integer> brokerIds) {
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+    for (int brokerId : brokerIds) {
+      awaitResult(client.getAdmin().declareBrokerLostAsync(brokerId, /* acceptDataLoss= */ true));
+    }
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+  }
+
+  private SendResult sendRecord(int sequence) {
+    SentRecord record = model.getHistory().getRecords().get(sequence);
+    return awaitResult(producer.trySend(sequence, record.encodeKey(), record.encodeValue()));
+  }
+
+  private List<Integer> readSequences() {
+    List<Integer> sequences = new ArrayList<>();
+    Consumer consumer = createConsumer(StartPosition.earliest());
+    for (int pollCount = 0; pollCount < 100 && !consumer.isAtEnd(); pollCount++) {
+      scheduler.runFor(Duration.ofMillis(100).toNanos());
+      try {
+        for (ConsumerRecord record : consumer.pollNow()) {
+          sequences.add(SentRecord.parseId(record.getValue(), 0, record.getValue().length));
+        }
+      } catch (DataLostException e) {
+        sequences.add(DATA_LOST);
+        consumer.close();
+        consumer = createConsumer(StartPosition.after(e.getResumeCursor()));
+      }
+    }
+    return sequences;
+  }
+
+  private Consumer createConsumer(StartPosition start) {
+    ConsumerOptions options = ConsumerOptions.createDefault().withStopAtEnd(true);
+    return awaitResult(client.createConsumerAsync(TOPIC_NAME, start, options));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    assertThat(scheduler.runUntil(future::isDone, Duration.ofSeconds(15).toNanos()))
+        .as("the client call completes within 15 s")
+        .isTrue();
+    return future.join();
+  }
+}
