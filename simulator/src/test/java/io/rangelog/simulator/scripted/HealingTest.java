@@ -177,6 +177,35 @@ class HealingTest {
   }
 
   @SeededTest
+  void coordinatorOnANewProcessNeitherRestartsNorShortensTheRepairDelay(long seed) {
+    Duration repairDelay = Duration.ofSeconds(20);
+    ScriptedRun run = new RunBuilder(seed).setRepairDelay(repairDelay).start();
+    int coordinatorId = run.getCoordinatorId();
+    List<Integer> replicaIds = run.selectReplicas(1);
+    int lostId = replicaIds.getFirst();
+    StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
+    run.startProducer("producer").sendBacklog(5);
+    run.getBroker(lostId).crash();
+    long failureNanos = run.getNowNanos();
+
+    run.runFor(Duration.ofSeconds(5));
+    run.getBroker(coordinatorId).wipeDisk();
+    run.getBroker(coordinatorId).start();
+    int startCount = run.getStepCount(ProtocolStep.COORDINATOR_START);
+    run.waitUntil(
+        "a coordinator on the new process",
+        () ->
+            run.getStepCount(ProtocolStep.COORDINATOR_START) > startCount
+                && run.getCoordinatorId() == coordinatorId);
+    assertThat(stream.getMetadata().brokerIds()).isSubsetOf(replicaIds);
+    run.waitUntil("a new replica", () -> !replicaIds.containsAll(stream.getMetadata().brokerIds()));
+
+    assertThat(Duration.ofNanos(run.getNowNanos() - failureNanos))
+        .isBetween(repairDelay, repairDelay.plusSeconds(2));
+    run.finish();
+  }
+
+  @SeededTest
   void silentRackLossDelaysEveryClientBriefly(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
     List<Integer> replicaIds = run.selectReplicas(1);
