@@ -123,6 +123,9 @@ registered broker would narrow this, but would make one missing machine stop all
 | Review during the modelling | A voter that did not yet know a declaration could still form a majority with the declared disks. Votes now need equal declarations. |
 | The same | `declare-lost` of the only holder, beside a disk that was known to be restored, lost records without the flag. |
 | Simulator | The command retired the disk that the broker was running on, if another was registered. |
+| Audit | One flipped bit in the middle of each broker's log gave all three a new disk ID, and dropped every copy of the metadata. A damaged disk now keeps its ID and its intact state logs. The log still ends at the damage: correcting a single bit through the checksum would miscorrect 0.2% of larger errors in a 1 MiB frame. |
+| Audit | In the open case above, the restored side crashed with an index error after the partition healed. Its leader now stops with a clear message. |
+| Independent review | A shard whose voters were all restored, beside a broker that was not, reused stream IDs. That now needs acceptance, and reconciles its streams. |
 | `OldDiskIT` | A wait that was a second old made the command demand `--accept-data-loss`. |
 
 The rule was meant to go into the Spin model first. The model was written beside the code and finished 12 minutes

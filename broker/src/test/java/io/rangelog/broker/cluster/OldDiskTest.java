@@ -207,6 +207,28 @@ class OldDiskTest {
   }
 
   @Test
+  void groupWhoseVotersAreAllRestoredNeedsAcceptedDataLoss() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    cluster.writeName(cluster.getBroker(0), "saved");
+    List<TestBroker> voters =
+        cluster.getStatus(cluster.getBroker(0)).getShards(0).getMemberBrokerIdsList().stream()
+            .map(cluster::getBroker)
+            .toList();
+    List<SimulatedDisk.Snapshot> backups =
+        cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    cluster.runFor(3_000);
+    voters.forEach(TestBroker::crash);
+    voters.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+    voters.forEach(TestBroker::startProcess);
+    assertNoCoordinatorStarts();
+
+    cluster.declareLost(voters.getFirst(), voters.getLast().getBrokerId(), true);
+
+    cluster.waitUntilHealthy(3_000);
+    assertThat(cluster.readNames(voters.getFirst())).containsExactly("saved");
+  }
+
+  @Test
   void replacedDiskThatReturnsRejoins() {
     subject.crash();
     SimulatedDisk.Snapshot original = subject.disk.takeSnapshot();

@@ -115,7 +115,7 @@ final class Ballot {
    */
   private boolean isGroupRewound() {
     return membership.voters().stream().allMatch(this::isRolledBack)
-        && (disks.isDamaged() || !rolledBackMembers.containsAll(grantorsByDisk.values()));
+        && (disks.isDamaged() || rolledBackMembers.size() < respondingDisks.size());
   }
 
   private boolean isRolledBack(MemberId voter) {
@@ -136,7 +136,8 @@ final class Ballot {
             .sorted()
             .toList();
     boolean needsDataLoss =
-        listVotersOfFailedQuorums(
+        isGroupRewound()
+            || listVotersOfFailedQuorums(
                     voter ->
                         disks.isDeclaredLost(voter)
                             || !respondingDisks.contains(voter.withoutLineage()))
@@ -181,6 +182,9 @@ final class Ballot {
   }
 
   private Stream<MemberId> listUnacceptedLosses() {
+    if (isGroupRewound() && rolledBackMembers.stream().noneMatch(disks::isDamageAccepted)) {
+      return membership.voters().stream();
+    }
     return listVotersOfFailedQuorums(disks::isDeclaredLost)
         .filter(voter -> !disks.isLossAccepted(voter));
   }

@@ -19,6 +19,9 @@ public interface DiskRegistry {
   /** Returns whether damage caused that, and not a restore. */
   boolean isDamaged();
 
+  /** Returns whether an operator has accepted what the member's running broker has lost. */
+  boolean isDamageAccepted(MemberId member);
+
   /** Returns the disks that may have become members without this member's log showing it. */
   List<MemberId> listWitnesses();
 }

@@ -138,6 +138,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isDamageAccepted(MemberId member) {
+    return false;
+  }
+
+  @Override
   public boolean isDamaged() {
     return false;
   }

@@ -16,6 +16,7 @@ import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.consensus.raft.RaftStore;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.storage.Lineage;
 import io.rangelog.storage.StateLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,12 @@ final class RaftGroup<R> implements RaftHost {
   @Override
   public boolean isLossAccepted(MemberId member) {
     return environment.local().getLosses().isLossAccepted(member.diskId());
+  }
+
+  @Override
+  public boolean isDamageAccepted(MemberId member) {
+    return environment.local().getLosses().declarations().getAcceptedIncarnationsList().stream()
+        .anyMatch(incarnation -> Lineage.isSameLineage(incarnation, member.lineageId()));
   }
 
   @Override
