@@ -13,6 +13,9 @@ that this was wrong: direct connections reach a p99 of 123 ms at best, and one h
 | Direct, paced | fc71ca8, removed by 641b4e2 | Each connection waits 0 to 80 ms between requests, by the queueing delay of its acknowledgements |
 | Ingress groups | 73899db, 2b5054d | One link per group, with channels to the group's leaders |
 
+The direct design was not run on the cluster, so the choice rests on the packet model and on the groups'
+measured p99, which is below the model's best for direct connections.
+
 All runs below are `surge-one-topic.json` at its peak (220 B, five readers per record, 2 ms fsync), on 90
 virtual machines of 2 cores. Each row is one run, and gives the median second.
 
@@ -38,7 +41,7 @@ requests gained nothing. With adaptive intervals, a record costs 0.12 client wri
 |---|---|
 | Bytes, by calculation | Nine of ten requests cross the rack once more. A frame has about 7 bytes of header in place of 5, and a batch 25. With two followers and five readers, that is 8.9 copies of a record in place of 8. |
 | CPU of the broker process | 0.48 cores with the faster producer table, against 0.50 before both. Forwarding alone was not isolated. |
-| Latency at low load | One more hop. Clusters under nine brokers, and clients of few leaders, are unchanged. |
+| Latency at low load | Worse: at 150,000 records/s, p50 / p99 rose from 17 / 52 ms to about 28 / 62 ms, including the pacing of blocks and deliveries. Clusters under nine brokers, and clients of few leaders, are unchanged. |
 | TLS | One more decryption and encryption per request, and 18 handshakes per client in place of 90. Drawing new standbys adds 9 handshakes per 30 s. Not timed. |
 | Failures | A paused broker delays the keys of its group by up to 0.3 s for a tenth of the clients. |
 
@@ -58,6 +61,9 @@ requests gained nothing. With adaptive intervals, a record costs 0.12 client wri
   leader directly first, which would add 750 ms to a rack cut.
 - **Clients balance by two choices.** The first version ranked the members at random and returned to the
   first. That gives 30 ± 5.5 links per broker and ignores slow machines. Its gain was not measured alone.
+- **Low rates are forwarded too.** Staying direct would restore the latency at 150,000 records/s, but every
+  client would change its paths during a surge, and 2,000 idle clients cost a broker 8,000 heartbeats per second.
+  A threshold on the leaders' total packet rate was not tried.
 
 ## What failed
 

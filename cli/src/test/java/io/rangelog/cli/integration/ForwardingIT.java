@@ -29,7 +29,7 @@ class ForwardingIT {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    CLUSTER.startCluster(directory, BROKER_COUNT, "--set=cluster.shardCount=1");
+    CLUSTER.startCluster(directory, BROKER_COUNT, "--set=cluster.shardCount=1", "--set=warm-up=0s");
   }
 
   @AfterAll
