@@ -11,6 +11,9 @@ package io.rangelog.runtime;
 public final class FlushPolicy {
   private static final long MAX_QUEUEING_NANOS = 15_000_000;
 
+  /** The length of a busy loop's pass. Pacing for this delay would add latency and save nothing. */
+  private static final long TOLERATED_QUEUEING_NANOS = 500_000;
+
   /** A sample counts at most this much above the estimate, which limits the effect of a pause. */
   private static final long MAX_SAMPLE_EXCESS_NANOS = 6_000_000;
 
@@ -34,6 +37,7 @@ public final class FlushPolicy {
    * Returns the interval between flushes of {@code writeCount} writes. Any thread may call this.
    */
   public long getIntervalNanos(double writeCount) {
-    return (long) (Math.sqrt(writeCount) * (double) Math.min(queueingNanos, MAX_QUEUEING_NANOS));
+    long excessNanos = Math.max(0, queueingNanos - TOLERATED_QUEUEING_NANOS);
+    return (long) (Math.sqrt(writeCount) * (double) Math.min(excessNanos, MAX_QUEUEING_NANOS));
   }
 }

@@ -12,18 +12,18 @@ class FlushPolicyTest {
 
   @Test
   void followsQueueingAndTheSquareRootOfTheWrites() {
-    addSamples(3000, 2 * MILLISECOND_NANOS);
+    addSamples(3000, 2_500_000);
     assertThat(policy.getIntervalNanos(9)).isBetween(5_990_000L, 6_000_000L);
     assertThat(policy.getIntervalNanos(36)).isBetween(11_980_000L, 12_000_000L);
 
-    addSamples(3000, 0);
+    addSamples(3000, 400_000);
     assertThat(policy.getIntervalNanos(36)).isZero();
   }
 
   @Test
   void limitsOneStallAndLastingOverload() {
     addSamples(1, 20_000 * MILLISECOND_NANOS);
-    assertThat(policy.getIntervalNanos(1)).isLessThan(50_000);
+    assertThat(policy.getIntervalNanos(1)).isZero();
 
     addSamples(3000, 20_000 * MILLISECOND_NANOS);
     assertThat(policy.getIntervalNanos(1)).isEqualTo(15 * MILLISECOND_NANOS);
