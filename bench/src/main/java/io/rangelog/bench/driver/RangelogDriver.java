@@ -72,7 +72,8 @@ public final class RangelogDriver implements SharedClusterDriver {
   @Override
   public synchronized void deleteTopics(Consumer<String> failureListener) {
     try {
-      topicNames.forEach(adminClient.getAdmin()::deleteTopic);
+      // Each deletion waits for its streams to be fenced, and a run may have hundreds of topics.
+      topicNames.parallelStream().forEach(adminClient.getAdmin()::deleteTopic);
     } catch (RangelogException e) {
       failureListener.accept("Not all of " + topicNames + " were deleted: " + e.getMessage());
     }
