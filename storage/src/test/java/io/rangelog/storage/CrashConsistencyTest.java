@@ -173,7 +173,7 @@ final class CrashConsistencyTest {
       fixture.config = fixture.config.withWriteThrough(Integer.MAX_VALUE, 0);
     }
     StorageModel model = new StorageModel(fixture);
-    long diskId = fixture.restart().getDiskId();
+    fixture.restart();
     runOperations(fixture, model);
     runOperations(fixture, model);
     model.waitUntilDurable();
