@@ -51,7 +51,10 @@ public final class ClusterModel {
     listeners.add(listener);
   }
 
-  public void publish(Consumer<ClusterListener> event) {
+  /** Detaches the invariant checkers, for a test that destroys every copy of a record. */
+public void removeListeners() { listeners.clear(); }
+
+public void publish(Consumer<ClusterListener> event) {
     for (int i = 0; i < listeners.size(); i++) {
       event.accept(listeners.get(i));
     }

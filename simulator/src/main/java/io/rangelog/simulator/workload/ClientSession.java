@@ -23,7 +23,7 @@ public record ClientSession(Scheduler scheduler, EventLoop loop, RangelogClient 
    * Calls a client method until it succeeds, and passes the result to {@code onSuccess} on the
    * loop. A failure other than a timeout fails the run.
    */
-  <T> void callUntilSuccess(Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess) {
+  public <T> void callUntilSuccess(Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess) {
     handleResult(
         call.get(),
         onSuccess,

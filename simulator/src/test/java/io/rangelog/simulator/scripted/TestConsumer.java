@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.client.DataLostException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -27,15 +29,18 @@ final class TestConsumer {
   private final ScriptedRun run;
   private final ClientHost host;
   private final Read read;
-  private final io.rangelog.client.Consumer consumer;
+  private final ConsumerOptions options;
   private final Map<String, SentRecord> lastByKey = new HashMap<>();
   private final Map<SentRecord, Long> receiveNanosByRecord = new LinkedHashMap<>();
-  private int maxRecordCount = Integer.MAX_VALUE;
+  private io.rangelog.client.Consumer consumer;
+private int lossNoticeCount;
+private int maxRecordCount = Integer.MAX_VALUE;
 
   /** {@code start} must be the earliest position, or a cursor for it. */
   TestConsumer(ScriptedRun run, ClientHost host, StartPosition start, ConsumerOptions options) {
     this.run = run;
     this.host = host;
+this.options = options;
     Topic topic = run.getTopic();
     this.read =
         run.getModel()
@@ -80,7 +85,9 @@ final class TestConsumer {
     return read.getExpiredNanos() != History.NEVER;
   }
 
-  boolean isAtEnd() {
+  int getLossNoticeCount() { return lossNoticeCount; }
+
+boolean isAtEnd() {
     return !read.getEnds().isEmpty();
   }
 
@@ -112,7 +119,7 @@ final class TestConsumer {
     }
     try {
       consumer.pollNow(maxRecordCount - read.getSteps().size()).forEach(this::addRecord);
-    } catch (RangelogException e) {
+    } catch (DataLostException e) { resumeAfterLoss(e); return; } catch (RangelogException e) {
       if (e.getCode() != ErrorCode.CURSOR_EXPIRED) {
         throw e;
       }
@@ -127,7 +134,15 @@ final class TestConsumer {
     }
   }
 
-  private void addRecord(ConsumerRecord received) {
+  private void resumeAfterLoss(DataLostException notice) {
+run.getModel().getHistory().requireAcceptedLoss(notice);
+lossNoticeCount++;
+consumer.close();
+ClientSession session = host.getSession();
+session.callUntilSuccess(() -> session.client().createConsumerAsync(run.getTopic().name(), StartPosition.after(notice.getResumeCursor()), options), resumed -> { consumer = resumed; requestPoll(); });
+}
+
+private void addRecord(ConsumerRecord received) {
     byte[] value = received.getValue();
     SentRecord record = run.getModel().getHistory().getRecordByValue(value, 0, value.length);
     if (!Arrays.equals(value, record.encodeValue())) {

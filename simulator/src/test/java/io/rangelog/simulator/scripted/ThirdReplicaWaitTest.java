@@ -42,7 +42,7 @@ class ThirdReplicaWaitTest {
     SentRecord record = sendAfterTwoFailures(run, replicaIds, BrokerHost::losePower);
     assertWaitOutlastsCoordinator(run, record, replicaIds.getFirst());
 
-    run.await(run.getAdmin().declareBrokerLostAsync(replicaIds.getFirst(), false));
+    run.declareLost(replicaIds.getFirst(), false);
 
     assertPromptRecovery(run, record);
   }
