@@ -190,3 +190,18 @@ response, so a series with a small `maxRecords` may never end under load, whatev
 Both weaker audit changes were then made strict again. After the senders stop, one reader must reach the
 end by long polls alone, with the earlier minimum of 100 records per poll. A worker process is paused after
 20 s even if it has not committed.
+
+## Simulator changes for safety without timeouts (awaiting review)
+
+| Test or check | Change | Why it is as strict |
+|---|---|---|
+| `ThirdReplicaWaitTest#coordinatorOnANewProcessNeitherRestartsNorShortensTheWait` | Replaced by three tests on the same schedule | It demanded a recovery 20 s after the leader's failure, without the leader. Now a killed follower allows no wait (2 s), and a rebooted one waits for 45 s, is named by health, and recovers within 2 s of the return or the declaration. |
+| `ReplicationFailureTest#powerLossOfTheOnlyOtherHolderLosesNothing` | The paused leader is destroyed and declared lost after 40 s | It demanded a recovery from a rebooted replica alone. It still demands that the record survives on that replica alone, now within 2 s of the declaration. |
+| `DiskFailureTest#oldDiskRejoinsWithoutAVoteAndLosesNothing`, now `oldDiskRejoinsAsANewMemberAndLosesNothing` | The restored broker may send Raft messages | A unanimous ballot needs its vote. It must never use its old member ID, no coordinator may start while the holder is paused, and the final quorum check is the same. |
+| `InvariantCheckerTest#acceptsAStalledKeyWhileASecondBrokerWaitsForAWitness` | Replaced by one accepting and two detecting tests | The exemption for witnesses is gone. |
+| `AvailabilityChecker` | A rebooted broker counts as impaired until it has run 15 s with all others | Stricter for kills, which are no longer excused. Weaker for reboots beside a missing broker, where the earlier deadline demanded the loss. |
+| `DiskChecker` | A closed end needs fewer than two holders if the other listed brokers were declared lost | Only after `declare-lost`, which no earlier run had. |
+| `CommitChecker` | A closed stream counts as committed through its end | `DiskChecker` checks that end's holders at the closure, so only the previous row is new. |
+| `ClusterModel.isUnobservedStream` | Commands and reports for a stream that was never observed are ignored after a topic deletion or an accepted loss | Deletions had this exemption, and now also fence. An append or a delivery on such a stream still fails. |
+| `ProtocolStep.OLD_DISK_DETECTED` | Removed | A running broker no longer changes its disk ID. |
+| `regression-seeds.csv` | Unchanged, but each seed now draws another scenario | As after every change of the generator. |

@@ -1,0 +1,66 @@
+# Why 219,374 seeds passed on code that loses records
+
+## Problem
+
+Commit 02c387f lost acknowledged records on real processes in schedules of three or four steps (A1 to A4
+of the known faults). Its last campaign had passed 219,374 seeds.
+
+## What hid the faults
+
+No checker was at fault for A1 to A3: `SealChecker` and `ShardObserver` fail on them unchanged. The
+schedules were never drawn, because the fault generator had been fitted to the product's documented limits.
+
+| Restriction | What it hid |
+|---|---|
+| `LossBudget.admitsRollback` refused a restore within 1 s of any other broker fault | A1 and A2, which restore while a second broker is down |
+| `LossBudget.admitFault` allowed one more fault until the disk was confirmed, 3 s later, for half of the witness timeout | Every expiry of the 30 s and 20 s timeouts after a rollback |
+| `DiskFaults.drawFile` left out the write-ahead log while another fault was active | A3 |
+| Bit flips were uniform over all files | The last group commit was almost never hit |
+| Only one broker had a loss at a time, and a damaged process was killed before a stream could list a destroyed broker | B9, and every rollback of two disks |
+| `WitnessWaitSampler` excused a restarted broker that waited for a dead one | The 30 s outage after killing three brokers and restarting two |
+| `TopicRecreator` never used a producer after its topic's deletion | A4 |
+| There was one cluster | A5 to A8 |
+
+## Options tried
+
+All figures are for a copy of 02c387f with the new fault generator, and one damaged broker at a time.
+
+| Generator | Seeds | Lost record (A1, A3) | Lost metadata (A2) | Acknowledged after deletion (A4) |
+|---|---|---|---|---|
+| Restrictions removed; outages of 30 to 60 s; follow-up faults; half of the damage in the last write | about 2,200 | 0 | 1 | 22 |
+| Also quorum shifts, amid the other faults | about 900 | 0 | 0 | 8 |
+| Also 15% of the seeds with only quorum shifts, one after the other (chosen) | 1,000 | 5 | 7 | 4 |
+
+Removing the restrictions was not enough, which was the wrong guess. The old logic lost a record only after
+20 to 30 s in which the two wrong replicas ran and the right one did not. Dense faults interrupted that
+wait, the end of the run cut it short, and the budget moved the loss to the broker that was already damaged.
+
+Seeds of the last row: A1 in 30 and 371; A3 in 252, 564 and 689; A2 in 106, 319, 385, 430, 438, 559 and 625; A4 in
+125, 179, 268 and 859. Seed 30 has nine brokers and seed 252 has five, so the faults were not limited to three.
+
+With losses on several brokers, 220 of 755 seeds never converged on 02c387f, which has no `declare-lost`.
+
+The scripted tests fail on 02c387f too: all 48 cases of `OnlyCopyTest` (36 with I4, 12 with diverging
+Raft logs), and the six cases of `RestartTest` that restart beside a dead broker.
+
+## The remaining restriction
+
+A loss is admitted if the brokers without an unrepaired loss hold everything committed. For a stream, that
+is the highest position that a majority has ever synced. For a Raft group, `ObservedRaftLog` decodes the state
+log, and the bound is the second highest (term, index) that any broker has ever synced. Counting damaged
+voters was rejected, since no running broker need know the newest membership.
+
+Because a copy always survives, a run in which the operator must pass `--accept-data-loss` keeps all its
+checkers: the command may warn consumers, but must lose nothing.
+
+## Faults found in the new logic
+
+| Fault | Found by |
+|---|---|
+| A candidate that deferred to another kept reporting an old wait, so `declare-lost` demanded `--accept-data-loss` for one lost disk | 1 of the first 92 seeds |
+| A recovery whose leader replied first delayed its copy until the next resend | `SealStallTest`, which no longer reached `COPY_SENT` |
+| `declare-lost` retired the disk of a running broker that was not registered yet, which halted it | About 1 seed in 200 |
+| A client forgot a bootstrap address for good once another cluster had listened there | 2 of 396 seeds |
+| A client rejected a lookup response that held only lost positions | 7 of 171 seeds |
+| A shard that had lost entries closed streams at a copy that only one disk held, and health did not name the brokers that it waited for | 24 of 425 seeds with several damaged disks |
+| An election counted members that it had never asked as missing, with the same wrong demand as in the first row | 1 of those 425 |
