@@ -140,7 +140,8 @@ final class Ballot {
             || listVotersOfFailedQuorums(
                     voter ->
                         disks.isDeclaredLost(voter)
-                            || !respondingDisks.contains(voter.withoutLineage()))
+                            || (!respondingDisks.contains(voter.withoutLineage())
+                                && listAskedMembers().anyMatch(voter::hasSameDisk)))
                 .findAny()
                 .isPresent()
             || silent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
@@ -158,7 +159,7 @@ final class Ballot {
             context.config().tickIntervalNanos() / 2 + 1,
             context.config().minElectionTimeoutNanos());
     nextRequestNanos = context.getNanos() + retryIntervalNanos;
-    (mayNeedUnanimity() ? listRequiredMembers() : membership.voters().stream())
+    listAskedMembers()
         .filter(member -> !hasGranted(member))
         .forEach(member -> context.send(member, RaftMessage.newBuilder().setVoteRequest(request)));
   }
@@ -175,6 +176,10 @@ final class Ballot {
                     disks.isDeclaredLost(voter)
                         || !voter.equals(
                             grantorsByDisk.getOrDefault(voter.withoutLineage(), voter)));
+  }
+
+  private Stream<MemberId> listAskedMembers() {
+    return mayNeedUnanimity() ? listRequiredMembers() : membership.voters().stream();
   }
 
   private Stream<MemberId> listRequiredMembers() {

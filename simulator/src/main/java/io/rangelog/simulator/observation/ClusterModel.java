@@ -52,9 +52,11 @@ public final class ClusterModel {
   }
 
   /** Detaches the invariant checkers, for a test that destroys every copy of a record. */
-public void removeListeners() { listeners.clear(); }
+  public void removeListeners() {
+    listeners.clear();
+  }
 
-public void publish(Consumer<ClusterListener> event) {
+  public void publish(Consumer<ClusterListener> event) {
     for (int i = 0; i < listeners.size(); i++) {
       event.accept(listeners.get(i));
     }

@@ -1,15 +1,17 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.client.ConsumerOptions;
-import java.time.Duration;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import io.rangelog.protocol.FrameType;
-import java.util.List;
-import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.client.StartPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.simulator.history.SentRecord;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 /** A whole commit quorum is destroyed, and an operator continues from what is left. */
 @Execution(ExecutionMode.CONCURRENT)
 class AcceptedLossTest {
@@ -29,7 +31,8 @@ class AcceptedLossTest {
 
     assertWaitUntilAcceptance(run, producer, wipedIds);
 
-    assertThat(producer.resendAndWait(producer.getRecords().getFirst())).isEqualTo(SentRecord.Outcome.DUPLICATE);
+    assertThat(producer.resendAndWait(producer.getRecords().getFirst()))
+        .isEqualTo(SentRecord.Outcome.DUPLICATE);
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
     assertThat(consumers).allMatch(consumer -> consumer.getLossNoticeCount() > 0);
   }
@@ -43,7 +46,11 @@ class AcceptedLossTest {
     TestProducer producer = run.startProducer("producer");
     SentRecord surviving = producer.sendAndWait(Keys.UPPER);
     run.runFor(Duration.ofSeconds(1));
-    run.getFrameRules().hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isFrom(replicaIds.getFirst())).and(Frames.isTo(replicaIds.getLast())));
+    run.getFrameRules()
+        .hold(
+            Frames.hasType(FrameType.STREAM_APPEND)
+                .and(Frames.isFrom(replicaIds.getFirst()))
+                .and(Frames.isTo(replicaIds.getLast())));
     SentRecord lost = producer.sendAndWait(Keys.UPPER);
     run.getModel().removeListeners();
     destroyedIds.forEach(id -> run.getBroker(id).destroy());
@@ -54,18 +61,24 @@ class AcceptedLossTest {
     assertThat(restarted.resendAndWait(surviving)).isEqualTo(SentRecord.Outcome.DUPLICATE);
     assertThat(restarted.resendAndWait(lost)).isEqualTo(SentRecord.Outcome.APPENDED);
     assertThat(restarted.resendAndWait(lost)).isEqualTo(SentRecord.Outcome.DUPLICATE);
-    TestConsumer consumer = run.startConsumer(replicaIds.getLast(), StartPosition.earliest(), ConsumerOptions.createDefault().withStopAtEnd(true));
+    TestConsumer consumer =
+        run.startConsumer(
+            replicaIds.getLast(),
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault().withStopAtEnd(true));
     run.waitUntil("a read to the end", consumer::isAtEnd);
     assertThat(consumer.getRecords()).containsExactly(surviving, delayed, lost);
     assertThat(consumer.getLossNoticeCount()).isOne();
   }
 
   /** Returns a record that was sent during the wait. */
-  private static SentRecord assertWaitUntilAcceptance(ScriptedRun run, TestProducer producer, List<Integer> lostIds) {
+  private static SentRecord assertWaitUntilAcceptance(
+      ScriptedRun run, TestProducer producer, List<Integer> lostIds) {
     SentRecord record = producer.send(Keys.UPPER);
     run.runFor(WAIT_DURATION);
     assertThat(run.listAwaitedBrokerIds()).containsExactlyInAnyOrderElementsOf(lostIds);
-    assertThatThrownBy(() -> lostIds.forEach(id -> run.declareLost(id, false))).hasMessageContaining("DATA_LOSS_NOT_ACCEPTED");
+    assertThatThrownBy(() -> lostIds.forEach(id -> run.declareLost(id, false)))
+        .hasMessageContaining("DATA_LOSS_NOT_ACCEPTED");
     run.runFor(MAX_RESUMPTION_DELAY);
     assertThat(record.isAcknowledged()).isFalse();
 

@@ -186,12 +186,12 @@ final class ScriptedRun {
   }
 
   /** Runs {@code broker declare-lost}, and waits for its answer. */
-void declareLost(int brokerId, boolean acceptDataLoss) {
-model.getHistory().addDeclarationRequest(getBroker(brokerId).getHost(), acceptDataLoss);
-await(getAdmin().declareBrokerLostAsync(brokerId, acceptDataLoss));
-}
+  void declareLost(int brokerId, boolean acceptDataLoss) {
+    model.getHistory().addDeclarationRequest(getBroker(brokerId).getHost(), acceptDataLoss);
+    await(getAdmin().declareBrokerLostAsync(brokerId, acceptDataLoss));
+  }
 
-ClientHost createClient(UnaryOperator<ClientConfig.Builder> settings) {
+  ClientHost createClient(UnaryOperator<ClientConfig.Builder> settings) {
     ClientConfig.Builder config =
         settings.apply(ClientConfig.createBuilder(scenario.getSeedAddresses()));
     return new ClientHost(scheduler, network, "client" + clientCount++, config);

@@ -1,11 +1,10 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.workload.ClientSession;
-import io.rangelog.client.DataLostException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
@@ -16,6 +15,7 @@ import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.ClientSession;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,14 +33,14 @@ final class TestConsumer {
   private final Map<String, SentRecord> lastByKey = new HashMap<>();
   private final Map<SentRecord, Long> receiveNanosByRecord = new LinkedHashMap<>();
   private io.rangelog.client.Consumer consumer;
-private int lossNoticeCount;
-private int maxRecordCount = Integer.MAX_VALUE;
+  private int lossNoticeCount;
+  private int maxRecordCount = Integer.MAX_VALUE;
 
   /** {@code start} must be the earliest position, or a cursor for it. */
   TestConsumer(ScriptedRun run, ClientHost host, StartPosition start, ConsumerOptions options) {
     this.run = run;
     this.host = host;
-this.options = options;
+    this.options = options;
     Topic topic = run.getTopic();
     this.read =
         run.getModel()
@@ -85,9 +85,11 @@ this.options = options;
     return read.getExpiredNanos() != History.NEVER;
   }
 
-  int getLossNoticeCount() { return lossNoticeCount; }
+  int getLossNoticeCount() {
+    return lossNoticeCount;
+  }
 
-boolean isAtEnd() {
+  boolean isAtEnd() {
     return !read.getEnds().isEmpty();
   }
 
@@ -119,7 +121,10 @@ boolean isAtEnd() {
     }
     try {
       consumer.pollNow(maxRecordCount - read.getSteps().size()).forEach(this::addRecord);
-    } catch (DataLostException e) { resumeAfterLoss(e); return; } catch (RangelogException e) {
+    } catch (DataLostException e) {
+      resumeAfterLoss(e);
+      return;
+    } catch (RangelogException e) {
       if (e.getCode() != ErrorCode.CURSOR_EXPIRED) {
         throw e;
       }
@@ -135,14 +140,23 @@ boolean isAtEnd() {
   }
 
   private void resumeAfterLoss(DataLostException notice) {
-run.getModel().getHistory().requireAcceptedLoss(notice);
-lossNoticeCount++;
-consumer.close();
-ClientSession session = host.getSession();
-session.callUntilSuccess(() -> session.client().createConsumerAsync(run.getTopic().name(), StartPosition.after(notice.getResumeCursor()), options), resumed -> { consumer = resumed; requestPoll(); });
-}
+    run.getModel().getHistory().requireAcceptedLoss(notice);
+    lossNoticeCount++;
+    consumer.close();
+    ClientSession session = host.getSession();
+    session.callUntilSuccess(
+        () ->
+            session
+                .client()
+                .createConsumerAsync(
+                    run.getTopic().name(), StartPosition.after(notice.getResumeCursor()), options),
+        resumed -> {
+          consumer = resumed;
+          requestPoll();
+        });
+  }
 
-private void addRecord(ConsumerRecord received) {
+  private void addRecord(ConsumerRecord received) {
     byte[] value = received.getValue();
     SentRecord record = run.getModel().getHistory().getRecordByValue(value, 0, value.length);
     if (!Arrays.equals(value, record.encodeValue())) {
