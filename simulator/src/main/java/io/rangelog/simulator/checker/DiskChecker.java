@@ -7,10 +7,15 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Promise 1 on the disks: a majority of a stream's replicas holds what the stream must keep. */
 final class DiskChecker implements ClusterListener {
   private final ClusterModel model;
+
+  /** Their other replicas were declared lost, and repair has not completed a second copy yet. */
+  private final Set<StreamModel> singleCopyStreams = new HashSet<>();
 
   DiskChecker(ClusterModel model) {
     this.model = model;
@@ -71,7 +76,12 @@ final class DiskChecker implements ClusterListener {
         stream.getMetadata().brokerIds().stream()
             .filter(id -> !model.getHistory().hasDeclarationRequest(Hosts.formatBrokerHost(id)))
             .count();
-    if (holderCount < Math.clamp(undeclaredCount, 1, stream.getMajoritySize())) {
+    if (holderCount >= stream.getMajoritySize()) {
+      singleCopyStreams.remove(stream);
+    } else if (undeclaredCount < stream.getMajoritySize()) {
+      singleCopyStreams.add(stream);
+    }
+    if (holderCount < (singleCopyStreams.contains(stream) ? 1 : stream.getMajoritySize())) {
       throw new Violation(
           Property.P1,
           "%s is closed at %d, which only %d replicas hold",

@@ -90,11 +90,19 @@ final class RetentionChecker implements ClusterListener {
         .orElse(request.getTopicId());
   }
 
-  private static void checkRefusal(List<StreamModel> streams, long position) {
+  /** An accepted loss seals a stream's segments above the end of its surviving blocks. */
+  private boolean mayHaveLostRecordsAfter(StreamModel stream, long position) {
+    return model.getHistory().isLossAccepted()
+        && stream.getMetadata().tiles().stream()
+            .anyMatch(tile -> tile.endPosition() > Math.max(position, stream.getEndPosition()));
+  }
+
+  private void checkRefusal(List<StreamModel> streams, long position) {
     for (StreamModel stream : streams) {
       if (position != EARLIEST_POSITION
           && stream.isRemoved()
-          && !stream.findOccurrences(HashInterval.ALL, position, Tile.OPEN_END).isEmpty()) {
+          && (!stream.findOccurrences(HashInterval.ALL, position, Tile.OPEN_END).isEmpty()
+              || mayHaveLostRecordsAfter(stream, position))) {
         return;
       }
     }

@@ -114,6 +114,31 @@ class OnlyCopyTest {
     run.finish();
   }
 
+  @SeededTest
+  void oneWipedDiskBesideARebootNeedsNoAcceptanceOfLoss(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    List<Integer> brokerIds = run.selectReplicas(0);
+    BrokerHost wiped = run.getBroker(brokerIds.get(1));
+    BrokerHost rebooted = run.getBroker(brokerIds.get(2));
+    TestProducer producer = run.startProducer("producer");
+    producer.sendBacklog(5);
+    // The coordinator appends the removal of the rebooted member, and cannot commit it.
+    rebooted.losePower();
+    rebooted.start();
+    run.getProcess(wiped.getBrokerId()).pause();
+    run.runFor(Duration.ofSeconds(2));
+    wiped.wipeDisk();
+    wiped.start();
+    run.runFor(Duration.ofSeconds(10));
+    assertThat(run.listAwaitedBrokerIds()).containsExactly(wiped.getBrokerId());
+
+    run.declareLost(wiped.getBrokerId(), false);
+
+    producer.sendBacklog(1);
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(MAX_RESUMPTION_DELAY);
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
   private static void runOutage(
       ScriptedRun run,
       Schedule schedule,
