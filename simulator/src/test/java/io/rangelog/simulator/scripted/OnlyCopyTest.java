@@ -62,7 +62,7 @@ class OnlyCopyTest {
     List<Integer> replicaIds = run.selectReplicas(0);
     run.handOff(Keys.UPPER, replicaIds);
     List<Integer> otherIds = new ArrayList<>(replicaIds);
-    int holderId = otherIds.remove(schedule.holderIndex());
+    int holderId = otherIds.remove(/* index */ schedule.holderIndex());
     BrokerHost damaged = run.getBroker(otherIds.getFirst());
     BrokerHost lagging = run.getBroker(otherIds.getLast());
     List<TestConsumer> consumers = run.startConsumers();
