@@ -202,6 +202,7 @@ end by long polls alone, with the earlier minimum of 100 records per poll. A wor
 | `AvailabilityChecker` | A rebooted broker counts as impaired until it has run 15 s with all others | Stricter for kills, which are no longer excused. Weaker for reboots beside a missing broker, where the earlier deadline demanded the loss. |
 | `DiskChecker` | A closed end needs fewer than two holders if the other listed brokers were declared lost | Only after `declare-lost`, which no earlier run had. |
 | `RetentionChecker` | A cursor may be refused if an expired stream had a lost run above it | Only after an accepted loss, where records may have existed. |
+| `ProducerStateChecker` | After an accepted loss, a second copy of a record whose first was deleted by retention ends the run without a failure | Weaker than promise 4, by design: producer state is rebuilt from the surviving blocks. It ended 2 of 886 seeds with several damaged disks, and campaigns count it. |
 | `CommitChecker` | A closed stream counts as committed through its end | `DiskChecker` checks that end's holders at the closure, so only the previous row is new. |
 | `ClusterModel.isUnobservedStream` | Commands and reports for a stream that was never observed are ignored after a topic deletion or an accepted loss | Deletions had this exemption, and now also fence. An append or a delivery on such a stream still fails. |
 | `ProtocolStep.OLD_DISK_DETECTED` | Removed | A running broker no longer changes its disk ID. |

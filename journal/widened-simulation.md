@@ -64,3 +64,5 @@ checkers: the command may warn consumers, but must lose nothing.
 | A client rejected a lookup response that held only lost positions | 7 of 171 seeds |
 | A shard that had lost entries closed streams at a copy that only one disk held, and health did not name the brokers that it waited for | 24 of 425 seeds with several damaged disks |
 | An election counted members that it had never asked as missing, with the same wrong demand as in the first row | 1 of those 425 |
+| A health request halted the coordinator of a shard that had lost entries | 13 of 285 such seeds |
+| A broker halted because two of its three seeds had each once belonged to another cluster, although not to the same one | 1 of 886 such seeds |

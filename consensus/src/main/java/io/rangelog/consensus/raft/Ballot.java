@@ -126,7 +126,7 @@ final class Ballot {
   /** Returns null if the ballot lacks no response and no decision of an operator. */
   @Nullable ElectionWait findWait() {
     List<MemberId> silent =
-        listRequiredMembers()
+        listAskedMembers()
             .filter(member -> !respondingDisks.contains(member.withoutLineage()))
             .toList();
     List<Integer> brokerIds =

@@ -4,6 +4,8 @@ import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -16,7 +18,7 @@ public final class SeedCheck {
   private final long clusterId;
   private final Set<String> seeds;
   private final Set<String> peerAddresses = new TreeSet<>();
-  private final Set<String> foreignAddresses = new TreeSet<>();
+  private final Map<Long, Set<String>> addressesByForeignClusterId = new HashMap<>();
 
   public SeedCheck(LocalBroker local, PeerLinks links, ClusterView view) {
     clusterId = view.getClusterId();
@@ -28,6 +30,8 @@ public final class SeedCheck {
   }
 
   public void onForeignCluster(String address, long foreignClusterId) {
+    Set<String> foreignAddresses =
+        addressesByForeignClusterId.computeIfAbsent(foreignClusterId, _ -> new TreeSet<>());
     foreignAddresses.add(address);
     Set<String> foreignSeeds = new TreeSet<>(seeds);
     foreignSeeds.retainAll(foreignAddresses);
