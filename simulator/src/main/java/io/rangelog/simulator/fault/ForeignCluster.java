@@ -24,7 +24,7 @@ import java.util.List;
  * A second cluster, of one broker at the address of a stopped one, with the same topic names. The
  * checkers see its answers as that broker's, so any record that it acknowledges fails the run.
  */
-final class ForeignCluster {
+public final class ForeignCluster {
   private static final String OPERATOR_HOST = "foreign-operator";
 
   private final long otherClusterId;
@@ -32,7 +32,7 @@ final class ForeignCluster {
   private final Broker broker;
   private final ClientHost operator;
 
-  ForeignCluster(
+  public ForeignCluster(
       Scheduler scheduler,
       SimulatedNetwork network,
       SimulatedCluster cluster,
@@ -75,7 +75,7 @@ final class ForeignCluster {
     }
   }
 
-  void stopProcesses() {
+  public void stopProcesses() {
     if (broker.getClusterId() == otherClusterId) {
       throw new Violation(
           Property.P5,

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.checker;
 
 import static io.rangelog.simulator.checker.Violations.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.protocol.Block;
@@ -305,6 +306,23 @@ class InvariantCheckerTest {
     TopicView.Stream marked =
         new TopicView.Stream(1, closed.replicas(), BROKER_IDS, 10, closed.tiles());
     assertViolation(Property.P1, () -> commitStreams(marked, createStream(2, 10, OPEN, OPEN)));
+  }
+
+  @Test
+  void acceptsAClosureOnOneCopyAfterTheOthersWereDeclaredLost() {
+    closeOnOneCopy("broker1", "broker2");
+    assertThat(model.getStream(1).countCompleteReplicas()).isOne();
+  }
+
+  @Test
+  void detectsAClosureOnOneCopyWhileASecondReplicaRemains() {
+    assertViolation(Property.P1, () -> closeOnOneCopy("broker2"));
+  }
+
+  private void closeOnOneCopy(String... declaredHosts) {
+    storeRecord(sendRecord(), 1, 10, 1);
+    List.of(declaredHosts).forEach(host -> history.addDeclarationRequest(host, true));
+    commitStreams(createStream(1, 0, 10, 10), createStream(2, 10, OPEN, OPEN));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.checker.Checkers;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.fault.ForeignCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
@@ -189,6 +190,10 @@ final class ScriptedRun {
   void declareLost(int brokerId, boolean acceptDataLoss) {
     model.getHistory().addDeclarationRequest(getBroker(brokerId).getHost(), acceptDataLoss);
     await(getAdmin().declareBrokerLostAsync(brokerId, acceptDataLoss));
+  }
+
+  ForeignCluster startForeignCluster(BrokerHost stopped) {
+    return new ForeignCluster(scheduler, network, cluster, stopped, stopped.getBrokerId());
   }
 
   ClientHost createClient(UnaryOperator<ClientConfig.Builder> settings) {
