@@ -66,3 +66,8 @@ checkers: the command may warn consumers, but must lose nothing.
 | An election counted members that it had never asked as missing, with the same wrong demand as in the first row | 1 of those 425 |
 | A health request halted the coordinator of a shard that had lost entries | 13 of 285 such seeds |
 | A broker halted because two of its three seeds had each once belonged to another cluster, although not to the same one | 1 of 886 such seeds |
+
+Two effects of an accepted loss were found and left, because both follow from rebuilding producer state
+under new IDs. The retry of a record that retention has deleted is stored again (2 of 886 seeds). The
+rebuilt IDs count against the limit beside the old ones, so a cluster at 75% of it refused new producers
+(1 of 60 seeds); runs in which IDs expire therefore damage one disk at a time.

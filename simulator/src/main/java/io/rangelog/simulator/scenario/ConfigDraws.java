@@ -81,7 +81,7 @@ final class ConfigDraws {
             PlacementConfig.createDefault().slowWriteDelayNanos()));
   }
 
-  static DataPlaneConfig drawDataPlane(RandomGenerator random) {
+  static DataPlaneConfig drawDataPlane(RandomGenerator random, int maxProducerCount) {
     DataPlaneConfig defaults = DataPlaneConfig.createDefault();
     return new DataPlaneConfig(
         defaults.leaderTimeoutNanos(),
@@ -93,8 +93,7 @@ final class ConfigDraws {
         /* maxReadBytes= */ Draws.drawCount(random, 256, 256 << 10),
         defaults.maxFlushDelayNanos(),
         /* repairBytesPerSecond= */ Draws.drawLogUniform(random, 100 << 10, 50 << 20),
-        // The default depends on the heap size, which would break replay.
-        /* maxProducerCount= */ 100_000,
+        maxProducerCount,
         /* maxResolvedSpanCount= */ Draws.drawCount(random, 1, 1024),
         /* producerPageBytes= */ Draws.drawCount(random, 32, 128 << 10));
   }

@@ -41,7 +41,7 @@ public record FaultPlan(
   public static final FaultPlan NONE =
       new FaultPlan(List.of(), 1, 1, false, 0, 0, 0, 0, 0, false, History.NEVER);
 
-  static FaultPlan draw(RandomGenerator random) {
+  static FaultPlan draw(RandomGenerator random, int maxDamagedBrokerCount) {
     if (Draws.drawChance(random, 0.03)) {
       return NONE;
     }
@@ -56,7 +56,7 @@ public record FaultPlan(
         serial ? 0 : Draws.drawElement(random, List.of(0.0, 0.5, 0.75)),
         onlyQuorumShifts ? 1 : Draws.drawElement(random, List.of(0.0, 0.3)),
         Draws.drawElement(random, List.of(0.0, 0.0, 0.1, 0.3)),
-        Draws.drawElement(random, List.of(1, Integer.MAX_VALUE)),
+        Draws.drawElement(random, List.of(1, maxDamagedBrokerCount)),
         Draws.drawChance(random, 0.1),
         Draws.drawChance(random, 0.2) ? Draws.drawNanos(random, 10_000, 60_000) : History.NEVER);
   }

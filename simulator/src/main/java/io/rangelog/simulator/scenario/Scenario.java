@@ -43,6 +43,15 @@ public record Scenario(
     List<TopicPlan> topics,
     FaultPlan faults) {
 
+  /** The limit in a run in which automatic producer IDs expire. They do so only near the limit. */
+  private static final int SMALL_PRODUCER_LIMIT = 2_000;
+
+  /** The default depends on the heap size, which would break replay. */
+  private static final int LARGE_PRODUCER_LIMIT = 100_000;
+
+  /** Exceeds the two minutes after which an idle automatic producer ID may expire. */
+  private static final long EXPIRY_DURATION_NANOS = TimeUnit.SECONDS.toNanos(200);
+
   public static Scenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int brokerCount =
@@ -50,7 +59,10 @@ public record Scenario(
     // Clients forward their records only in a large cluster, and only to many leaders.
     boolean manyLeaders = brokerCount >= 9;
     boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
-    FaultPlan faults = FaultPlan.draw(random);
+    boolean expiresProducerIds = Draws.drawChance(new SplittableRandom(~seed), 0.02);
+    // After an accepted loss, each producer ID counts twice, which would exceed the small limit.
+    FaultPlan faults = FaultPlan.draw(random, expiresProducerIds ? 1 : brokerCount);
+
     return new Scenario(
         seed,
         joins ? random.nextInt(3, brokerCount) : brokerCount,
@@ -62,19 +74,27 @@ public record Scenario(
         Draws.drawLogUniform(random, 1_000, 1_000_000),
         Draws.drawLogUniform(random, 1_000, 10_000_000),
         Draws.drawNanos(random, 1, 1_000),
-        faults.serial()
-            ? TimeUnit.SECONDS.toNanos(100)
-            : Draws.drawNanos(random, faults.longOutageProbability() > 0 ? 60_000 : 15_000, 90_000),
+        expiresProducerIds
+            ? EXPIRY_DURATION_NANOS
+            : faults.serial()
+                ? TimeUnit.SECONDS.toNanos(100)
+                : Draws.drawNanos(
+                    random, faults.longOutageProbability() > 0 ? 60_000 : 15_000, 90_000),
         ConfigDraws.drawNetwork(random),
         ConfigDraws.drawTimeouts(random),
         ConfigDraws.drawRaft(random),
         ConfigDraws.drawCoordinator(random, manyLeaders ? 1 : 8),
         StorageConfig.createForSimulation(1 << random.nextInt(7)),
-        ConfigDraws.drawDataPlane(random),
-        IntStream.range(0, Draws.drawChance(random, 0.25) ? 2 : 1)
+        ConfigDraws.drawDataPlane(
+            random, expiresProducerIds ? SMALL_PRODUCER_LIMIT : LARGE_PRODUCER_LIMIT),
+        IntStream.range(0, Draws.drawChance(random, 0.25) && !expiresProducerIds ? 2 : 1)
             .mapToObj(index -> TopicPlan.draw(random, "topic" + index, manyLeaders ? 8 : 1))
             .toList(),
         faults);
+  }
+
+  public boolean expiresProducerIds() {
+    return dataPlane.maxProducerCount() == SMALL_PRODUCER_LIMIT;
   }
 
   public List<String> getSeedAddresses() {

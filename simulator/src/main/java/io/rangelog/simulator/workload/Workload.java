@@ -34,6 +34,7 @@ public final class Workload {
 
   private final RandomGenerator random;
   private final History history;
+  private final Scenario scenario;
   private final ClientHost probeHost;
   private final List<ClientHost> clientHosts = new ArrayList<>();
   private final List<Operator> operators = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class Workload {
       Scheduler scheduler, SimulatedNetwork network, History history, Scenario scenario) {
     this.random = scheduler.splitRandom();
     this.history = history;
+    this.scenario = scenario;
     List<String> seeds = scenario.getSeedAddresses();
     this.probeHost =
         new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
@@ -202,13 +204,24 @@ public final class Workload {
     ProbeWriter probeWriter = new ProbeWriter(history, topic);
     addWriter(probeHost, probeWriter);
     probes.put(probeWriter, addReader(probeHost, topic, "probe", ReaderStyle.PROMPT));
+    if (scenario.expiresProducerIds()) {
+      int producerCount = Math.toIntExact(scenario.dataPlane().maxProducerCount() * 3L / 4);
+      addWriter(
+          probeHost,
+          new ShortLivedWriter(
+              "short-lived",
+              new Traffic(random, history, plan),
+              producerCount,
+              scenario.durationNanos() / 4));
+    }
     for (int index = random.nextInt(4); index >= 0; index--) {
       ClientHost host = Draws.drawElement(random, clientHosts);
       String name = host.getHost() + "/writer" + index;
       Traffic traffic = new Traffic(random, history, plan);
       addWriter(
           host,
-          switch (random.nextInt(3)) {
+          // Named IDs do not expire, so one per record would exhaust a small limit.
+          switch (random.nextInt(scenario.expiresProducerIds() ? 2 : 3)) {
             case 0 -> new AutomaticWriter(random, name, traffic);
             case 1 -> new OutboxWriter(random, name, traffic);
             default -> new ChurnWriter(random, name, traffic);
