@@ -1,6 +1,8 @@
 package io.rangelog.simulator.checker;
 
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -59,6 +61,29 @@ final class DiskChecker implements ClusterListener {
 
   void checkReplicas() {
     model.getStreams().forEach(this::checkClosedStream);
+    checkRefusals();
+  }
+
+  private void checkRefusals() {
+    if (model.getHistory().getImpairments().stream()
+        .anyMatch(impairment -> impairment.description().endsWith("FULL_DISK"))) {
+      return;
+    }
+    for (SentRecord record : model.getHistory().getRecords()) {
+      if (record.isRefusedForSpace()) {
+        throw new Violation(
+            Property.P5, "%s was refused for lack of space, but no disk was filled", record);
+      }
+    }
+  }
+
+  /** A declaration about a broker that still exists spares its present disk. */
+  private boolean isDeclaredLost(ReplicaId replica) {
+    String host = Hosts.formatBrokerHost(replica.brokerId());
+    return model.getHistory().hasDeclarationRequest(host)
+        && (replica.diskId() != model.getDiskId(replica.brokerId())
+            || model.getHistory().getUndeclaredLosses().stream()
+                .anyMatch(destruction -> destruction.hosts().contains(host)));
   }
 
   private void checkClosedStream(StreamModel stream) {
@@ -73,8 +98,8 @@ final class DiskChecker implements ClusterListener {
     }
     long holderCount = stream.countCompleteOrLostReplicas();
     long undeclaredCount =
-        stream.getMetadata().brokerIds().stream()
-            .filter(id -> !model.getHistory().hasDeclarationRequest(Hosts.formatBrokerHost(id)))
+        stream.getMetadata().replicas().stream()
+            .filter(replica -> !isDeclaredLost(replica))
             .count();
     if (holderCount >= stream.getMajoritySize()) {
       singleCopyStreams.remove(stream);

@@ -40,6 +40,7 @@ public final class SentRecord {
   private final int valueBytes;
   private final List<Send> sends = new ArrayList<>(1);
   private long acknowledgedNanos = History.NEVER;
+  private boolean refusedForSpace;
 
   SentRecord(int id, Topic topic, String producerName, String key, int valueBytes) {
     this.id = id;
@@ -125,6 +126,15 @@ public final class SentRecord {
   /** Returns whether the record can be older than retention at {@code nowNanos}. */
   public boolean mayBeExpired(long nowNanos) {
     return nowNanos - getFirstSendNanos() >= topic.retentionNanos();
+  }
+
+  /** Logs that a send has failed with {@code RESOURCE_EXHAUSTED}. */
+  public void markRefusedForSpace() {
+    refusedForSpace = true;
+  }
+
+  public boolean isRefusedForSpace() {
+    return refusedForSpace;
   }
 
   @Override

@@ -40,6 +40,7 @@ public final class ClusterModel {
 
   private final Map<Long, TopicView> deletedTopics = new HashMap<>();
   private final Set<Integer> damagedBrokerIds = new HashSet<>();
+  private final Map<Integer, Long> diskIdsByBrokerId = new HashMap<>();
   private final RaftLogs raftLogs = new RaftLogs();
 
   public ClusterModel(History history, LongSupplier clock) {
@@ -234,6 +235,15 @@ public final class ClusterModel {
       copy.appendedPosition = 0;
       copy.durablePosition = 0;
     }
+  }
+
+  void recordDiskId(int brokerId, long diskId) {
+    diskIdsByBrokerId.put(brokerId, diskId);
+  }
+
+  /** Returns the disk ID of the broker's latest process, or 0. */
+  public long getDiskId(int brokerId) {
+    return diskIdsByBrokerId.getOrDefault(brokerId, 0L);
   }
 
   /** Sets whether injected damage may make a restart of the broker find less than it synced. */

@@ -28,6 +28,7 @@ public final class ObservedStorage implements Storage {
     this.delegate = delegate;
     this.brokerId = brokerId;
     this.model = model;
+    model.recordDiskId(brokerId, delegate.getDiskId());
     model.recordRecovery(brokerId, delegate.getRecoveredStreams());
   }
 

@@ -41,17 +41,26 @@ public final class Sender {
               pendingCount--;
               record.finishSend(sendIndex, session.getNowNanos(), convertOutcome(result, failure));
             });
-    session.handleResult(future, _ -> {}, Sender::checkFailure);
+    session.handleResult(future, _ -> {}, failure -> checkFailure(record, failure));
   }
 
-  private static void checkFailure(Throwable failure) {
-    ClientSession.requireCode(
+  /** A refusal for lack of space is logged instead, for the disk checker to judge. */
+  static void requireSendFailure(SentRecord record, Throwable failure, ErrorCode... expectedCodes) {
+    if (ClientSession.hasCode(failure, ErrorCode.RESOURCE_EXHAUSTED)) {
+      record.markRefusedForSpace();
+    } else {
+      ClientSession.requireCode(failure, expectedCodes);
+    }
+  }
+
+  private static void checkFailure(SentRecord record, Throwable failure) {
+    requireSendFailure(
+        record,
         failure,
         ErrorCode.TIMEOUT,
         ErrorCode.BUFFER_FULL,
         ErrorCode.KEY_UNAVAILABLE,
         ErrorCode.STALE_SEQUENCE,
-        ErrorCode.RESOURCE_EXHAUSTED,
         ErrorCode.TOO_MANY_PRODUCERS);
   }
 

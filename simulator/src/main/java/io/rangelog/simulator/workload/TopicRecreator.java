@@ -216,11 +216,8 @@ final class TopicRecreator implements Application {
                 producer.trySend(record.encodeKey(), record.encodeValue()),
                 _ -> {},
                 failure ->
-                    ClientSession.requireCode(
-                        failure,
-                        ErrorCode.TIMEOUT,
-                        ErrorCode.RESOURCE_EXHAUSTED,
-                        ErrorCode.TOPIC_NOT_FOUND));
+                    Sender.requireSendFailure(
+                        record, failure, ErrorCode.TIMEOUT, ErrorCode.TOPIC_NOT_FOUND));
             record.startSend(session.getNowNanos());
           }
           session
@@ -274,11 +271,8 @@ final class TopicRecreator implements Application {
                           record);
                     },
                     failure ->
-                        ClientSession.requireCode(
-                            failure,
-                            ErrorCode.TIMEOUT,
-                            ErrorCode.RESOURCE_EXHAUSTED,
-                            ErrorCode.TOPIC_NOT_FOUND));
+                        Sender.requireSendFailure(
+                            record, failure, ErrorCode.TIMEOUT, ErrorCode.TOPIC_NOT_FOUND));
               });
     }
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +107,13 @@ class DiskSpaceTest {
     ScriptedRun run = builder.setBrokerCount(brokerCount).start();
     IntStream.range(0, brokerCount)
         .forEach(id -> getDisk(run, id).setCapacityBytes(CAPACITY_BYTES));
+    List<String> hosts =
+        IntStream.range(0, brokerCount).mapToObj(id -> run.getBroker(id).getHost()).toList();
+    run.getModel()
+        .getHistory()
+        .addImpairment(
+            new Impairment(
+                "CLUSTER_FULL_DISK", hosts, List.of(), run.getNowNanos(), History.NEVER));
     return run;
   }
 

@@ -81,18 +81,8 @@ class ReplicationFailureTest {
     int laggingId = replicaIds.get(2);
     StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
     TestProducer producer = run.startProducer("producer");
-    producer.sendBacklog(1);
-    // A slow fsync would expose an acknowledgement that does not wait for it.
-    run.getBroker(holderId).getDisk().setSyncDelayNanos(Duration.ofMillis(20).toNanos());
-    FrameRules.Rule appends =
-        run.getFrameRules()
-            .hold(
-                Frames.hasType(FrameType.STREAM_APPEND)
-                    .and(Frames.isFrom(leaderId))
-                    .and(Frames.isTo(laggingId)));
-    SentRecord record = producer.sendAndWait(Keys.UPPER);
-    long position = run.getModel().getOccurrences(record).getFirst().position();
-    assertThat(stream.getMaxAppendedPosition(laggingId)).isLessThan(position);
+    FrameRules.Rule appends = commitWithoutLastReplica(run, producer, stream);
+    long position = getLastRecordPosition(run, producer);
 
     run.getBroker(holderId).losePower();
     run.getProcess(leaderId).pause();
@@ -108,6 +98,28 @@ class ReplicationFailureTest {
     assertThat(stream.getEndPosition()).isEqualTo(position);
     assertThat(stream.getDurablePosition(laggingId)).isEqualTo(position);
     producer.sendBacklog(1);
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @SeededTest
+  void killOfTheOnlyOtherHolderLosesNothingWhenTheStaleLeaderResumes(long seed) {
+    ScriptedRun run = new RunBuilder(seed).start();
+    List<Integer> replicaIds = run.selectReplicas(1);
+    StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
+    TestProducer producer = run.startProducer("producer");
+    FrameRules.Rule appends = commitWithoutLastReplica(run, producer, stream);
+    long position = getLastRecordPosition(run, producer);
+
+    run.getBroker(replicaIds.get(1)).crash();
+    run.getProcess(replicaIds.getFirst()).pause();
+    run.getBroker(replicaIds.get(1)).start();
+    run.waitUntil("the recovery", stream::isClosed);
+    appends.release();
+
+    assertThat(stream.getEndPosition()).isEqualTo(position);
+    assertThat(stream.getDurablePosition(replicaIds.getLast())).isEqualTo(position);
+    producer.sendBacklog(1);
+    run.getProcess(replicaIds.getFirst()).resume();
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
   }
 
@@ -209,5 +221,32 @@ class ReplicationFailureTest {
 
     assertThat(run.finishWithErrors())
         .containsAll(producer.getRecords().stream().filter(SentRecord::isAcknowledged).toList());
+  }
+
+  /**
+   * Commits a record on the first two replicas, and returns the rule that holds it from the third.
+   */
+  private static FrameRules.Rule commitWithoutLastReplica(
+      ScriptedRun run, TestProducer producer, StreamModel stream) {
+    int leaderId = stream.getInitialBrokerIds().getFirst();
+    int holderId = stream.getInitialBrokerIds().get(1);
+    int laggingId = stream.getInitialBrokerIds().getLast();
+    producer.sendBacklog(1);
+    // A slow fsync would expose an acknowledgement that does not wait for it.
+    run.getBroker(holderId).getDisk().setSyncDelayNanos(Duration.ofMillis(20).toNanos());
+    FrameRules.Rule appends =
+        run.getFrameRules()
+            .hold(
+                Frames.hasType(FrameType.STREAM_APPEND)
+                    .and(Frames.isFrom(leaderId))
+                    .and(Frames.isTo(laggingId)));
+    producer.sendAndWait(Keys.UPPER);
+    long position = getLastRecordPosition(run, producer);
+    assertThat(stream.getMaxAppendedPosition(laggingId)).isLessThan(position);
+    return appends;
+  }
+
+  private static long getLastRecordPosition(ScriptedRun run, TestProducer producer) {
+    return run.getModel().getOccurrences(producer.getRecords().getLast()).getFirst().position();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.ProtocolStep;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -67,10 +68,12 @@ class ThirdReplicaWaitTest {
       ScriptedRun run, SentRecord record, int awaitedId) {
     run.runFor(Duration.ofSeconds(5));
     BrokerHost coordinator = run.getBroker(run.getCoordinatorId());
+    int startCount = run.getStepCount(ProtocolStep.COORDINATOR_START);
     coordinator.wipeDisk();
     coordinator.start();
     run.runFor(Duration.ofSeconds(40));
 
+    assertThat(run.getStepCount(ProtocolStep.COORDINATOR_START)).isGreaterThan(startCount);
     assertThat(record.isAcknowledged()).isFalse();
     assertThat(run.listAwaitedBrokerIds()).containsExactly(awaitedId);
   }
