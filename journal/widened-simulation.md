@@ -71,3 +71,16 @@ Two effects of an accepted loss were found and left, because both follow from re
 under new IDs. The retry of a record that retention has deleted is stored again (2 of 886 seeds). The
 rebuilt IDs count against the limit beside the old ones, so a cluster at 75% of it refused new producers
 (1 of 60 seeds); runs in which IDs expire therefore damage one disk at a time.
+
+## The first large campaign
+
+Twenty machines ran 36,155 new seeds at c1abeb4. Fifteen failed, none with a lost record or a wrong answer.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 6 | Only a former member knew what a leaderless shard waited for, and a health request asked only the placement | It asks every broker. The six schedules passed with that switched on after their faults. |
+| 3 | A recovery kept the reply of a replica that had since been destroyed or restored, and copied from or to it forever | A new process is fenced again, and health names a dead one (`StalledRecoveryTest`). |
+| 1 | Both followers were destroyed, so no recovery started and health named no wait | Health names them (`StalledRecoveryTest`). |
+| 2 | Harness: the operator refused a reconciling shard's demand for `--accept-data-loss` | It is allowed once a loss has been accepted. |
+| 2 | Harness: a loss counted as repaired while an open stream still had the rolled-back copy, or (presumed) never did after a lost fence | It is unrepaired exactly while an open stream predates the broker's lineage. |
+| 1 | Harness: a new broker without a configured cluster ID joined the second cluster, which was one of its seeds | No second cluster starts while such a broker runs. |

@@ -167,7 +167,7 @@ final class HealthScan {
     int workingCount = stream.getReplicas().size() - missingIds.size();
     if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
-          .addWait(assignments.findWait(stream))
+          .addWait(findWait(stream))
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
     } else if (workingCount < cluster.getReplicationFactor()) {
@@ -175,6 +175,25 @@ final class HealthScan {
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
     }
+  }
+
+  /**
+   * No recovery starts while too few replicas run, but the keys wait for the others all the same.
+   */
+  private @Nullable DiskWait findWait(OpenStream stream) {
+    DiskWait wait = assignments.findWait(stream);
+    List<ReplicaId> absent =
+        stream.getReplicas().stream().filter(replica -> !isRunning(replica)).toList();
+    if (wait != null || !stoppedIds.isEmpty() || absent.size() < stream.getMajorityCount()) {
+      return wait;
+    }
+    return DiskWait.newBuilder()
+        .addAllBrokerIds(
+            absent.stream()
+                .filter(replica -> !services.brokers().isDeclaredLost(replica))
+                .map(ReplicaId::brokerId)
+                .toList())
+        .build();
   }
 
   private void addLowDisks() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,7 +150,7 @@ final class RecoveryDriver {
         switch (decideEnd(recovery)) {
           case Undecided undecided -> undecided.diskWait();
           case End _ ->
-              DiskWait.newBuilder().addAllBrokerIds(listSilentBrokerIds(recovery)).build();
+              DiskWait.newBuilder().addAllBrokerIds(listAbsentBrokerIds(recovery)).build();
         };
     return wait.getBrokerIdsCount() > 0 ? wait : null;
   }
@@ -225,6 +226,16 @@ final class RecoveryDriver {
         .filter(replica -> !recovery.repliesByBrokerId.containsKey(replica.brokerId()))
         .filter(replica -> !brokers.isDeclaredLost(brokers.getCurrentReplica(replica)))
         .map(ReplicaId::brokerId)
+        .toList();
+  }
+
+  /** The source or the target of a copy may have failed after its reply. */
+  private List<Integer> listAbsentBrokerIds(Recovery recovery) {
+    ClusterView cluster = services.brokers().getView();
+    return Stream.concat(
+            listSilentBrokerIds(recovery).stream(),
+            recovery.repliesByBrokerId.keySet().stream().filter(id -> !cluster.isAlive(id)))
+        .sorted()
         .toList();
   }
 
@@ -314,9 +325,12 @@ final class RecoveryDriver {
     recovery.sentNanos = services.getElapsedNanos();
     for (int brokerId : recovery.stream.getBrokerIds()) {
       Reply reply = recovery.repliesByBrokerId.get(brokerId);
-      if (reply == null) {
+      // A later process may have less than the one that replied.
+      if (reply == null
+          || reply.sender().getIncarnation() != services.brokers().getIncarnation(brokerId)) {
         services.sender().sendFence(brokerId, recovery.stream);
-      } else if (reply.getLastPosition() < recovery.copyPosition) {
+      }
+      if (reply != null && reply.getLastPosition() < recovery.copyPosition) {
         services.sender().sendCopy(brokerId, recovery.stream, recovery.copyPosition);
       }
     }

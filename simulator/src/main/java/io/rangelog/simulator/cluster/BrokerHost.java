@@ -5,7 +5,9 @@ import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.StreamModel;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class BrokerHost {
   private @Nullable SimulatedProcess process;
   private @Nullable RunningBroker running;
   private Runnable diskFailureListener = () -> {};
+  private List<StreamModel> streamsBeforeLineage = List.of();
+  private long lineageId;
+  private boolean startedWithClusterId;
   private boolean destroyed;
   private long clockStepNanos;
 
@@ -66,6 +71,19 @@ public final class BrokerHost {
     diskFailureListener = listener;
   }
 
+  /** Returns whether {@code stream} is still open, and older than the current lineage. */
+  public boolean hasUnverifiedCopy(StreamModel stream) {
+    return !stream.isClosed() && streamsBeforeLineage.contains(stream);
+  }
+
+  /**
+   * Returns whether the current process would join any cluster that one of its seeds belongs to.
+   */
+  public boolean acceptsAnyCluster() {
+    RunningBroker current = getRunningBroker();
+    return current != null && !startedWithClusterId && current.broker().getClusterId() == 0;
+  }
+
   public boolean isDestroyed() {
     return destroyed;
   }
@@ -77,7 +95,13 @@ public final class BrokerHost {
   public void start() {
     process = cluster.createProcess(getBrokerId(), clockSkewNanos + clockStepNanos);
     try {
+      startedWithClusterId = cluster.findClusterId() != 0;
       running = cluster.startBroker(config, process, disk, this::handleDiskFailure);
+      if (lineageId != running.storage().getLineage().getId()) {
+        lineageId = running.storage().getLineage().getId();
+        streamsBeforeLineage =
+            cluster.getModel().getStreams().stream().filter(stream -> !stream.isClosed()).toList();
+      }
     } catch (UncheckedIOException e) {
       if (!SimulatedCluster.isInjected(Objects.requireNonNull(e.getCause()))) {
         throw e;

@@ -159,7 +159,10 @@ public final class LossBudget {
   /** The remaining blocks of a truncated copy pass the audit, but only a closure repairs it. */
   private boolean hasDamagedOpenStream(int brokerId) {
     return redundancy.findStreams(brokerId).stream()
-        .anyMatch(stream -> stream.isOpenWithDamagedCopy(brokerId) || stream.isRecovering());
+        .anyMatch(
+            stream ->
+                stream.isOpenWithDamagedCopy(brokerId)
+                    || cluster.getBroker(brokerId).hasUnverifiedCopy(stream));
   }
 
   /** Returns whether an audit has found no damage, and otherwise makes sure that one runs. */

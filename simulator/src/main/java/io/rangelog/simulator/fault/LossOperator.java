@@ -143,7 +143,8 @@ public final class LossOperator {
   }
 
   private void acceptLoss(BrokerHost broker, Throwable refusal) {
-    if (budget.getDamagedBrokerCount() < 2) {
+    // A shard that has lost entries demands the acceptance for every further disk.
+    if (budget.getDamagedBrokerCount() < 2 && !history.isLossAccepted()) {
       throw new Violation(
           Property.P5, "%d disks are damaged, but %s", budget.getDamagedBrokerCount(), refusal);
     }

@@ -89,10 +89,6 @@ public final class StreamModel {
     return !isClosed() && getCopy(brokerId).damaged;
   }
 
-  public boolean isRecovering() {
-    return !isClosed() && firstFenceNanos != History.NEVER;
-  }
-
   public long getEndPosition() {
     return metadata.endPosition();
   }

@@ -10,6 +10,7 @@ import io.rangelog.broker.cluster.proto.LeaderRequest;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.proto.DiskWait;
@@ -85,8 +86,7 @@ public final class LeaderTable {
       searchesByGroup.put(group, new Search(search.startNanos, now + intervalNanos));
       Set<Integer> brokerIds = new TreeSet<>(store.getView().getPlacement(group));
       brokerIds.addAll(getVoterIds(group));
-      LeaderRequest request = LeaderRequest.newBuilder().setGroup(group).build();
-      brokerIds.forEach(id -> directory.send(id, PeerFrame.newBuilder().setLeaderRequest(request)));
+      brokerIds.forEach(id -> requestLeader(id, group));
     }
     return null;
   }
@@ -107,9 +107,19 @@ public final class LeaderTable {
     return findLeader(group) == null ? waitsByGroup.get(group) : null;
   }
 
-  /** Makes the next search for each leader ask at once, so that its answers are current. */
-  public void resetSearches() {
-    searchesByGroup.clear();
+  /**
+   * Asks every broker about each group without a leader. A former member may hold the only log that
+   * can win.
+   */
+  public void requestWaits() {
+    ClusterView view = store.getView();
+    for (int group = ClusterView.ROOT_GROUP; group < view.getShardCount(); group++) {
+      if (findLeader(group) == null) {
+        for (Registration broker : view.getBrokers()) {
+          requestLeader(broker.getEndpoint().getBrokerId(), group);
+        }
+      }
+    }
   }
 
   public void offerWait(GroupWait wait) {
@@ -176,5 +186,11 @@ public final class LeaderTable {
             broker.getEndpoint().getBrokerId(), PeerFrame.newBuilder().setGroupLeader(hint));
       }
     }
+  }
+
+  private void requestLeader(int brokerId, int group) {
+    directory.send(
+        brokerId,
+        PeerFrame.newBuilder().setLeaderRequest(LeaderRequest.newBuilder().setGroup(group)));
   }
 }

@@ -128,7 +128,7 @@ public final class RequestRouter {
       responder.accept(
           createInvalid("broker_ids has more than " + MAX_HEALTH_BROKER_COUNT + " entries"));
     } else if (request.getTargetCase() == ControlRequest.TargetCase.TARGET_NOT_SET) {
-      leaders.resetSearches();
+      leaders.requestWaits();
       List<Integer> groups =
           IntStream.range(ClusterView.ROOT_GROUP, view.getShardCount()).boxed().toList();
       HealthCollector.collectHealth(
