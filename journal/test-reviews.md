@@ -191,7 +191,10 @@ Both weaker audit changes were then made strict again. After the senders stop, o
 end by long polls alone, with the earlier minimum of 100 records per poll. A worker process is paused after
 20 s even if it has not committed.
 
-## Simulator changes for safety without timeouts (awaiting review)
+## Simulator changes for safety without timeouts
+
+The verdicts are in [test-reviews-lineages.md](test-reviews-lineages.md). The three harness changes of the
+[first large campaign](widened-simulation.md#the-first-large-campaign) came later, and await review.
 
 | Test or check | Change | Why it is as strict |
 |---|---|---|
