@@ -142,6 +142,18 @@ public final class RaftNode<R> {
   }
 
   /**
+   * Reports that some leader of this group has announced {@code term}. A higher term deposes this
+   * member as it would in a message, so that the next leader's term exceeds it.
+   */
+  public void onTermAnnounced(long term) {
+    if (term > durableState.getTerm()) {
+      clock.advance();
+      enterTerm(term, null);
+      host.requestFlush();
+    }
+  }
+
+  /**
    * Replicates {@code command}. The commands of one leadership apply in call order, and only a
    * suffix of them can be lost. If leadership ends first, {@code onApplied} never runs and the
    * command may or may not apply.

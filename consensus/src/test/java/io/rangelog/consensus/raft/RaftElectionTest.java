@@ -52,6 +52,21 @@ class RaftElectionTest {
   }
 
   @Test
+  void nextLeaderExceedsAnAnnouncedTerm() {
+    RaftCluster cluster = RaftCluster.createWithLeader(3);
+    SimulatedMember leader = cluster.findLeader().orElseThrow();
+    long term = leader.getStatus().term();
+    leader.node.onTermAnnounced(term);
+    cluster.runForMillis(3000);
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+
+    leader.node.onTermAnnounced(term + 1000);
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.findLeader().orElseThrow().getStatus().term()).isGreaterThan(term + 1000);
+  }
+
+  @Test
   void campaignChoosesFirstLeader() {
     RaftCluster cluster = new RaftCluster(RaftConfig.createDefault(), 1, 5);
     cluster.getMember(3).node.campaign();

@@ -83,6 +83,10 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   void tickNode() {
+    if (leadership != null) {
+      // Brokers route to the highest term, even if restored backups produced it and then stopped.
+      node.onTermAnnounced(leaders.getTerm(group));
+    }
     if (!removed) {
       node.tick();
     }

@@ -102,6 +102,11 @@ public final class LeaderTable {
     return hint != null ? hint.getVoterBrokerIdsList() : store.getView().getPlacement(group);
   }
 
+  /** Returns the highest term that a leader of the group has announced, or 0. */
+  public long getTerm(int group) {
+    return leadersByGroup.getOrDefault(group, GroupLeader.getDefaultInstance()).getTerm();
+  }
+
   /** Returns what a member last reported as the reason why the group has no leader. */
   public @Nullable DiskWait findWait(int group) {
     return findLeader(group) == null ? waitsByGroup.get(group) : null;
