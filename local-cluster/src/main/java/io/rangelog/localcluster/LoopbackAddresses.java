@@ -2,9 +2,12 @@ package io.rangelog.localcluster;
 
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Selects the listen addresses of local brokers. */
@@ -15,6 +18,12 @@ public final class LoopbackAddresses {
   private static final int MIN_FREE_PORT = 20_000;
   private static final int MAX_FREE_PORT = 32_000;
   private static final int MAX_PORT_ATTEMPTS = 1000;
+
+  /**
+   * A UDP socket on each selected port number keeps other processes that use this class from
+   * selecting it while its broker is not running.
+   */
+  private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
 
   private LoopbackAddresses() {}
 
@@ -36,6 +45,7 @@ public final class LoopbackAddresses {
       try {
         requireFreeAddress(address);
         if (!usedAddresses.contains(address)) {
+          RESERVATIONS.add(new DatagramSocket(new InetSocketAddress(HOST, port)));
           return address;
         }
       } catch (IOException e) {

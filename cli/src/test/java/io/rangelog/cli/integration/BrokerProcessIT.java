@@ -10,6 +10,7 @@ import io.rangelog.cli.Main;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.localcluster.LoopbackAddresses;
+import io.rangelog.runtime.SharedConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,10 +56,11 @@ class BrokerProcessIT {
   @Test
   void leakedConsumersAreRefusedWhileStorageAndOtherRequestsContinue() throws Exception {
     runCommand("produce parcels", createInput(0, 1));
+    int consumerCount = DESCRIPTOR_LIMIT * SharedConnection.MAX_SESSION_COUNT;
     try (RangelogClient leakingClient = RangelogClient.connect(address)) {
       assertThatThrownBy(
               () -> {
-                for (int count = 0; count < DESCRIPTOR_LIMIT; count++) {
+                for (int count = 0; count < consumerCount; count++) {
                   assertThat(
                           leakingClient
                               .createConsumer("parcels", StartPosition.earliest())
