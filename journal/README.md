@@ -5,8 +5,8 @@ choice. Current figures are in [docs/performance.md](../docs/performance.md).
 
 ## Baseline
 
-`bin/rangelog demo` first passed at the commit "Add the rangelog command". The tag `baseline`
-(9d6dcd7) follows it by a few fixes to the load generator and one to catch-up reads, and has no
+`bin/rangelog demo` first passed at the commit "Add the rangelog command". The baseline, commit
+9d6dcd7, follows it by a few fixes to the load generator and one to catch-up reads, and has no
 tuning. Later versions are measured against it.
 
 One run each, on a 32-core AMD EPYC virtual machine with ext4 and JDK 25: three unpinned brokers and
@@ -29,12 +29,13 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 
 | Area | Entries |
 |---|---|
-| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [placement](placement.md), [replica-sets](replica-sets.md), [stream-rolls](stream-rolls.md) |
-| Cluster | [raft](raft.md), [swim](swim.md), [cluster-formation](cluster-formation.md), [old-disk-detection](old-disk-detection.md), [partial-partitions](partial-partitions.md), [overload](overload.md), [maintenance](maintenance.md) |
-| Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [producer-state](producer-state.md), [handoff-pause](handoff-pause.md), [cursor-format](cursor-format.md) |
-| Storage | [storage](storage.md), [write-once](write-once.md) |
-| Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
-| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md) |
-| Services | [consumer-groups](consumer-groups.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
-| Evidence | [simulation](simulation.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
-| Tools | [command-line](command-line.md) |
+| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [topic-deletion](topic-deletion.md), [placement](placement.md), [replica-sets](replica-sets.md), [stream-rolls](stream-rolls.md) |
+| Cluster | [raft](raft.md), [swim](swim.md), [cluster-formation](cluster-formation.md), [old-disk-detection](old-disk-detection.md), [accepted-data-loss](accepted-data-loss.md), [lost-runs](lost-runs.md), [partial-partitions](partial-partitions.md), [overload](overload.md), [maintenance](maintenance.md) |
+| Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [producer-state](producer-state.md), [producer-id-expiry](producer-id-expiry.md), [handoff-pause](handoff-pause.md), [cursor-format](cursor-format.md) |
+| Storage | [storage](storage.md), [write-once](write-once.md), [shared-and-unsynced-files](shared-and-unsynced-files.md) |
+| Resource budgets | [disk-budget](disk-budget.md), [topic-budgets](topic-budgets.md), [closed-stream-memory](closed-stream-memory.md), [socket-budget](socket-budget.md) |
+| Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [forwarding](forwarding.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
+| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
+| Services | [consumer-groups](consumer-groups.md), [group-polls](group-polls.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
+| Evidence | [simulation](simulation.md), [widened-simulation](widened-simulation.md), [lineage-models](lineage-models.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [test-reviews-lineages](test-reviews-lineages.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
+| Tools | [command-line](command-line.md), [client-artifact](client-artifact.md) |

@@ -3,6 +3,7 @@ package io.rangelog.localcluster;
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class LoopbackAddresses {
       try {
         requireFreeAddress(address);
         if (!usedAddresses.contains(address)) {
-          RESERVATIONS.add(new DatagramSocket(new InetSocketAddress(HOST, port)));
+          RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
           return address;
         }
       } catch (IOException e) {

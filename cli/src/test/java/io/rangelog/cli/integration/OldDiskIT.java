@@ -66,6 +66,7 @@ class OldDiskIT {
         () -> readStatus(restored).parseOutput().get("health").asString().equals("ok"));
     holder.kill();
     restoreDataDirectory(restored, backup);
+    waitUntilHolderIsAwaited(restored);
     waitUntilHolderIsAwaited(lagging);
     // The restored disk and the lost one are a commit quorum.
     cluster
