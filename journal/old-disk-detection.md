@@ -134,3 +134,15 @@ after it was merged, so its counterexample was on main for about 25 minutes.
 Deleted: `DiskConfirmation`, `Witness`, `SyncCounterTable`, the counter in every peer frame and acknowledgement, the
 change of disk ID after a restore, and both timeouts. The witnesses' write once a second had also revealed a hung
 disk on an idle broker, so `DiskProbe` keeps that write.
+
+## After a fork by restored backups
+
+The audit restored the three founders of a six-broker cluster to backups from before its growth, on rebooted machines and
+behind a partition. They cannot know of the later brokers, so they continue alone. The healing showed two defects.
+
+- The fork's leaders had announced jumped terms. Brokers route to the highest announced term, so one shard stayed
+  unreachable after the fork had stopped. Accepting lower terms would have changed routing in every failover. Instead, a
+  leader treats an announced term like a term in a message, and its successor exceeds it.
+- Any leader that found a conflicting committed entry stopped, so a healthy broker could stop too. A fork knows no member of
+  the other side. A leader that saw the follower's disk in an earlier lineage now ignores that follower and continues. One
+  that has restarted since then still stops.

@@ -10,6 +10,7 @@ record MemberContext(
     PauseTolerantClock clock,
     RaftLog log,
     DurableState durableState,
+    MemberHistory history,
     RaftHost host) {
 
   long getNanos() {

@@ -81,12 +81,13 @@ public final class RaftNode<R> {
     this.host = host;
     clock = new PauseTolerantClock(monotonicNanos, config.heartbeatIntervalNanos());
     durableState = new DurableState(config, clock, log, store, stateMachine, host::requestFlush);
-    context = new MemberContext(config, self, clock, log, durableState, host);
+    context = new MemberContext(config, self, clock, log, durableState, new MemberHistory(), host);
     election = new Election(context, random);
     durableState.recover();
     appliedIndex = log.getBaseIndex();
     applyCommittedEntries();
     announcedStatus = getStatus().withoutIndexes();
+    context.history().addMembers(log.getMembership());
   }
 
   /**
@@ -310,6 +311,7 @@ public final class RaftNode<R> {
     RaftStatus status = getStatus();
     if (!status.withoutIndexes().equals(announcedStatus)) {
       announcedStatus = status.withoutIndexes();
+      context.history().addMembers(status.membership());
       host.onStatusChanged(status);
     }
   }

@@ -8,6 +8,8 @@ import io.rangelog.consensus.proto.SnapshotProgress;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's replication to one follower. It pipelines entries within a window until one is
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * entry sent, so its rejection reveals any loss and no entry needs a retransmission timer.
  */
 final class Replicator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
+
   private final MemberContext context;
   private final RaftLog log;
   private final MemberId follower;
@@ -35,6 +39,9 @@ final class Replicator {
   private long nextHeartbeatNanos;
   private long lastContactNanos;
   private boolean hasResponded;
+
+  /** The follower has committed other entries than the leader, so its responses never count. */
+  private boolean diverged;
 
   Replicator(MemberContext context, MemberId follower, Supplier<SnapshotTransfer> transferFactory) {
     this.context = context;
@@ -77,11 +84,11 @@ final class Replicator {
   void onAppendResponse(AppendResponse response) {
     boolean rejectsCommittedIndex =
         response.getRejectedIndex() > 0 && response.getRetryIndex() >= response.getRejectedIndex();
-    if (rejectsCommittedIndex || response.getAcceptedIndex() > log.getLastIndex()) {
-      throw new IllegalStateException(
-          ("broker %d has committed metadata that broker %d lacks, so a part of the cluster was restored from"
-                  + " backups and continued alone; empty the restored data directories, or restore all others too")
-              .formatted(follower.brokerId(), context.self().brokerId()));
+    if (!diverged && (rejectsCommittedIndex || response.getAcceptedIndex() > log.getLastIndex())) {
+      onDivergence();
+    }
+    if (diverged) {
+      return;
     }
     recordContact();
     acknowledgedReadRound = Math.max(acknowledgedReadRound, response.getReadRound());
@@ -133,6 +140,22 @@ final class Replicator {
         || (pipelining && sentCommitIndex < log.getCommitIndex())) {
       sendAppend(List.of(), readRound);
     }
+  }
+
+  /**
+   * Restored brokers continue alone only if they know none of the others. A leader that knew the
+   * follower's earlier lineage is therefore not one of them, and any other leader stops.
+   */
+  private void onDivergence() {
+    String cause =
+        ("broker %d has committed metadata that broker %d lacks, so a part of the cluster was restored from"
+                + " backups and continued alone; empty the restored data directories, or restore all others too")
+            .formatted(follower.brokerId(), context.self().brokerId());
+    if (!context.history().hasPredecessor(follower)) {
+      throw new IllegalStateException(cause);
+    }
+    diverged = true;
+    LOGGER.error("Ignoring the restored broker {}: {}", follower.brokerId(), cause);
   }
 
   private boolean hasWindowSpace() {

@@ -1,0 +1,54 @@
+package io.rangelog.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.consensus.proto.AppendResponse;
+import io.rangelog.consensus.proto.RaftMessage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A follower reports committed entries that the leader lacks. */
+class RaftDivergenceTest {
+  private final RaftCluster cluster = RaftCluster.createWithLeader(3);
+  private final SimulatedMember leader = cluster.getMember(0);
+  private final SimulatedMember follower = cluster.startMember(new MemberId(3, 1, 1));
+
+  @BeforeEach
+  void addFollower() {
+    leader.node.addLearner(follower.id);
+    cluster.runForMillis(1000);
+  }
+
+  @Test
+  void leaderStopsIfTheFollowerKeptItsLineage() {
+    assertThatThrownBy(this::reportDivergence).hasMessageContaining("restored from backups");
+  }
+
+  @Test
+  void leaderContinuesWithoutAFollowerThatChangedItsLineage() {
+    follower.crash(false);
+    follower.id = new MemberId(3, 1, 2);
+    follower.start();
+    cluster.runForMillis(1000);
+    long lastIndex = leader.getStatus().lastIndex();
+
+    reportDivergence();
+    leader.propose(8);
+    cluster.runForMillis(1000);
+
+    assertThat(leader.completedProposalCount).isEqualTo(1);
+    assertThat(leader.node.getFollowerStatuses().getLast().matchIndex()).isEqualTo(lastIndex);
+  }
+
+  private void reportDivergence() {
+    RaftStatus status = leader.getStatus();
+    leader.node.receive(
+        RaftMessage.newBuilder()
+            .setSender(follower.id.toProto())
+            .setRecipient(leader.id.toProto())
+            .setTerm(status.term())
+            .setAppendResponse(AppendResponse.newBuilder().setAcceptedIndex(status.lastIndex() + 1))
+            .build());
+  }
+}
