@@ -145,4 +145,5 @@ behind a partition. They cannot know of the later brokers, so they continue alon
   leader treats an announced term like a term in a message, and its successor exceeds it.
 - Any leader that found a conflicting committed entry stopped, so a healthy broker could stop too. A fork knows no member of
   the other side. A leader that saw the follower's disk in an earlier lineage now ignores that follower and continues. One
-  that has restarted since then still stops.
+  that has restarted or joined since then still stops. Two of three runs showed that when only two of the three restored
+  directories were emptied, so the manual says to empty all of them first.
