@@ -1,0 +1,250 @@
+"""Broker processes, each in its own network namespace, and the faults that they can suffer."""
+
+import http.client
+import json
+import math
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+RANGELOG = os.environ.get("AUDIT_RANGELOG", str(Path(__file__).parents[2] / "bin/rangelog"))
+MOUNT_BOOT_MEMORY = "mount -t tmpfs tmpfs /dev/shm"
+PAGE_SIZE = 4096
+START_TIME = time.monotonic()
+
+
+def log_step(message):
+    print(f"{time.strftime('%T')} +{time.monotonic() - START_TIME:.1f} {message}", flush=True)
+
+
+def wait_until(description, condition, timeout_seconds=90):
+    """Returns the first true result of condition."""
+    start_time = time.monotonic()
+    while not (result := condition()):
+        assert time.monotonic() < start_time + timeout_seconds, f"timeout: {description}"
+        time.sleep(0.2)
+    log_step(f"{description} after {time.monotonic() - start_time:.1f} s")
+    return result
+
+
+def run_shell(script, prefix=()):
+    subprocess.run([*prefix, "sh", "-ec", script], check=True)
+
+
+def run_command(*arguments, stdin=""):
+    arguments = [str(argument) for argument in arguments]
+    result = subprocess.run(
+        [RANGELOG, *arguments], input=stdin, capture_output=True, text=True, timeout=180)
+    log_step(f"rangelog {' '.join(arguments)}: exit code {result.returncode}\n"
+             f"{result.stdout[-3000:] if arguments[0] != 'consume' else ''}{result.stderr[-600:]}")
+    return result
+
+
+class Host:
+    """A network namespace on the bridge of the caller's namespace, with a private /dev/shm."""
+
+    def __init__(self, index):
+        self.ip = f"192.0.2.{10 + index}"
+        self.holder = subprocess.Popen(
+            ["unshare", "--net", "--mount", "sh", "-ec", f"{MOUNT_BOOT_MEMORY}; echo; exec cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self.holder.stdout.readline(), "cannot create the namespaces of a host"
+        self.prefix = ["nsenter", "--net", "--mount", "--target", str(self.holder.pid)]
+        run_shell(f"ip link add name host{index} type veth peer name eth0 netns {self.holder.pid};"
+                  f"ip link set host{index} master bridge0 up")
+        run_shell(f"ip link set lo up; ip address add {self.ip}/24 dev eth0; ip link set eth0 up",
+                  self.prefix)
+
+
+class Broker:
+    def __init__(self, directory, broker_id, host, seeds):
+        self.id, self.host, self.seeds = broker_id, host, seeds
+        self.address = f"{host.ip}:7400"
+        self.directory = directory
+        self.data_directory = directory / "data"
+        self.log_path = directory / "broker.log"
+        self.process = None
+        self.is_paused = False
+        self.backups = []
+        directory.mkdir(parents=True)
+
+    def start_process(self):
+        log_step(f"start {self.id}")
+        with self.log_path.open("a") as log_file:
+            self.process = subprocess.Popen(
+                [*self.host.prefix, RANGELOG, "broker", "run", f"--id={self.id}", "--insecure",
+                 f"--rack=rack-{self.id % 3}", f"--listen={self.address}", f"--seeds={self.seeds}",
+                 f"--data-dir={self.data_directory}", "--warm-up=0s"],
+                stdout=log_file, stderr=log_file)
+
+    def kill_process(self):
+        if self.process is None:
+            return
+        log_step(f"kill {self.id}")
+        process, self.process, self.is_paused = self.process, None, False
+        assert process.poll() is None, f"broker {self.id} exited with {process.returncode}"
+        process.kill()
+        process.wait()
+
+    def pause_process(self):
+        log_step(f"pause {self.id}")
+        self.is_paused = True
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume_process(self):
+        log_step(f"resume {self.id}")
+        self.is_paused = False
+        self.process.send_signal(signal.SIGCONT)
+
+    def reboot_machine(self):
+        """Empties the host's /dev/shm. Unlike a power loss, this keeps unsynced writes."""
+        self.kill_process()
+        log_step(f"reboot {self.id}")
+        run_shell(MOUNT_BOOT_MEMORY, self.host.prefix)
+
+    def copy_disk(self):
+        """Copies the data directory of a stopped or paused process, like a volume snapshot."""
+        needs_pause = self.is_running()
+        if needs_pause:
+            self.pause_process()
+            time.sleep(0.1)
+        self.backups.append(self.directory / f"backup-{len(self.backups)}")
+        log_step(f"copy {self.backups[-1]}")
+        shutil.copytree(self.data_directory, self.backups[-1])
+        if needs_pause:
+            self.resume_process()
+
+    def wipe_disk(self):
+        self.kill_process()
+        log_step(f"wipe {self.id}")
+        shutil.rmtree(self.data_directory)
+
+    def restore_disk(self, backup_index=-1):
+        self.wipe_disk()
+        log_step(f"restore {self.backups[backup_index]}")
+        shutil.copytree(self.backups[backup_index], self.data_directory)
+
+    def find_in_log(self, text):
+        """Returns the path and offset of the last occurrence of text in the write-ahead log."""
+        self.kill_process()
+        matches = [(path.stat().st_mtime, path, path.read_bytes().rfind(text.encode()))
+                   for path in self.data_directory.glob("wal-*")]
+        return max(match for match in matches if match[2] >= 0)[1:]
+
+    def find_group(self, distance_from_end):
+        """Returns the path and offset of a frame of the write-ahead log (docs/disk-format.md)."""
+        self.kill_process()
+        frames = []
+        for path in self.data_directory.glob("wal-*"):
+            data = path.read_bytes()
+            frames += [(struct.unpack_from("<q", data, offset + 12)[0], path, offset)
+                       for offset in range(0, len(data) - PAGE_SIZE + 1, PAGE_SIZE)
+                       if data[offset:offset + 8] == data[:8] != bytes(8)]
+        return sorted(frames)[-distance_from_end - 1:][0][1:]
+
+    def is_running(self):
+        return self.process is not None and not self.is_paused
+
+    def is_ready(self):
+        assert self.process.poll() is None, f"broker {self.id} exited: {self.process.returncode}"
+        return self.send_request("GET", "/readyz")[0] == 200
+
+    def send_request(self, method, path, body=None, timeout_seconds=4):
+        """Returns the HTTP status, which is 0 without a response, and the decoded body."""
+        connection = http.client.HTTPConnection(self.host.ip, 8400, timeout=timeout_seconds)
+        try:
+            connection.request(method, path, json.dumps(body) if isinstance(body, dict) else body)
+            response = connection.getresponse()
+            text = response.read().decode()
+            return response.status, json.loads(text) if text.startswith("{") else {"text": text}
+        except (OSError, http.client.HTTPException) as error:
+            return 0, {"code": "NO_RESPONSE", "message": str(error)}
+        finally:
+            connection.close()
+
+
+def flip_bit(path, offset):
+    log_step(f"flip a bit of {path} at {offset}")
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 4
+    path.write_bytes(data)
+
+
+def truncate_file(path, offset):
+    log_step(f"truncate {path} at {offset}")
+    os.truncate(path, offset)
+
+
+def start_brokers(*brokers):
+    """Returns once the brokers listen, whether or not they serve."""
+    for broker in brokers:
+        broker.start_process()
+    wait_until("brokers listen", lambda: all(
+        broker.is_ready() or broker.send_request("GET", "/healthz")[0] for broker in brokers))
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.brokers = []
+        self.foreign_brokers = []
+        self.topics = []
+        self.loss_accepted_time = math.inf
+        run_shell("ip link set lo up; ip link add name bridge0 address 02:00:00:00:00:01 type bridge;"
+                  "ip address add 192.0.2.1/24 dev bridge0; ip link set bridge0 up")
+
+    def add_brokers(self, broker_count):
+        """The first call forms the cluster, with up to three founders. Returns all brokers."""
+        broker_ids = range(len(self.brokers), len(self.brokers) + broker_count)
+        hosts = [Host(broker_id) for broker_id in broker_ids]
+        seeds = self.brokers[0].seeds if self.brokers else ",".join(
+            f"{host.ip}:7400" for host in hosts[:3])
+        self.brokers += [Broker(self.directory / f"broker-{broker_id}", broker_id, host, seeds)
+                         for broker_id, host in zip(broker_ids, hosts)]
+        start_brokers(*self.brokers[broker_ids.start:])
+        if broker_ids.start == 0:
+            assert run_command("cluster", "init", "--bootstrap", seeds).returncode == 0
+        self.wait_until_healthy()
+        return self.brokers
+
+    def create_foreign_broker(self, broker_id, host, seeds):
+        directory = self.directory / f"foreign-{len(self.foreign_brokers)}"
+        self.foreign_brokers.append(Broker(directory, broker_id, host, seeds))
+        return self.foreign_brokers[-1]
+
+    def list_running_brokers(self):
+        return [broker for broker in self.brokers if broker.is_running()] or self.brokers
+
+    def get_bootstrap(self):
+        return ",".join(broker.address for broker in self.list_running_brokers())
+
+    def run_command(self, *arguments, stdin=""):
+        return run_command(*arguments, "--bootstrap", self.get_bootstrap(), stdin=stdin)
+
+    def declare_lost(self, broker, *options):
+        if "--accept-data-loss" in options:
+            self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())
+        assert self.run_command("broker", "declare-lost", broker.id, *options).returncode == 0
+
+    def partition_network(self, *side):
+        """Silently drops the packets between side and the other brokers. Clients reach all."""
+        log_step(f"partition {[broker.id for broker in side]}")
+        for source in self.brokers:
+            run_shell("".join(
+                f"ip neighbor replace {target.host.ip} lladdr 02:00:00:00:00:02 dev eth0;"
+                for target in self.brokers if (source in side) != (target in side)),
+                source.host.prefix)
+
+    def heal_network(self):
+        log_step("heal")
+        for broker in self.brokers:
+            run_shell("ip neighbor flush dev eth0 nud permanent", broker.host.prefix)
+
+    def wait_until_healthy(self, timeout_seconds=150):
+        wait_until("health is ok", lambda: all(
+            broker.is_ready() and broker.send_request("GET", "/v1/health")[1].get("health") == "ok"
+            for broker in self.list_running_brokers()), timeout_seconds)

@@ -1,0 +1,191 @@
+"""Schedules in which a copy of every acknowledged record survives, so none may be lost."""
+
+import time
+
+from cluster import flip_bit, log_step, start_brokers, truncate_file, wait_until
+from topic import Topic, create_placed_topic
+
+LONG_OUTAGE_SECONDS = 45
+
+
+def check_wait_is_reported(cluster, awaited):
+    brokers = cluster.list_running_brokers()
+    command = f"declare-lost {awaited.id}"
+    wait_until("a log names the command",
+               lambda: any(command in broker.log_path.read_text() for broker in brokers), 40)
+    status = cluster.run_command("cluster", "status").stdout
+    assert command in status, f"cluster status lacks '{command}': {status}"
+    metrics = [line for broker in brokers
+               for line in broker.send_request("GET", "/metrics")[1]["text"].splitlines()
+               if line.startswith("rangelog_awaited_broker")]
+    assert any(f'"{awaited.id}"' in line for line in metrics), f"metrics: {metrics}"
+
+
+def run_old_disk(cluster, damage="restore", leader_id="0", *options):
+    """restore|flip|truncate|wipe LEADER_ID [new-topic] [reboot] [restarts] [kill-holder]"""
+    holder, damaged, stale = cluster.add_brokers(3)
+    replicas = sorted(cluster.brokers, key=lambda broker: broker.id != int(leader_id))
+    topic = create_placed_topic(cluster, "parcels", *replicas)
+    stale.kill_process()
+    damaged.copy_disk()
+    if "new-topic" in options:
+        topic = Topic(cluster, "created-after-copy")
+    topic.produce_records()
+    topic.add_reader().read_to_end()
+    if "kill-holder" in options:
+        holder.reboot_machine()
+    else:
+        holder.pause_process()
+    {
+        "restore": damaged.restore_disk,
+        "wipe": damaged.wipe_disk,
+        "flip": lambda: flip_bit(*damaged.find_in_log(topic.batches[-1].records[-1][1])),
+        "truncate": lambda: truncate_file(*damaged.find_in_log(topic.batches[-50].records[0][1])),
+    }[damage]()
+    if "reboot" in options:
+        damaged.reboot_machine()
+    start_brokers(damaged, stale)
+    for _ in range(3 if "restarts" in options else 0):
+        topic.probe_answers(5)
+        damaged.kill_process()
+        stale.kill_process()
+        start_brokers(damaged, stale)
+    topic.probe_answers(LONG_OUTAGE_SECONDS)
+    check_wait_is_reported(cluster, holder)
+    if "kill-holder" in options:
+        start_brokers(holder)
+    else:
+        holder.resume_process()
+    topic.produce_records(100)
+    cluster.wait_until_healthy()
+
+
+def run_restart_two_of_three(cluster):
+    """Kills all three brokers. Two of them serve at once."""
+    brokers = cluster.add_brokers(3)
+    topics = [Topic(cluster, f"parcels-{index}", 12) for index in range(4)]
+    for topic in topics:
+        topic.start_load()
+    for missing in brokers:
+        time.sleep(5)
+        for broker in brokers:
+            broker.kill_process()
+        start_brokers(*(broker for broker in brokers if broker is not missing))
+        start_time = time.monotonic()
+        for topic in topics:
+            topic.produce_records(60)
+        delay_seconds = time.monotonic() - start_time
+        log_step(f"RESULT served {delay_seconds:.1f} s after listening")
+        assert delay_seconds < 15, f"served only after {delay_seconds} s"
+        start_brokers(missing)
+        cluster.wait_until_healthy()
+
+
+def run_machine_does_not_return(cluster, broker_count="3"):
+    """[BROKER_COUNT] All machines reboot but one, which is declared lost and later returns."""
+    missing, *others = cluster.add_brokers(int(broker_count))
+    topics = [Topic(cluster, f"parcels-{index}", 12) for index in range(3)]
+    for topic in topics:
+        topic.start_load()
+        topic.start_range_changes()
+    time.sleep(8)
+    for broker in cluster.brokers:
+        broker.pause_process()
+    for broker in cluster.brokers:
+        broker.reboot_machine()
+    start_brokers(*others)
+    topics[0].probe_answers(10)
+    check_wait_is_reported(cluster, missing)
+    cluster.declare_lost(missing)
+    for topic in topics:
+        topic.produce_records(200)
+    missing.start_process()
+    wait_until("the retired disk's process exits", lambda: missing.process.poll() is not None)
+    log_step(missing.log_path.read_text()[-400:])
+    missing.process = None
+    missing.wipe_disk()
+    start_brokers(missing)
+    cluster.wait_until_healthy()
+
+
+def run_two_old_disks(cluster, *options):
+    """[reboot] Two disks are restored, while the only current one is partitioned."""
+    holder, *restored = cluster.add_brokers(3)
+    topic = create_placed_topic(cluster, "parcels", *restored, holder)
+    for broker in restored:
+        broker.copy_disk()
+    topic.produce_records()
+    Topic(cluster, "created-after-copy").produce_records()
+    cluster.wait_until_healthy()
+    time.sleep(2)
+    cluster.partition_network(holder)
+    for broker in restored:
+        broker.restore_disk()
+        if "reboot" in options:
+            broker.reboot_machine()
+    start_brokers(*restored)
+    for probed in cluster.topics:
+        probed.probe_answers(LONG_OUTAGE_SECONDS / 2)
+    cluster.heal_network()
+    cluster.wait_until_healthy()
+
+
+def run_backup_before_growth(cluster, founder_count="3", *options):
+    """FOUNDER_COUNT [reboot] The founders return to backups that know none of the later brokers."""
+    founders = list(cluster.add_brokers(int(founder_count)))
+    for broker in founders:
+        broker.copy_disk()
+    joiners = cluster.add_brokers(3)[-3:]
+    time.sleep(20)
+    topic = create_placed_topic(cluster, "parcels", *joiners)
+    topic.produce_records()
+    cluster.wait_until_healthy()
+    cluster.partition_network(*founders)
+    for broker in founders:
+        broker.restore_disk()
+        if "reboot" in options:
+            broker.reboot_machine()
+    start_brokers(*founders)
+    topic.probe_answers(LONG_OUTAGE_SECONDS)
+    cluster.heal_network()
+    cluster.wait_until_healthy()
+
+
+def run_scattered_bit_flips(cluster, damaged_count="3"):
+    """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
+    brokers = cluster.add_brokers(3)
+    topic = Topic(cluster, "parcels")
+    topic.produce_records()
+    Topic(cluster, "undamaged").produce_records()
+    time.sleep(2)
+    for broker in brokers:
+        broker.pause_process()
+    for broker in brokers:
+        broker.kill_process()
+    for broker in brokers[:int(damaged_count)]:
+        flip_bit(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
+    start_brokers(*brokers)
+    cluster.wait_until_healthy(timeout_seconds=60)
+
+
+def run_restore_is_undone(cluster, *options):
+    """[reboot] A broker runs on a backup, acknowledges records, and gets its first disk back."""
+    holder, swapped, stale = cluster.add_brokers(3)
+    topic = create_placed_topic(cluster, "parcels", swapped, holder, stale)
+    swapped.copy_disk()
+    topic.produce_records(20000)
+    swapped.kill_process()
+    swapped.copy_disk()
+    swapped.restore_disk(0)
+    start_brokers(swapped)
+    cluster.wait_until_healthy()
+    stale.kill_process()
+    topic.produce_records(200)
+    holder.pause_process()
+    swapped.restore_disk(1)
+    if "reboot" in options:
+        swapped.reboot_machine()
+    start_brokers(swapped, stale)
+    topic.probe_answers(LONG_OUTAGE_SECONDS)
+    holder.resume_process()
+    cluster.wait_until_healthy()

@@ -1,0 +1,67 @@
+"""Schedules that destroy a majority, and continue with --accept-data-loss."""
+
+import time
+
+from cluster import start_brokers
+from disk_schedules import check_wait_is_reported
+from topic import Topic, create_placed_topic
+
+
+def run_two_replaced_disks(cluster, broker_count="6", *options):
+    """BROKER_COUNT [stale-survivor] [restarts] Two replicas of a stream get empty disks."""
+    *wiped, survivor = cluster.add_brokers(int(broker_count))[-3:]
+    topic = create_placed_topic(cluster, "parcels", *wiped, survivor)
+    topic.add_reader().read_to_end()
+    if "stale-survivor" in options:
+        cluster.partition_network(*wiped)
+        for _ in range(10):
+            topic.send_batch(topic.create_batch(), wiped[0])
+    for broker in wiped:
+        broker.pause_process()
+    for broker in wiped:
+        broker.wipe_disk()
+    cluster.heal_network()
+    start_brokers(*wiped)
+    topic.probe_answers(10)
+    check_wait_is_reported(cluster, wiped[0])
+    for broker in wiped:
+        cluster.run_command("broker", "declare-lost", broker.id)
+    topic.probe_answers(10)
+    assert not any(reader.loss_count for reader in topic.readers), "DATA_LOST before acceptance"
+    for broker in wiped:
+        cluster.declare_lost(broker, "--accept-data-loss")
+    topic.produce_records()
+    if "restarts" in options:
+        for broker in cluster.brokers:
+            broker.reboot_machine()
+        start_brokers(*cluster.brokers)
+    cluster.wait_until_healthy()
+
+
+def run_stale_survivor(cluster, *options):
+    """[range-changes] [stay-down] The only disk left has missed records and metadata."""
+    survivor, *destroyed = cluster.add_brokers(3)
+    topics = [Topic(cluster, f"parcels-{index}", 6) for index in range(3)]
+    for topic in topics:
+        topic.produce_records(200)
+        topic.add_reader().read_to_end()
+        topic.start_load()
+        if "range-changes" in options:
+            topic.start_range_changes()
+    time.sleep(5)
+    survivor.kill_process()
+    for topic in topics:
+        topic.produce_records(200)
+        topic.add_reader().read_to_end()
+        topic.produce_records(200)
+    time.sleep(5)
+    for broker in destroyed:
+        broker.wipe_disk()
+    start_brokers(survivor, *([] if "stay-down" in options else destroyed))
+    topics[0].probe_answers(10)
+    for broker in destroyed:
+        cluster.declare_lost(broker, "--accept-data-loss")
+    if "stay-down" in options:
+        topics[0].probe_answers(15)
+        start_brokers(*destroyed)
+    cluster.wait_until_healthy()

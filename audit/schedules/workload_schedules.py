@@ -1,0 +1,77 @@
+"""Runs the Java workload and its checker on nine brokers, which is enough for forwarding."""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from cluster import log_step, start_brokers, truncate_file
+from disk_schedules import LONG_OUTAGE_SECONDS
+from random_schedules import resume_brokers
+
+AUDIT = Path(__file__).parents[2] / "bin/audit"
+DURATION_SECONDS = 330
+
+
+def count_forwarded_frames(brokers):
+    return sum(float(line.split()[1]) for broker in brokers
+               for line in broker.send_request("GET", "/metrics")[1].get("text", "").splitlines()
+               if line.startswith("rangelog_forwarded_frames_total"))
+
+
+def run_workload(cluster, records_per_second="1000"):
+    """RECORDS_PER_SECOND `audit record` under kills, pauses, partitions and old disks."""
+    brokers = cluster.add_brokers(9)
+    history = cluster.directory / "history"
+    history.mkdir()
+    arguments = [history, cluster.get_bootstrap(), "audit"]
+    os.environ["AUDIT_HTTP_URLS"] = ",".join(f"http://{broker.host.ip}:8400" for broker in brokers)
+
+    def start_phase(name):
+        with (history / "faults").open("a") as faults_file:
+            print(time.time_ns() // 1_000_000, name, file=faults_file)
+
+    def end_faults(delay_seconds):
+        time.sleep(delay_seconds)
+        cluster.heal_network()
+        resume_brokers(brokers)
+        cluster.wait_until_healthy()
+        time.sleep(5)
+
+    with subprocess.Popen(
+            [AUDIT, "record", *arguments, records_per_second, str(DURATION_SECONDS)]) as recorder:
+        time.sleep(30)
+        start_phase("rack-kill")
+        for broker in brokers[0::3]:
+            broker.kill_process()
+        end_faults(5)
+        start_phase("broker-pause")
+        brokers[1].pause_process()
+        end_faults(20)
+        start_phase("rack-partition")
+        cluster.partition_network(*brokers[2::3])
+        end_faults(15)
+        start_phase("truncated-log")
+        truncate_file(*brokers[4].find_group(50))
+        end_faults(0)
+        start_phase("old-disk-and-long-outage no-quorum")
+        brokers[1].copy_disk()
+        for broker in brokers[2::3]:
+            broker.reboot_machine()
+        time.sleep(5)
+        for broker in brokers[0::3]:
+            broker.pause_process()
+        brokers[1].restore_disk()
+        start_brokers(brokers[1], *brokers[2::3])
+        end_faults(LONG_OUTAGE_SECONDS)
+        start_phase("reboot-of-all no-quorum")
+        for broker in brokers:
+            broker.reboot_machine()
+        end_faults(0)
+        start_phase("end")
+        assert recorder.poll() is None, "the workload ended before the faults"
+    frame_count = count_forwarded_frames(brokers)
+    log_step(f"RESULT {frame_count:.0f} forwarded frames since the last restart")
+    assert recorder.returncode == 0 and frame_count > 0
+    subprocess.run([AUDIT, "read-back", *arguments], check=True)
+    subprocess.run([AUDIT, "check", history], check=True)
