@@ -67,6 +67,7 @@ class Broker:
         self.directory = directory
         self.data_directory = directory / "data"
         self.log_path = directory / "broker.log"
+        self.launcher = RANGELOG
         self.process = None
         self.is_paused = False
         self.backups = []
@@ -76,7 +77,7 @@ class Broker:
         log_step(f"start {self.id}")
         with self.log_path.open("a") as log_file:
             self.process = subprocess.Popen(
-                [*self.host.prefix, RANGELOG, "broker", "run", f"--id={self.id}", "--insecure",
+                [*self.host.prefix, self.launcher, "broker", "run", f"--id={self.id}", "--insecure",
                  f"--rack=rack-{self.id % 3}", f"--listen={self.address}", f"--seeds={self.seeds}",
                  f"--data-dir={self.data_directory}", "--warm-up=0s"],
                 stdout=log_file, stderr=log_file)
@@ -89,6 +90,12 @@ class Broker:
         assert process.poll() is None, f"broker {self.id} exited with {process.returncode}"
         process.kill()
         process.wait()
+
+    def collect_exit(self):
+        """Accepts that the process has exited by itself, if it has."""
+        if self.process.poll() is not None:
+            log_step(f"{self.address} has exited: {self.log_path.read_text()[-1500:]}")
+            self.process = None
 
     def pause_process(self):
         log_step(f"pause {self.id}")
@@ -197,16 +204,20 @@ class Cluster:
         run_shell("ip link set lo up; ip link add name bridge0 address 02:00:00:00:00:01 type bridge;"
                   "ip address add 192.0.2.1/24 dev bridge0; ip link set bridge0 up")
 
-    def add_brokers(self, broker_count):
-        """The first call forms the cluster, with up to three founders. Returns all brokers."""
+    def create_brokers(self, broker_count):
         broker_ids = range(len(self.brokers), len(self.brokers) + broker_count)
         hosts = [Host(broker_id) for broker_id in broker_ids]
         seeds = self.brokers[0].seeds if self.brokers else ",".join(
             f"{host.ip}:7400" for host in hosts[:3])
         self.brokers += [Broker(self.directory / f"broker-{broker_id}", broker_id, host, seeds)
                          for broker_id, host in zip(broker_ids, hosts)]
-        start_brokers(*self.brokers[broker_ids.start:])
-        if broker_ids.start == 0:
+        return self.brokers[broker_ids.start:]
+
+    def add_brokers(self, broker_count):
+        """The first call forms the cluster, with up to three founders. Returns all brokers."""
+        start_brokers(*self.create_brokers(broker_count))
+        if len(self.brokers) == broker_count:
+            seeds = self.brokers[0].seeds
             assert run_command("cluster", "init", "--bootstrap", seeds).returncode == 0
         self.wait_until_healthy()
         return self.brokers
@@ -244,7 +255,11 @@ class Cluster:
         for broker in self.brokers:
             run_shell("ip neighbor flush dev eth0 nud permanent", broker.host.prefix)
 
+    def is_healthy(self):
+        """Fails if any broker has exited."""
+        brokers = self.list_running_brokers()
+        return all([broker.is_ready() for broker in brokers]) and all(
+            broker.send_request("GET", "/v1/health")[1].get("health") == "ok" for broker in brokers)
+
     def wait_until_healthy(self, timeout_seconds=150):
-        wait_until("health is ok", lambda: all(
-            broker.is_ready() and broker.send_request("GET", "/v1/health")[1].get("health") == "ok"
-            for broker in self.list_running_brokers()), timeout_seconds)
+        wait_until("health is ok", self.is_healthy, timeout_seconds)

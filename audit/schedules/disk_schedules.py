@@ -101,8 +101,7 @@ def run_machine_does_not_return(cluster, broker_count="3"):
         topic.produce_records(200)
     missing.start_process()
     wait_until("the retired disk's process exits", lambda: missing.process.poll() is not None)
-    log_step(missing.log_path.read_text()[-400:])
-    missing.process = None
+    missing.collect_exit()
     missing.wipe_disk()
     start_brokers(missing)
     cluster.wait_until_healthy()
@@ -128,44 +127,6 @@ def run_two_old_disks(cluster, *options):
         probed.probe_answers(LONG_OUTAGE_SECONDS / 2)
     cluster.heal_network()
     cluster.wait_until_healthy()
-
-
-def run_backup_before_growth(cluster, founder_count="3", *options):
-    """FOUNDER_COUNT [reboot] The founders return to backups that know none of the later brokers."""
-    founders = list(cluster.add_brokers(int(founder_count)))
-    for broker in founders:
-        broker.copy_disk()
-    joiners = cluster.add_brokers(3)[-3:]
-    time.sleep(20)
-    topic = create_placed_topic(cluster, "parcels", *joiners)
-    topic.produce_records()
-    cluster.wait_until_healthy()
-    cluster.partition_network(*founders)
-    for broker in founders:
-        broker.restore_disk()
-        if "reboot" in options:
-            broker.reboot_machine()
-    start_brokers(*founders)
-    topic.probe_answers(LONG_OUTAGE_SECONDS)
-    cluster.heal_network()
-    cluster.wait_until_healthy()
-
-
-def run_scattered_bit_flips(cluster, damaged_count="3"):
-    """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
-    brokers = cluster.add_brokers(3)
-    topic = Topic(cluster, "parcels")
-    topic.produce_records()
-    Topic(cluster, "undamaged").produce_records()
-    time.sleep(2)
-    for broker in brokers:
-        broker.pause_process()
-    for broker in brokers:
-        broker.kill_process()
-    for broker in brokers[:int(damaged_count)]:
-        flip_bit(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
-    start_brokers(*brokers)
-    cluster.wait_until_healthy(timeout_seconds=60)
 
 
 def run_restore_is_undone(cluster, *options):

@@ -45,6 +45,8 @@ def run_topic_recreation(cluster, *options):
             if topic.send_batch(batch, brokers[3]):
                 assert batch.records[0][1] in read_values(brokers[0].address, topic.name), "LOST"
     cluster.heal_network()
+    # The broker retries the unanswered deletions and creations for up to 30 s.
+    time.sleep(30)
     for old_topic in old_topics:
         wait_until("the topic is deleted", lambda: brokers[0].send_request(
             "DELETE", f"/v1/topics/{old_topic.name}")[0] in (200, 204, 404))
@@ -154,9 +156,7 @@ def run_cloned_machine(cluster):
     cluster.heal_network()
     topic.probe_answers(20)
     for broker in (original, clone):
-        if broker.process.poll() is not None:
-            log_step(f"{broker.address} has exited: {broker.log_path.read_text()[-400:]}")
-            broker.process = None
+        broker.collect_exit()
     if original.process:
         clone.kill_process()
     cluster.wait_until_healthy()

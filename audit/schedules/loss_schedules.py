@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import start_brokers
+from cluster import flip_bit, start_brokers
 from disk_schedules import check_wait_is_reported
 from topic import Topic, create_placed_topic
 
@@ -64,4 +64,26 @@ def run_stale_survivor(cluster, *options):
     if "stay-down" in options:
         topics[0].probe_answers(15)
         start_brokers(*destroyed)
+    cluster.wait_until_healthy()
+
+
+def run_scattered_bit_flips(cluster, damaged_count="3"):
+    """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
+    brokers = cluster.add_brokers(3)
+    topic = Topic(cluster, "parcels")
+    topic.produce_records()
+    Topic(cluster, "undamaged").produce_records()
+    time.sleep(2)
+    for broker in brokers:
+        broker.pause_process()
+    for broker in brokers:
+        broker.kill_process()
+    for broker in brokers[:int(damaged_count)]:
+        flip_bit(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
+    start_brokers(*brokers)
+    topic.probe_answers(20)
+    cluster.run_command("cluster", "status")
+    for broker in brokers[:int(damaged_count)]:
+        if not cluster.is_healthy():
+            cluster.declare_lost(broker, "--accept-data-loss")
     cluster.wait_until_healthy()

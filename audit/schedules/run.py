@@ -33,8 +33,8 @@ def run_schedule(directory, name, arguments):
         run_step(lambda: SCHEDULES[name](cluster, *arguments))
         for topic in cluster.topics:
             topic.stopped.set()
-        for topic in cluster.topics:
-            if not failures:
+        if not failures:
+            for topic in cluster.topics:
                 run_step(topic.check_history)
         if failures:
             (directory / "status").write_text(cluster.run_command("cluster", "status").stdout)

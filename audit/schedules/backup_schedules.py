@@ -1,0 +1,103 @@
+"""Schedules that restore or upgrade many brokers at once."""
+
+import subprocess
+import time
+
+from cluster import RANGELOG, log_step, start_brokers, wait_until
+from disk_schedules import LONG_OUTAGE_SECONDS
+from topic import Reader, Topic, create_placed_topic
+
+
+def run_backup_before_growth(cluster, founder_count="3", *options):
+    """FOUNDER_COUNT [reboot] The founders return to backups that know none of the later brokers."""
+    founders = list(cluster.add_brokers(int(founder_count)))
+    for broker in founders:
+        broker.copy_disk()
+    joiners = cluster.add_brokers(3)[-3:]
+    time.sleep(20)
+    topic = create_placed_topic(cluster, "parcels", *joiners)
+    topic.produce_records()
+    cluster.wait_until_healthy()
+    cluster.partition_network(*founders)
+    for broker in founders:
+        broker.restore_disk()
+        if "reboot" in options:
+            broker.reboot_machine()
+    start_brokers(*founders)
+    topic.probe_answers(LONG_OUTAGE_SECONDS)
+    # Until the partition heals, the founders are a restored cluster that never had the topic.
+    log_step(f"errors during the partition: {topic.errors_by_code}")
+    topic.errors_by_code.pop("TOPIC_NOT_FOUND", None)
+    cluster.heal_network()
+    time.sleep(20)
+    for broker in founders:
+        broker.collect_exit()
+    for broker in founders:
+        if broker.process is None:
+            broker.wipe_disk()
+            broker.seeds = joiners[0].address
+            start_brokers(broker)
+    time.sleep(20)
+    cluster.run_command("cluster", "status")
+    for broker in founders:
+        if not cluster.is_healthy():
+            cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.wait_until_healthy()
+
+
+def run_cluster_restore(cluster, broker_count="3", *options):
+    """BROKER_COUNT [reboot] The runbook's backup with `cp -al`, a deletion, and the restore."""
+    brokers = cluster.add_brokers(int(broker_count))
+    deleted, kept = Topic(cluster, "deleted"), Topic(cluster, "kept")
+    for topic in cluster.topics:
+        topic.start_load()
+        topic.start_range_changes()
+    time.sleep(35)
+    for topic in cluster.topics:
+        topic.stop_load()
+    for broker in brokers:
+        broker.process.terminate()
+    for broker in brokers:
+        broker.process.wait()
+        broker.collect_exit()
+        broker.backups.append(broker.directory / "backup-0")
+        subprocess.run(["cp", "-al", broker.data_directory, broker.backups[0]], check=True)
+    start_brokers(*brokers)
+    backup_batch_count = len(kept.batches)
+    kept.produce_records()
+    assert cluster.run_command("topic", "delete", deleted.name).returncode == 0
+    time.sleep(40)
+    late_reader = Reader(kept).read_to_end()
+    late_reader.records.clear()
+    for broker in brokers:
+        broker.kill_process()
+    for broker in brokers:
+        broker.restore_disk()
+        if "reboot" in options:
+            broker.reboot_machine()
+    start_brokers(*brokers)
+    cluster.wait_until_healthy()
+    for batch in kept.batches[backup_batch_count:]:
+        kept.store_batch(batch)
+    assert len(late_reader.read_to_end().records) == 1000, "a later cursor skips the retries"
+
+
+def run_upgrade(cluster, old_launcher):
+    """OLD_LAUNCHER Kills a cluster of release 0.1.0 under load, and starts the present version."""
+    brokers = cluster.create_brokers(4)
+    for broker in brokers:
+        broker.launcher = old_launcher
+    start_brokers(*brokers)
+    wait_until("brokers are ready", lambda: all(broker.is_ready() for broker in brokers))
+    topic = Topic(cluster, "parcels", 8)
+    topic.start_load()
+    topic.start_range_changes()
+    time.sleep(35)
+    for broker in brokers:
+        broker.kill_process()
+        broker.launcher = RANGELOG
+        time.sleep(2)
+    start_brokers(*brokers[:2])
+    topic.probe_answers(10)
+    start_brokers(*brokers[2:])
+    cluster.wait_until_healthy()
