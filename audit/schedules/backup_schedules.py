@@ -32,16 +32,11 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
     time.sleep(20)
     for broker in founders:
         broker.collect_exit()
-    for broker in founders:
-        if broker.process is None:
-            broker.wipe_disk()
-            broker.seeds = joiners[0].address
-            start_brokers(broker)
+        broker.wipe_disk()
+        broker.seeds = joiners[0].address
+    start_brokers(*founders)
     time.sleep(20)
-    cluster.run_command("cluster", "status")
-    for broker in founders:
-        if not cluster.is_healthy():
-            cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_awaited_losses()
     cluster.wait_until_healthy()
 
 

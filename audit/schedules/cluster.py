@@ -241,6 +241,13 @@ class Cluster:
             self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())
         assert self.run_command("broker", "declare-lost", broker.id, *options).returncode == 0
 
+    def accept_awaited_losses(self):
+        """Runs each `declare-lost` that `cluster status` still proposes."""
+        for broker in self.brokers:
+            if f"declare-lost {broker.id}" in self.run_command("cluster", "status").stdout:
+                self.declare_lost(broker, "--accept-data-loss")
+                time.sleep(5)
+
     def partition_network(self, *side):
         """Silently drops the packets between side and the other brokers. Clients reach all."""
         log_step(f"partition {[broker.id for broker in side]}")
@@ -249,6 +256,11 @@ class Cluster:
                 f"ip neighbor replace {target.host.ip} lladdr 02:00:00:00:00:02 dev eth0;"
                 for target in self.brokers if (source in side) != (target in side)),
                 source.host.prefix)
+
+    def connect_brokers(self, first, second):
+        log_step(f"connect {first.id} and {second.id}")
+        for source, target in ((first, second), (second, first)):
+            run_shell(f"ip neighbor delete {target.host.ip} dev eth0", source.host.prefix)
 
     def heal_network(self):
         log_step("heal")

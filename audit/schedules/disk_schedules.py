@@ -150,3 +150,48 @@ def run_restore_is_undone(cluster, *options):
     topic.probe_answers(LONG_OUTAGE_SECONDS)
     holder.resume_process()
     cluster.wait_until_healthy()
+
+
+def run_declared_while_partitioned(cluster):
+    """A leader that still runs is declared lost. A survivor then returns to an earlier backup."""
+    leader, restored, holder = cluster.add_brokers(3)
+    topic = create_placed_topic(cluster, "parcels", leader, restored, holder)
+    topic.start_load()
+    restored.copy_disk()
+    cluster.partition_network(leader)
+    leader.pause_process()
+    topic.produce_records(200)
+    cluster.declare_lost(leader)
+    leader.resume_process()
+    topic.produce_records(200)
+    restored.restore_disk()
+    restored.reboot_machine()
+    cluster.partition_network(holder)
+    cluster.connect_brokers(leader, restored)
+    start_brokers(restored)
+    topic.probe_answers(LONG_OUTAGE_SECONDS)
+    cluster.heal_network()
+    wait_until("the retired disk's process exits", lambda: leader.process.poll() is not None)
+    leader.collect_exit()
+    leader.wipe_disk()
+    start_brokers(leader)
+    cluster.wait_until_healthy()
+
+
+def run_successive_disk_faults(cluster, damage="restore"):
+    """restore|wipe Each disk in turn, once the health is `ok`, which must mean three copies."""
+    brokers = cluster.add_brokers(3)
+    for index in range(3):
+        topic = Topic(cluster, f"parcels-{index}", 8)
+        topic.start_load()
+        topic.start_range_changes()
+    for broker in brokers:
+        broker.copy_disk()
+    time.sleep(20)
+    for broker in brokers * 2:
+        if damage == "restore":
+            broker.restore_disk()
+        else:
+            broker.wipe_disk()
+        start_brokers(broker)
+        cluster.wait_until_healthy()

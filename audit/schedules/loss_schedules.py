@@ -70,9 +70,9 @@ def run_stale_survivor(cluster, *options):
 def run_scattered_bit_flips(cluster, damaged_count="3"):
     """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
     brokers = cluster.add_brokers(3)
+    Topic(cluster, "undamaged").produce_records()
     topic = Topic(cluster, "parcels")
     topic.produce_records()
-    Topic(cluster, "undamaged").produce_records()
     time.sleep(2)
     for broker in brokers:
         broker.pause_process()
@@ -82,8 +82,5 @@ def run_scattered_bit_flips(cluster, damaged_count="3"):
         flip_bit(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
     start_brokers(*brokers)
     topic.probe_answers(20)
-    cluster.run_command("cluster", "status")
-    for broker in brokers[:int(damaged_count)]:
-        if not cluster.is_healthy():
-            cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_awaited_losses()
     cluster.wait_until_healthy()
