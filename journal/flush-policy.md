@@ -110,3 +110,41 @@ loop's reads" removes it. Neither was run on a quiet machine.
 
 `sendfile` was not built. It gains only for writes above 64 KB from a file system with large folios, and a
 frame's pages must never be overwritten, so each delivery loop would write a growing file on the data disk.
+
+## One policy, driven by queueing
+
+On 90 virtual machines of 2 cores, the intervals above were far too short, because a write costs about 100 µs
+there instead of 15. No constant suits both kinds of machine. `FlushPolicy` therefore measures queueing: how far the
+round trips of forwarding links exceed their minimum, and how late the block timer runs. An interval is that delay
+times the square root of the flush's writes. Minimizing the sum of intervals T under a budget for the sum of
+writes / T gives the square root. Links, and with them acknowledgements, blocks, commit notices and deliveries all
+use it. The older rules remain as lower bounds, because an unsaturated machine shows no queueing but still wastes
+CPU on small writes. Acknowledgements on direct connections leave with each commit, so they follow the blocks.
+
+Three runs of `surge-one-topic.json`, with a shorter ramp and a longer peak, changed the variant every 10 s at
+1.5 M records/s. Each figure is the median second of one phase. Later phases of a run are faster, since the JIT
+compiler still takes 4% of a core after three minutes, so differences under about 15 ms of p99 mean nothing.
+
+| Run | Client / peer / block / delivery interval, ms | p50 / p99, ms | Busy cores of the median machine |
+|---|---|---|---|
+| 1 | 8 / 4 / old rule / old rule, separate commit notices | 94 / 360; 67 / 224 | 1.45; 1.40 |
+| 1 | 8 / 4 / 4 / 8, the packet model's best | 66 / 201 | 1.40 |
+| 1 | 16 / 8 / 8 / 8 | 48 / 159; 46 / 123 | 1.34; 1.29 |
+| 1 | 24 / 12 / 12 / 12 | 49 / 112 | 1.19 |
+| 2 | 16 / 8 / 8 / 8, with the [faster producer table](ninety-brokers.md) | 39 / 87 | 1.27 |
+| 2 | The same, with acknowledgements every 32 ms | 39 / 83 | 1.30 |
+| 2 | That, and the old rule for deliveries | 36 / 90 | 1.28 |
+| 2 | Adaptive links; at half the length | 41 / 89; 42 / 130 | 1.24; 1.32 |
+| 3 | All adaptive, a block counted as 7 writes | 46 / 107; 45 / 83 | 1.23; 1.19 |
+| 3 | A block counted as 3 writes | 44 / 89; 43 / 85 | 1.25; 1.24 |
+| 3 | All intervals 0.7 times as long; 1.5 times | 42 / 87; 52 / 105 | 1.30; 1.13 |
+
+Three corrections followed.
+
+- **Deliveries paused twice.** In run 3 a commit waited 7 ms at the median for a delivery loop that had only about
+  four connections, and that blocks already paced. The first eight writes of a flush are now free, and that wait is 0.3 ms.
+- **The limit of the delay was too low.** At 5 ms, 2,000 clients saturated the brokers. It is 15 ms now. That was
+  measured only together with the changes in [forwarding.md](forwarding.md).
+- **One machine got slower.** A loop pass counted as queueing. In three alternating runs of `latency.json` at
+  `--time-scale 0.35`, 02c387f had a p50 of 2.2, 2.1 and 2.1 ms and a p99 of 5.2, 4.7 and 5.0 ms; e63ebb5 had 2.4, 2.4
+  and 2.3 ms and 5.8, 5.3 and 5.4 ms. The first 0.5 ms of delay is now ignored.
