@@ -148,3 +148,9 @@ Three corrections followed.
 - **One machine got slower.** A loop pass counted as queueing. In three alternating runs of `latency.json` at
   `--time-scale 0.35`, 02c387f had a p50 of 2.2, 2.1 and 2.1 ms and a p99 of 5.2, 4.7 and 5.0 ms; e63ebb5 had 2.4, 2.4
   and 2.3 ms and 5.8, 5.3 and 5.4 ms. The first 0.5 ms of delay is now ignored.
+
+With that correction, at 0424534, the two runs on a quiet host had a p50 of 2.3 and 2.2 ms and a p99 of 5.2 ms, against
+2.0 and 4.6 ms for the one quiet run of 02c387f. The correction therefore recovered at most a third of the loss, and the
+guess that pacing caused all of it was wrong. The rest was not isolated. The brokers use about 5% more CPU in
+this scenario, and the stage histograms and the round's safety changes are on the same path.
+[docs/performance.md](../docs/performance.md) lists every run.

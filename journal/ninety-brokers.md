@@ -1,0 +1,71 @@
+# Following the bottleneck on 90 brokers
+
+The p99 at 1.5 M records/s was about 0.6 s. [Forwarding](forwarding.md) and the [flush policy](flush-policy.md) have
+their own entries. This one covers the measurement, and what else the profiles showed. The final figures are in
+[docs/scale.md](../docs/scale.md). Unless stated, a figure is the median second of one 10 s phase.
+
+## Making latency visible
+
+- **Stages.** Each process keeps histograms of what it can time on its own clock. The benchmark scrapes the
+  brokers' at both ends of the peak. A first reading, on nine brokers with 30 direct clients, was a commit p99 of 70 ms
+  and a timer lateness p99 of 20 ms. The data thread ran for 25% of the time, and waited for a core for 52%.
+- **Clocks.** The estimator forgot every probe after 2 s, so under load it followed slow probes, and its bound was
+  65 to 127 ms. It now keeps the best probe until drift of 500 ppm would make it worse. The bound is 4 to 8 ms, and was 11 ms
+  under the load of 02c387f. The records that return to their own generator need no second clock. Their p99 was within 1%
+  of that of all records in every run, so the old bound had been pessimistic.
+
+## What each change gained
+
+| Step | p50 / p99, ms | Data thread, cores | Measured alone |
+|---|---|---|---|
+| 02c387f | 187 / 528; 194 / 696 | | |
+| Ingress groups and shared consumer connections, with the model's intervals | 66 / 201 | | No |
+| Intervals twice as long | 46 / 123 | 0.37 | Yes, within one run |
+| Producer rows with a bitmap, and prefetching | 39 / 87 | 0.31 | Yes, in the next run |
+| Adaptive intervals, and a choice between two forwarders | 45 / 83 | 0.30 | No |
+| No second pause for few deliveries, and shorter block intervals | 43 / 87; 42 / 85 | | No |
+
+The thread's figures are means over runs whose intervals varied.
+
+**The producer table** was about 45% of the data thread's samples, nearly all of it in loads that miss the cache. Each of
+100,000 producers sends 15 records/s to 90 leaders, so its previous record is often unacknowledged when the next one
+leaves. Its set of sequences then has two spans, which took three more objects. The row now holds a bitmap of the 64 sequences
+after the first span, for 8 more bytes. A block's rows are loaded in independent passes first, so that the misses overlap.
+Applying blocks fell from 25% to 15% of the samples, and checkpoints from 10% to 7%. The young collector, which had
+taken 1.4% of a core in bursts of 0.3 s, fell below 0.3%.
+
+**Shared consumer connections** were not measured alone on the cluster. The scenario gives each client five consumers, and
+with 60 generators they all read the same slice, so it saves four of five delivery writes there. A client with one
+consumer saves nothing. On one machine, `surge.json` took about 10% less broker CPU, probably for this reason. Frames are not wrapped: a
+`SESSION_SELECT` frame switches the session, so a delivery is still encoded once for all receivers. The cost is that a live
+consumer's frames can queue behind a replay of the same client.
+
+Sending one copy of a delivery for all sessions of a connection would have saved four fifths of the delivered bytes in this scenario.
+It was not built, because real services do not share a client.
+
+## What gained nothing
+
+| Variant | Result |
+|---|---|
+| Shenandoah, or the serial collector with a 16 MiB young generation, both with huge pages; one rack each | The data thread took 0.29 and 0.28 cores, against 0.31 with ZGC |
+| A scheduler slice of 3 ms for the data path's threads | p99 94 and 94 ms, against 83 ms |
+| A slice of 1 ms for the compiler and collector threads | p99 98 and 96 ms |
+| At most one pass of the data loop per 2 or 4 ms | 50 / 139 and 54 / 142 ms, against 48 / 159 and 46 / 123 ms; up to 5% less CPU |
+| At most one pass of a client loop per 2 ms | The same latency, with 15% less generator CPU |
+
+## What remains
+
+The packet model's p99 is 46 ms, and 51 ms with intervals like ours. It then keeps 0.8 cores of a machine busy, and the broker 1.3.
+Busy and stolen time together rarely passed 1.8 of the 2 cores, and some machines need 1.5 times as much for the same work, so those set
+the p99. In the last profile, the producer table was about 30% of the data thread and socket calls 20%; no other method reached 5%. Not tried:
+prefetching rows for the leader's duplicate check (8%), rarer checkpoints (7%), and moving ranges off slow machines.
+
+## Failures of the measurement
+
+- A script gave each run a fixed time slot, and assumed a set-up of 30 s. Pre-touching the generators' heaps made it
+  60 s, so three runs were cut off 7 to 10 s into their peak, without a report or a final check for lost records.
+- The first Kafka run created its topic when only 49 of the 90 brokers had registered; the others stayed idle. Its p99 of 508 ms is not a
+  fair figure, and only the machines' CPU samples showed that.
+- The run of `surge-many-topics.json` was stopped after its drain, before it wrote a report. It was probably deleting its 304 topics one
+  at a time, which the benchmark now does in parallel.
+- One exploratory run recovered 45 ranges without a fault, 2 s after the load had started on cold JVMs.
