@@ -4,7 +4,7 @@
 
 Removing timeouts from safety decisions made some fault tests wrong: they demanded service while the only good
 copy could be unreachable. Their replacements must be as strict. A model that wrote none of the code read every
-change since 02c387f to existing fault tests, simulator checkers, audit checks, mutations and scenarios. The
+change from 02c387f to 880eb2b in existing fault tests, simulator checkers, audit checks, mutations and scenarios. The
 verdicts come from reading, unless a run is named. The reviewer's own changes had no second review.
 
 ## Weaker, and made strict again
@@ -43,6 +43,9 @@ verdicts come from reading, unless a run is named. The reviewer's own changes ha
 | `LossBudget`, `DiskFaults`, `FaultPlan` | They admit more faults: any loss that leaves one copy, damage to the last write, and several damaged disks. Runs with a second cluster configure the cluster ID, so only scripted tests cover that fault with default settings. |
 | Relay tests in `RoutingTest`, `SecurityIT` and `PartitionTest` | `ChannelTest` and the renamed tests assert the same of forwarding. |
 | `CrashConsistencyTest`, `DamageTest`, `LogStorageTest` | A new lineage is demanded wherever a new disk ID was. A salvaged state log must be absent, or whole as it once was. |
+| Later limits of the new random faults | They narrow only checks that 02c387f did not have. After one accepted loss, the cluster may demand further acceptances. No address is reused while a joining broker has no cluster ID, since that broker would join the other cluster. |
+| `BrokerProcessIT`, `OldDiskIT` | The first leaks 16 times as many consumers, because 16 share a socket. The second waits for one more report. Their assertions are the same. |
+| Scenarios | No existing file changed. |
 | The audit | Its topic starts with more ranges. No check changed. |
 | Mutations | Four were deleted with disk confirmation, and six new ones remove the rules of lineages. Fourteen were run, among them all rewritten ones of recovery and Raft, and each was caught. |
 
