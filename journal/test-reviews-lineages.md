@@ -56,3 +56,27 @@ verdicts come from reading, unless a run is named. The reviewer's own changes ha
 | An open stream whose replicas were all declared lost never recovered, and nothing named the wait. | Reproduced and fixed; `DestroyedCopiesTest`. |
 | A closed stream whose last copy had a damaged block was never truncated after `--accept-data-loss`. | Reproduced and fixed. It also gives up the intact blocks after that one, so it needs an acceptance for that copy's broker. |
 | A shard whose voters were all restored went back in time without a reconciliation, and reused stream IDs that other brokers held. | Traced. It now needs an accepted loss, if the restores are within one boot. After reboots it is not detected. A coordinator could detect it from a report of a closure or a stream ID that it does not know. |
+
+## Second review of the last changes (model-reviewed)
+
+Another model that wrote none of the code read 9acc900, f8050c9, 92fe2ba, e2df01e and d049ee3. `RaftDivergenceTest`,
+`RaftElectionTest`, `StalledRecoveryTest` and `AddressReuseTest` pass. The verdicts come from reading, unless a run is named.
+A *fork* is a set of restored brokers that continued as a separate cluster.
+
+| Harness change | Does it hide a product fault? | In the limits of `docs/simulation.md` at f5bb3cf? |
+|---|---|---|
+| Further demands for `--accept-data-loss` are allowed | None is known. The exemption lasts for the rest of the run, not only while a shard reconciles, so a needless later demand would pass. | No |
+| A loss is unrepaired while an open stream predates the lineage | No. It matches `RecoveryRule`, and convergence still requires the repair. | No. They name only the audit of the copies. |
+| No second cluster starts beside a joining broker without a cluster ID | It excludes a real limit of the defaults: without `cluster-id`, an empty broker joins the cluster of the first seed that offers one, even if most seeds belong to another. | No. They cover only restarts. |
+
+| Product or test change | Verdict |
+|---|---|
+| Waits in health | They change no recovery or election. With both followers destroyed and the leader killed, declaring all three lost still fails with `DATA_LOSS_NOT_ACCEPTED` (3 seeds of a temporary test). A health request sends one frame per broker and leaderless group. |
+| Fencing a restarted replica again | Safe. `RecoveryRule` evaluates the new reply, which is only a lower bound if the lineage changed. |
+| `RaftNode.onTermAnnounced` | Safe: it is Raft's usual step-down, and only elected leaders announce terms. A running fork applies it too, so the two sides can depose each other until one stops. The call from `RaftGroup` got no test. |
+| `Replicator.onDivergence`, `MemberHistory` | An ordinary failover does not reach it, and append responses after the detection never count. The history is in memory and treats a reboot like a restore, so a restarted healthy leader can still stop, and a fork's leader can continue. |
+| `BrokerProcessIT` | As strict. The loop bound allows the same 512 sockets, and the assertions are the same. |
+| `OldDiskIT` | The assertions are the same, plus one wait. It no longer declares a loss while the restored broker is starting. The command can then succeed without the flag, and only recoveries and elections check the acceptance. |
+
+One older gap was traced but not reproduced. `Follower.onSnapshotChunk` does not detect divergence. A fork's leader with a
+higher term, whose log is compacted beyond the end of a healthy follower's, can replace that follower's committed metadata.
