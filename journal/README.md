@@ -35,7 +35,7 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 | Storage | [storage](storage.md), [write-once](write-once.md), [shared-and-unsynced-files](shared-and-unsynced-files.md) |
 | Resource budgets | [disk-budget](disk-budget.md), [topic-budgets](topic-budgets.md), [closed-stream-memory](closed-stream-memory.md), [socket-budget](socket-budget.md) |
 | Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [forwarding](forwarding.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
-| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
+| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md), [ninety-brokers](ninety-brokers.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
 | Services | [consumer-groups](consumer-groups.md), [group-polls](group-polls.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
 | Evidence | [simulation](simulation.md), [widened-simulation](widened-simulation.md), [lineage-models](lineage-models.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [test-reviews-lineages](test-reviews-lineages.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [command-line](command-line.md), [client-artifact](client-artifact.md) |

@@ -138,7 +138,7 @@ disk on an idle broker, so `DiskProbe` keeps that write.
 ## After a fork by restored backups
 
 The audit restored the three founders of a six-broker cluster to backups from before its growth, on rebooted machines and
-behind a partition. They cannot know of the later brokers, so they continue alone. The healing showed two defects.
+behind a partition. They cannot know of the later brokers, so they continue alone. The healing showed the first two of these defects.
 
 - The fork's leaders had announced jumped terms. Brokers route to the highest announced term, so one shard stayed
   unreachable after the fork had stopped. Accepting lower terms would have changed routing in every failover. Instead, a
@@ -147,3 +147,6 @@ behind a partition. They cannot know of the later brokers, so they continue alon
   the other side. A leader that saw the follower's disk in an earlier lineage now ignores that follower and continues. One
   that has restarted or joined since then still stops. Two of three runs showed that when only two of the three restored
   directories were emptied, so the manual says to empty all of them first.
+- A review then traced a third defect: a snapshot from the fork could replace a healthy follower's committed log, since
+  only entries were compared. A fork always starts with a jumped term, so a snapshot now lists the jumps in its history.
+  A follower refuses one whose jumps differ from those of its own committed entries.

@@ -56,11 +56,7 @@ final class Follower {
       // Only a conflict truncates: a delayed request must not remove later entries.
       if (!log.matches(index, entry.getTerm())) {
         if (index <= log.getCommitIndex()) {
-          // The leader's log is the restored one, and this response makes it stop.
-          sendResponse(
-              AppendResponse.newBuilder()
-                  .setRejectedIndex(index)
-                  .setRetryIndex(log.getCommitIndex()));
+          reportDivergence();
           return;
         }
         log.truncate(index);
@@ -76,6 +72,10 @@ final class Follower {
   byte @Nullable [] onSnapshotChunk(SnapshotChunk chunk) {
     lastContactNanos = context.getNanos();
     SnapshotHeader header = chunk.getHeader();
+    if (log.isDivergent(header)) {
+      reportDivergence();
+      return null;
+    }
     byte[] installed = null;
     // A log that contains the snapshot's entry is kept: later entries may have been acknowledged.
     if (!log.matches(header.getIndex(), header.getTerm())) {
@@ -123,6 +123,12 @@ final class Follower {
             .setReceivedBytes(receivedSnapshot.size());
     context.send(leader, RaftMessage.newBuilder().setSnapshotProgress(progress));
     return false;
+  }
+
+  /** Rejects a committed index, which tells the leader that one of the two logs was restored. */
+  private void reportDivergence() {
+    long index = log.getCommitIndex();
+    sendResponse(AppendResponse.newBuilder().setRejectedIndex(index).setRetryIndex(index));
   }
 
   private long getDurableIndex() {

@@ -22,6 +22,9 @@ final class RaftLog {
   /** By the index at which each takes effect. The first key is at most baseIndex. */
   private final TreeMap<Long, Membership> memberships = new TreeMap<>();
 
+  /** Outlives compaction, because restored logs that continue alone always start with a jump. */
+  private final List<SnapshotHeader.TermJump> termJumps = new ArrayList<>();
+
   /** The last compacted entry. It is committed. */
   private long baseIndex;
 
@@ -115,16 +118,31 @@ final class RaftLog {
     return getMembershipIndex() > commitIndex;
   }
 
+  /** Returns whether the snapshot's history differs from the committed entries of this log. */
+  boolean isDivergent(SnapshotHeader snapshot) {
+    long index = Math.min(commitIndex, snapshot.getIndex());
+    return !listJumpsThrough(termJumps, index)
+        .equals(listJumpsThrough(snapshot.getTermJumpsList(), index));
+  }
+
   SnapshotHeader createSnapshotHeader(long index) {
     return SnapshotHeader.newBuilder()
         .setIndex(index)
         .setTerm(getTerm(index))
         .setMembership(getMembershipAt(index).toProto())
+        .addAllTermJumps(listJumpsThrough(termJumps, index))
         .build();
   }
 
   /** Returns the index of the new entry. */
   long append(LogEntry entry) {
+    if (entry.getTerm() >> Election.TERM_JUMP_SHIFT != getLastTerm() >> Election.TERM_JUMP_SHIFT) {
+      termJumps.add(
+          SnapshotHeader.TermJump.newBuilder()
+              .setIndex(getLastIndex() + 1)
+              .setTerm(entry.getTerm())
+              .build());
+    }
     long sizeBytes = (long) entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
     entries.add(new SizedEntry(entry, getCumulativeBytes(getLastIndex()) + sizeBytes));
     if (entry.hasMembership()) {
@@ -141,6 +159,7 @@ final class RaftLog {
     }
     entries.subList(Math.toIntExact(firstIndex - baseIndex - 1), entries.size()).clear();
     memberships.tailMap(firstIndex).clear();
+    termJumps.removeIf(jump -> jump.getIndex() >= firstIndex);
     writtenIndex = Math.min(writtenIndex, firstIndex - 1);
     durableIndex = Math.min(durableIndex, firstIndex - 1);
   }
@@ -172,6 +191,8 @@ final class RaftLog {
     baseIndex = snapshot.getIndex();
     baseTerm = snapshot.getTerm();
     commitIndex = baseIndex;
+    termJumps.clear();
+    termJumps.addAll(snapshot.getTermJumpsList());
     memberships.clear();
     memberships.put(baseIndex, Membership.fromProto(snapshot.getMembership()));
   }
@@ -182,6 +203,11 @@ final class RaftLog {
 
   void markDurable() {
     durableIndex = writtenIndex;
+  }
+
+  private static List<SnapshotHeader.TermJump> listJumpsThrough(
+      List<SnapshotHeader.TermJump> jumps, long index) {
+    return jumps.stream().filter(jump -> jump.getIndex() <= index).toList();
   }
 
   private long getCumulativeBytes(long index) {

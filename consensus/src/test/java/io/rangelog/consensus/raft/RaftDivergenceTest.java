@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.consensus.proto.AppendResponse;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.SnapshotChunk;
+import io.rangelog.consensus.proto.SnapshotHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,29 @@ class RaftDivergenceTest {
 
     assertThat(leader.completedProposalCount).isEqualTo(1);
     assertThat(leader.node.getFollowerStatuses().getLast().matchIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void followerRefusesASnapshotThatForkedBeforeItsCommitIndex() {
+    RaftStatus status = follower.getStatus();
+    long term = 5L << Election.TERM_JUMP_SHIFT;
+    SnapshotHeader.Builder header =
+        SnapshotHeader.newBuilder()
+            .setIndex(1000)
+            .setTerm(term)
+            .setMembership(status.membership().toProto())
+            .addTermJumps(
+                SnapshotHeader.TermJump.newBuilder().setIndex(status.commitIndex()).setTerm(term));
+
+    follower.node.receive(
+        RaftMessage.newBuilder()
+            .setSender(new MemberId(1, 1, 2).toProto())
+            .setRecipient(follower.id.toProto())
+            .setTerm(term)
+            .setSnapshotChunk(SnapshotChunk.newBuilder().setTransferId(1).setHeader(header))
+            .build());
+
+    assertThat(follower.getStatus().lastIndex()).isEqualTo(status.lastIndex());
   }
 
   private void reportDivergence() {
