@@ -1,6 +1,7 @@
 package io.rangelog.client;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one topic, or the key slice of its start cursor. Records of one key arrive in acknowledged
@@ -39,6 +40,9 @@ public interface Consumer extends AutoCloseable {
 
   /** Returns the cursor after the last polled batch, or the start cursor before the first poll. */
   Cursor getCursor();
+
+  /** Returns the cursor at which this consumer stops, or null if it reads forever. */
+  @Nullable Cursor getEnd();
 
   /**
    * Returns whether {@link ConsumerOptions#stopAtEnd} is set and polls have returned every record

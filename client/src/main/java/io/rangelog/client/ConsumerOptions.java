@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  *     cursor continues exactly.
  * @param key return only the records of this key, and read only the streams that held it. The
  *     consumer's cursors cover this key alone.
+ * @param end stop as with {@code stopAtEnd}, and not after this cursor, such as the {@link
+ *     Consumer#getEnd} of an earlier consumer of the topic
  */
 public record ConsumerOptions(
     boolean stopAtEnd,
     long prefetchBytes,
     boolean compression,
     @Nullable Instant until,
-    @Nullable ByteString key) {
+    @Nullable ByteString key,
+    @Nullable Cursor end) {
   public ConsumerOptions {
     if (key != null && key.size() > Limits.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
@@ -38,7 +41,7 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression) {
-    this(stopAtEnd, prefetchBytes, compression, null, null);
+    this(stopAtEnd, prefetchBytes, compression, null, null, null);
   }
 
   /** Returns options that read forever and prefetch 16 MiB. */
@@ -47,19 +50,19 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withStopAtEnd(boolean newStopAtEnd) {
-    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key);
+    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key, end);
   }
 
   public ConsumerOptions withPrefetchBytes(long newPrefetchBytes) {
-    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key);
+    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key, end);
   }
 
   public ConsumerOptions withCompression(boolean newCompression) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key, end);
   }
 
   public ConsumerOptions withUntil(@Nullable Instant newUntil) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key, end);
   }
 
   public ConsumerOptions withKey(byte @Nullable [] newKey) {
@@ -68,11 +71,16 @@ public record ConsumerOptions(
         prefetchBytes,
         compression,
         until,
-        newKey == null ? null : ByteString.copyFrom(newKey));
+        newKey == null ? null : ByteString.copyFrom(newKey),
+        end);
   }
 
-  /** Returns whether the consumer reaches an end, by {@code stopAtEnd} or {@code until}. */
+  public ConsumerOptions withEnd(@Nullable Cursor newEnd) {
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, newEnd);
+  }
+
+  /** Returns whether {@code stopAtEnd}, {@code until} or {@code end} is set. */
   public boolean hasEnd() {
-    return stopAtEnd || until != null;
+    return stopAtEnd || until != null || end != null;
   }
 }

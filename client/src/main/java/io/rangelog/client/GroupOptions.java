@@ -28,9 +28,11 @@ public record GroupOptions(
     Objects.requireNonNull(start, "start");
     Objects.requireNonNull(workerName, "workerName");
     Objects.requireNonNull(consumerOptions, "consumerOptions");
-    if (consumerOptions.key() != null || consumerOptions.until() != null) {
+    if (consumerOptions.key() != null
+        || consumerOptions.until() != null
+        || consumerOptions.end() != null) {
       throw new IllegalArgumentException(
-          "a group reads all keys and has no end time, so key and until must be absent");
+          "a group reads all keys and has no end time or end cursor, so end, key and until must be absent");
     }
     if (sessionTimeout.compareTo(GroupLimits.MIN_SESSION_TIMEOUT) < 0
         || sessionTimeout.compareTo(GroupLimits.MAX_SESSION_TIMEOUT) > 0) {

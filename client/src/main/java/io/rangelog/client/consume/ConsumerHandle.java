@@ -11,12 +11,14 @@ import io.rangelog.client.control.ControlClient;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a consumer that runs on application threads. Thread-safe. */
 public final class ConsumerHandle implements Consumer {
   private final EventLoop loop;
   private final PrefetchQueue queue;
   private final BatchReader reader;
+  private final ResolvedStart start;
   private final Fetcher fetcher;
   private final java.util.function.Consumer<ConsumerHandle> onClose;
   private volatile boolean closed;
@@ -31,6 +33,7 @@ public final class ConsumerHandle implements Consumer {
     long halfBytes = Math.max(1, options.prefetchBytes() / 2);
     this.loop = context.loop();
     this.queue = new PrefetchQueue(loop, halfBytes);
+    this.start = start;
     this.reader = new BatchReader(queue, start.cursor(), start.endLine(), options.key());
     this.fetcher = new Fetcher(context, control, start, queue, halfBytes, options.compression());
     this.onClose = onClose;
@@ -69,6 +72,11 @@ public final class ConsumerHandle implements Consumer {
             callback.run();
           }
         });
+  }
+
+  @Override
+  public @Nullable Cursor getEnd() {
+    return start.getEndCursor();
   }
 
   @Override

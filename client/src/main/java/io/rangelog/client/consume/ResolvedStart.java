@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvedStart(
     String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine, boolean earliest) {
+  public @Nullable Cursor getEndCursor() {
+    return endLine == null ? null : CursorHistory.toCursor(cursor.withPositions(endLine));
+  }
+
   public Cursor toCursor() {
     return CursorHistory.toCursor(cursor);
   }

@@ -19,6 +19,7 @@ import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.Routes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,14 @@ public final class StartResolver {
       onResolved.accept(new ResolvedStart(topicName, cursor, null, earliest));
       return;
     }
+    TopicCursor end = options.end() == null ? null : CursorCodec.decode(options.end().toBytes());
+    if (end != null && end.topicId() != routes.getTopicId()) {
+      onFailure.accept(
+          new RangelogException(
+              ErrorCode.CURSOR_WRONG_TOPIC,
+              "the end cursor belongs to a topic other than '" + topicName + "'"));
+      return;
+    }
     barriers.resolveEndLine(
         routes,
         cursor.getIntervals(),
@@ -134,10 +143,20 @@ public final class StartResolver {
           line.getEntries()
               .forEach(
                   entry -> cappedLine.put(entry.interval(), Math.min(entry.value(), maxPosition)));
+          if (end != null) {
+            capLine(cappedLine, end.positions());
+          }
           IntervalMap<Long> endLine = cursor.merge(cursor.withPositions(cappedLine)).positions();
           onResolved.accept(new ResolvedStart(topicName, cursor, endLine, earliest));
         },
         onFailure);
+  }
+
+  private static void capLine(IntervalMap<Long> line, IntervalMap<Long> maxLine) {
+    for (IntervalMap.Entry<Long> max : maxLine.getEntries()) {
+      List.copyOf(line.getEntries(max.interval()))
+          .forEach(entry -> line.put(entry.interval(), Math.min(entry.value(), max.value())));
+    }
   }
 
   private TopicCursor createCursor(Routes routes, IntervalMap<Long> line) {

@@ -46,8 +46,9 @@ final class EventStream implements Response.ChunkSource {
     this.session = session;
     this.request = request;
     this.settings = PollSettings.readRequest(request, MIN_HEARTBEAT_INTERVAL);
-    this.options = options;
-    Lease lease = openLease(start);
+    Lease lease = openLease(start, options);
+    // The pool may close an idle consumer, and its successor must stop at the same end.
+    this.options = options.withEnd(lease.consumer().getEnd());
     this.cursor = lease.consumer().getCursor();
     consumers.releaseLease(lease, this);
     session.retain();
@@ -84,7 +85,7 @@ final class EventStream implements Response.ChunkSource {
 
   private ByteBuf readEvent() {
     Lease idleLease = consumers.takeIdleLease(session, this);
-    Lease lease = idleLease != null ? idleLease : openLease(StartPosition.after(cursor));
+    Lease lease = idleLease != null ? idleLease : openLease(StartPosition.after(cursor), options);
     try {
       ByteBuf event = Unpooled.buffer();
       event.writeCharSequence("data: ", UTF_8);
@@ -108,7 +109,7 @@ final class EventStream implements Response.ChunkSource {
     }
   }
 
-  private Lease openLease(StartPosition start) {
+  private Lease openLease(StartPosition start, ConsumerOptions options) {
     return consumers.openLease(session, request.getPathParameter("topic"), start, options);
   }
 

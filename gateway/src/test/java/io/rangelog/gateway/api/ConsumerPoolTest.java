@@ -131,6 +131,11 @@ class ConsumerPoolTest {
     }
 
     @Override
+    public Cursor getEnd() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public boolean isAtEnd() {
       throw new UnsupportedOperationException();
     }

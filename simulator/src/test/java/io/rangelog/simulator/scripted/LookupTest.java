@@ -143,6 +143,9 @@ class LookupTest {
             readTimes(
                 run, openConsumer(run, host, StartPosition.after(untilFuture.getCursor()), TO_END)))
         .hasSize(4);
+    ConsumerOptions sameEnd = forever.withEnd(untilFuture.getEnd());
+    assertThat(readTimes(run, openConsumer(run, host, StartPosition.earliest(), sameEnd)))
+        .isEqualTo(times);
   }
 
   private static Consumer openConsumer(
