@@ -41,7 +41,7 @@ requests gained nothing. With adaptive intervals, a record costs 0.12 client wri
 |---|---|
 | Bytes, by calculation | Nine of ten requests cross the rack once more. A frame has about 7 bytes of header in place of 5, and a batch 25. With two followers and five readers, that is 8.9 copies of a record in place of 8. |
 | CPU of the broker process | 0.48 cores with the faster producer table, against 0.50 before both. Forwarding alone was not isolated. |
-| Latency at low load | Worse: at 150,000 records/s, p50 / p99 rose from 17 / 52 ms to about 28 / 62 ms, including the pacing of blocks and deliveries. Clusters under nine brokers, and clients of few leaders, are unchanged. |
+| Latency at low load | Worse: at 150,000 records/s, p50 / p99 rose from 17 / 52 ms to 23 / 55 ms, including the pacing of blocks and deliveries. Clusters under nine brokers, and clients of few leaders, are unchanged. |
 | TLS | One more decryption and encryption per request, and 18 handshakes per client in place of 90. Drawing new standbys adds 9 handshakes per 30 s. Not timed. |
 | Failures | A paused broker delays the keys of its group by up to 0.3 s for a tenth of the clients. |
 
@@ -75,6 +75,8 @@ requests gained nothing. With adaptive intervals, a record costs 0.12 client wri
   after 50 ms, so longer intervals saved no packet. Timeouts then moved clients to standbys and to direct
   connections. 2b5054d paces the echoes, scales the timeouts, and makes each rack one group when there are
   many clients. That is 67 + 29 links per broker in place of 200 + 9. The grid of two hops was not built.
+  Together with a higher limit on the intervals, that gave 103 / 248 ms at the peak, and no recovery. At 150,000
+  records/s it was about 44 / 112 ms, which is worse than before.
 - The standby's smoothed delay lagged behind a general slowdown, because it has few samples, so clients still
   failed over. `clientKeepsItsPathsWhenAllForwardersAreSlow` found that. Its latest round trip now counts too.
 

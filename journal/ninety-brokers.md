@@ -12,7 +12,7 @@ their own entries. This one covers the measurement, and what else the profiles s
 - **Clocks.** The estimator forgot every probe after 2 s, so under load it followed slow probes, and its bound was
   65 to 127 ms. It now keeps the best probe until drift of 500 ppm would make it worse. The bound is 4 to 8 ms, and was 11 ms
   under the load of 02c387f. The records that return to their own generator need no second clock. Their p99 was within 1%
-  of that of all records in every run, so the old bound had been pessimistic.
+  of that of all records in every run without a starved generator, so the old bound had been pessimistic.
 
 ## What each change gained
 
@@ -64,8 +64,12 @@ prefetching rows for the leader's duplicate check (8%), rarer checkpoints (7%), 
 
 - A script gave each run a fixed time slot, and assumed a set-up of 30 s. Pre-touching the generators' heaps made it
   60 s, so three runs were cut off 7 to 10 s into their peak, without a report or a final check for lost records.
-- The first Kafka run created its topic when only 49 of the 90 brokers had registered; the others stayed idle. Its p99 of 508 ms is not a
-  fair figure, and only the machines' CPU samples showed that.
+- In the first Kafka run, 41 of the 90 brokers were nearly idle. The guess was that they had not registered when the topic was
+  created, so the second run waited for all. It still had 37 such brokers, although each held six replicas. Kafka's placement
+  probably gave them no leadership. An explicit assignment was not tried, and neither was a second linger time.
+- On the second cluster, the host took 2.3 of generator 0's 4 cores. That generator sends or receives 3% of the deliveries, which is enough to decide
+  a p99. It was 127 ms, and 102 ms after the machine was replaced. The release was not run on that cluster, so the 90 ms of the first
+  cluster and these figures differ in both machines and commit.
 - The run of `surge-many-topics.json` was stopped after its drain, before it wrote a report. It was probably deleting its 304 topics one
   at a time, which the benchmark now does in parallel.
 - One exploratory run recovered 45 ranges without a fault, 2 s after the load had started on cold JVMs.
