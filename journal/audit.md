@@ -183,3 +183,69 @@ A separate test of revocation found a defect. After a token had lost its `consum
 same broker returned 4,000 more records 10 s later, and only then status 403. They had been prefetched for its cursor. Streams, HTTP workers,
 HTTP produce and the native clients were refused correctly. With "Discard a long poll's prefetched records when the tokens
 change", the same test gets no record.
+
+## Old disks, reused names and lost majorities
+
+Release 0.1.0 (`02c387f`) passed this audit and still lost records. The checker had no exemption for those losses. The runs
+never reached them: none restored or damaged a disk, no outage exceeded about 20 s, the only topic was created before the
+first fault, no name or address was reused, and nothing checked that brokers stayed up. `bin/audit schedule` now does all that.
+
+### The schedules fail on the release
+
+A copy of the harness ran on `02c387f`, without `cluster init` and with `cluster status` as its health check.
+
+| Known fault | Schedule | On `02c387f` |
+|---|---|---|
+| A1 | `old_disk restore 0` | A read ends without 1,000 acknowledged records. |
+| A2 | `old_disk restore 1 new-topic` | No read of the topic reaches its end, once the check for the `declare-lost` hint is skipped. |
+| A3 | `old_disk truncate 0`; `old_disk flip 0` | A read ends without 1,000; without 20. |
+| A4 | `topic_recreation` | Acknowledged records are lost. |
+| A5 | `wiped_founder` | A second cluster forms. |
+| A7 | `reused_address` | The new broker joins the old cluster, so the steps of A6 are not reached. |
+| A8 | `same_base_port` | Both commands exit with 0. |
+| | `restart_two_of_three` | They serve 31.4 s after they listen. At `d56fc1d` it is 2.4 to 5.2 s, with cold JVMs on a busy machine. |
+
+This control found a defect in the harness: `old_disk flip` passed on the release, because later group commits followed the
+flipped one. The schedule now pauses the broker at its last acknowledgement. Only its last three runs test A3 as written.
+
+### Runs of the schedules
+
+The brokers had default settings, except no warm-up and no optimizing compiler. The 32 cores were shared, at a load average of 20 to 160.
+
+| Commit | Passed | Failed by the product | Failed by the harness |
+|---|---|---|---|
+| `73899db` | 4 | | 1 |
+| `2b6f60d` | 26 | 4: F1, F2 | 6 |
+| `cb6a845` | 1, the workload with 1.0 million records | | |
+| `8f2a0f5` | 5 | 3: F2, F3 | 1 |
+| `0424534` | 17, all random | | |
+| `96baa1b` | 5 | 2: F1, F4 | 1 |
+| `6a19ca6` | 4 | 1: F4 | |
+| `d56fc1d` | 27, including the workload with 1,695,707 records | 1: F4 | |
+| `8afe86f` | 21, including the workload with 1,127,855 records | 1: F5 | |
+
+| | Schedule | Result | Outcome |
+|---|---|---|---|
+| F1 | `backup_before_growth 3 reboot`: the founders are restored to backups from before the cluster grew, rebooted and partitioned from the later brokers. | Both sides elect leaders. On contact, the restored leaders halted with `IndexOutOfBoundsException`. At `96baa1b`, two healthy brokers halted. | Restored brokers now stop with a clear error, or are ignored. **The fork remains:** they answer `TOPIC_NOT_FOUND` for an existing topic meanwhile, and one that is left running can stop a broker that joins later. |
+| F2 | `scattered_bit_flips 3`: one bit flips in a different record of each write-ahead log. | Each broker dropped all its metadata, which destroyed the cluster. The first fix dropped 400 of 1,000 records without an operator's command. | The keys now wait for `--accept-data-loss`. **Records behind all three flips are then still given up**, although their bytes are intact. The guarantees now say that the damage destroys those copies. |
+| F3 | F1, followed by emptying the restored disks | Shards with a working leader had "no reachable coordinator" for over 150 s, because the fork's higher term stayed announced. | Fixed |
+| F4 | Found on separate machines, and reproduced by `event_stream_end` | An event stream with `untilEnd` took a new end whenever the broker reopened its consumer. | Fixed in `8afe86f` |
+| F5 | `two_replaced_disks 6 stale-survivor`, once | One `cluster status` said that 16 groups had lost their coordinator during the request, and named no awaited broker. The next, 5 s later, was right. | Not diagnosed. Brokers marked running peers as down in that second, so the shared machine may have stalled. |
+
+Two schedules were changed to follow the documentation after these fixes, which makes them weaker than their first versions.
+`backup_before_growth` allows `TOPIC_NOT_FOUND` during the partition, empties all restored disks, and accepts the loss; in one
+run, readers then got `DATA_LOST` for the 100 records from before the handoff. `scattered_bit_flips` accepts the loss, and creates its second
+topic before the flipped writes.
+
+The harness's own failures were: a retry of a lost record judged as out of order, a missing import, a deleted working directory
+(three runs), a paused broker that received SIGHUP from outside the schedule, a timed-out creation that applied after the
+partition, a health path that the release lacks, and a `declare-lost` that was no longer needed.
+
+In 6 of the first 25 random runs that passed, the health was not `ok` 30 s after a round, and the schedule ran `declare-lost` without
+`--accept-data-loss`. The waits that were examined were for a replaced disk beside a rebooted machine, as designed.
+
+### Separate machines
+
+[docs/audit.md](../docs/audit.md#results) has the six runs of `0424534`. Three clusters ran side by side. One power loss of
+all 12 brokers kept their `/dev/shm` files, and none of them reported lost writes, so the sync counter was not ahead of the disk. The five runs
+with fsync had 10,264,911 acknowledged records, and F4 was their only violation. They were not repeated after the fixes of F3 and F4.

@@ -32,6 +32,10 @@ def run_old_disk(cluster, damage="restore", leader_id="0", *options):
         topic = Topic(cluster, "created-after-copy")
     topic.produce_records()
     topic.add_reader().read_to_end()
+    if damage == "flip":
+        # Only damage to the last group commit looks like a torn write.
+        topic.produce_records(20)
+        damaged.pause_process()
     if "kill-holder" in options:
         holder.reboot_machine()
     else:

@@ -10,7 +10,6 @@ from disk_schedules import LONG_OUTAGE_SECONDS
 from random_schedules import resume_brokers
 
 AUDIT = Path(__file__).parents[2] / "bin/audit"
-DURATION_SECONDS = 330
 
 
 def count_forwarded_frames(brokers):
@@ -19,8 +18,8 @@ def count_forwarded_frames(brokers):
                if line.startswith("rangelog_forwarded_frames_total"))
 
 
-def run_workload(cluster, records_per_second="1000"):
-    """RECORDS_PER_SECOND `audit record` under kills, pauses, partitions and old disks."""
+def run_workload(cluster, records_per_second="1000", duration_seconds="330"):
+    """RECORDS_PER_SECOND SECONDS `audit record` under kills, pauses, partitions and old disks."""
     brokers = cluster.add_brokers(9)
     history = cluster.directory / "history"
     history.mkdir()
@@ -39,7 +38,7 @@ def run_workload(cluster, records_per_second="1000"):
         time.sleep(5)
 
     with subprocess.Popen(
-            [AUDIT, "record", *arguments, records_per_second, str(DURATION_SECONDS)]) as recorder:
+            [AUDIT, "record", *arguments, records_per_second, duration_seconds]) as recorder:
         time.sleep(30)
         start_phase("rack-kill")
         for broker in brokers[0::3]:
