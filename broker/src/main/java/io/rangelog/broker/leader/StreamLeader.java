@@ -139,6 +139,11 @@ public final class StreamLeader implements ReplicaRole {
     return stalled;
   }
 
+  /** Returns whether new records fail, because no majority of the replicas has disk space. */
+  public boolean isRefusingRecords() {
+    return diskAdmission == DiskAdmission.REFUSE;
+  }
+
   public boolean isStopped() {
     return stopped;
   }

@@ -6,6 +6,7 @@ import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -48,6 +49,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // Per topic and interval, the attempt that its latest rejection started. The topic need not be
   // known here: it may open between two records of one attempt.
   private final Map<Long, IntervalMap<Long>> minAttemptsByTopicId = new HashMap<>();
+
+  // Per topic, the intervals whose current attempt may contain records refused for disk space.
+  private final Map<Long, IntervalMap<Boolean>> refusalsByTopicId = new HashMap<>();
   private long rejectionCount;
   private long lastAttempt;
   private long nextSerial;
@@ -114,10 +118,27 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return minAttempt != null && lastAttempt < minAttempt;
   }
 
+  void addRefusal(long topicId, HashInterval interval) {
+    refusalsByTopicId.computeIfAbsent(topicId, _ -> new IntervalMap<>()).put(interval, true);
+  }
+
+  boolean hasRefusal(long topicId, long keyHash) {
+    IntervalMap<Boolean> refusals =
+        refusalsByTopicId.isEmpty() ? null : refusalsByTopicId.get(topicId);
+    return refusals != null && refusals.get(keyHash) != null;
+  }
+
   /** Ends the current attempt for {@code intervals}. An empty address names no new leader. */
   void reject(long topicId, IntervalSet intervals, String leaderAddress) {
     // The client would otherwise resend records that are about to be acknowledged.
     sendAcknowledgements();
+    IntervalMap<Boolean> refusals = refusalsByTopicId.get(topicId);
+    if (refusals != null) {
+      intervals.forEach(interval -> refusals.put(interval, null));
+      if (refusals.isEmpty()) {
+        refusalsByTopicId.remove(topicId);
+      }
+    }
     minAttemptsByTopicId
         .computeIfAbsent(topicId, _ -> new IntervalMap<>())
         .put(intervals, ++rejectionCount);

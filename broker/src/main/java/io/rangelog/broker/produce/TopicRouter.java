@@ -131,7 +131,7 @@ final class TopicRouter implements LeaderListener {
   private void routeRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
     switch (routes.get(record.getKeyHash())) {
       case Open(StreamLeader leader) when !leader.isStalled() ->
-          leader.appendRecord(connection, record);
+          appendRecord(leader, connection, record);
       case Held _ when service.hasRoomToHold() -> {
         heldRecords
             .computeIfAbsent(connection, _ -> new ArrayList<>())
@@ -142,6 +142,18 @@ final class TopicRouter implements LeaderListener {
           rejectRoute(connection, record.getKeyHash(), leaderAddress);
       case null, default -> rejectRoute(connection, record.getKeyHash(), "");
     }
+  }
+
+  private void appendRecord(
+      StreamLeader leader, ProduceConnection connection, IncomingRecord record) {
+    if (leader.isRefusingRecords()) {
+      connection.addRefusal(topicId, routes.getIntervalAt(record.getKeyHash()));
+    } else if (connection.hasRefusal(topicId, record.getKeyHash())) {
+      // A client that misses a refusal resends that record, so no later one may be stored first.
+      rejectRoute(connection, record.getKeyHash(), "");
+      return;
+    }
+    leader.appendRecord(connection, record);
   }
 
   private void rebuildRoutes() {
