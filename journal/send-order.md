@@ -22,3 +22,9 @@ learned anything. Record n+1 would go to the successor within the same attempt. 
 therefore first stops any other local stream that claims the interval, which rejects the attempt.
 This came from reasoning, not from a failing run; `successorOfALostStreamEndsItsAttempts` fails
 without it.
+
+**A refusal that the client never received.** Seed 9646231 refused record n for lack of disk space, and a partition
+dropped that answer. Space returned, record n+1 was stored, and the client then sent n again. A connection now remembers
+the intervals with such refusals, and ends their attempt before it stores another record. Rejecting at every refusal
+would make each later record a retransmission, whose outcome is unknown. By reading, `TOO_MANY_PRODUCERS` has the same
+race; that is neither reproduced nor fixed.
