@@ -36,3 +36,7 @@ chunk of its producer table.
 The restart took 23 s on a shared machine with a load average of 67 on 32 cores, so the aim of 15 s is
 not confirmed. In a profile the steps are the warm-up (3 s), the storage's recovery, which opens each
 data file, and then the shards' snapshots beside one pass over all replicas.
+
+On an idle machine, with 365,000 streams on tmpfs, `cluster up` took 25 s after a kill of all three brokers, so the aim is
+missed. In a profile under load, the storage's recovery took about 13 s, and the pass over all replicas at least 7 s.
+Neither has been shortened yet.

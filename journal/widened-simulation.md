@@ -84,3 +84,14 @@ Twenty machines ran 36,155 new seeds at c1abeb4. Fifteen failed, none with a los
 | 2 | Harness: the operator refused a reconciling shard's demand for `--accept-data-loss` | It is allowed once a loss has been accepted. |
 | 2 | Harness: a loss counted as repaired while an open stream still had the rolled-back copy, or (presumed) never did after a lost fence | It is unrepaired exactly while an open stream predates the broker's lineage. |
 | 1 | Harness: a new broker without a configured cluster ID joined the second cluster, which was one of its seeds | No second cluster starts while such a broker runs. |
+
+## The two large campaigns
+
+At `8afe86f`, 28 of 90,400 new seeds failed. One stored a record out of send order after a refusal for disk space, and
+[is fixed](send-order.md). With that fix, 24 of 61,033 further seeds failed. The kinds of failure and their seeds are in
+[the manual](../docs/simulation.md#open-failures).
+
+Seed 9315304 comes first, because two members applied different commands at index 164 of shard 0 without an accepted loss.
+Broker 1 led the shard at 16.79 s, and got an empty disk at 16.83 s. At 31.84 s it was restored to a backup of its earlier
+disk. Broker 3 won a unanimous ballot at 35.44 s, and broker 1 then led again under the earlier disk ID. It is not
+established whether any copy of the first command survived.
