@@ -234,8 +234,10 @@ class SingleBrokerIT {
     CLUSTER.runCommand("topic create expiring");
     String command = "consume expiring --cursor-file " + directory.resolve("cursor");
     String input = (formatLine("k", "x".repeat(valueBytes)) + "\n").repeat(recordCount);
+    long minStoredBytes = measureDataBytes() + (long) recordCount * valueBytes * 3 / 4;
     CLUSTER.tryCommand("produce expiring", input).requireSuccess();
     CLUSTER.runCommand(command + " --max-records 1");
+    waitUntil("the records are in stream files", () -> measureDataBytes() > minStoredBytes);
     long bytesBeforeExpiry = measureDataBytes();
 
     CLUSTER.runCommand("topic alter expiring --retention 1s");
@@ -303,7 +305,12 @@ class SingleBrokerIT {
 
   private static long measureDataBytes() throws IOException {
     try (Stream<Path> files = Files.list(CLUSTER.getBroker(0).getDataDirectory())) {
-      return files.map(Path::toFile).mapToLong(File::length).sum();
+      // The write-ahead log preallocates segments at any time, which would hide the freed space.
+      return files
+          .map(Path::toFile)
+          .filter(file -> file.getName().startsWith("stream-"))
+          .mapToLong(File::length)
+          .sum();
     }
   }
 }
