@@ -1,10 +1,10 @@
 package io.rangelog.audit;
 
 import io.rangelog.audit.check.HistoryChecker;
+import io.rangelog.audit.workload.AuditWorkload;
 import io.rangelog.audit.workload.ClientLauncher;
 import io.rangelog.audit.workload.Cluster;
 import io.rangelog.audit.workload.GroupWorkload;
-import io.rangelog.audit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,12 +31,12 @@ public final class Main {
         });
     String command = arguments.length == 0 ? "" : arguments[0];
     if (command.equals("record") && arguments.length == 6) {
-      new Workload(createLauncher(arguments))
+      new AuditWorkload(createLauncher(arguments))
           .record(Integer.parseInt(arguments[4]), Duration.ofSeconds(Long.parseLong(arguments[5])));
     } else if (command.equals("read-back") && arguments.length == 4) {
-      new Workload(createLauncher(arguments)).readBack();
-    } else if (command.equals(Workload.OUTBOX_COMMAND) && arguments.length == 6) {
-      new Workload(createLauncher(arguments))
+      new AuditWorkload(createLauncher(arguments)).readBack();
+    } else if (command.equals(AuditWorkload.OUTBOX_COMMAND) && arguments.length == 6) {
+      new AuditWorkload(createLauncher(arguments))
           .runOutboxProcess(Long.parseLong(arguments[4]), Long.parseLong(arguments[5]));
     } else if (command.equals(GroupWorkload.WORKER_COMMAND) && arguments.length == 5) {
       new GroupWorkload(createLauncher(arguments)).runWorkerProcess(Long.parseLong(arguments[4]));

@@ -20,13 +20,13 @@ public final class PauseTolerantClock {
   }
 
   /** Reads the underlying clock. */
-  public void advance() {
+  public void updateTime() {
     long readingNanos = monotonicNanos.getAsLong();
     nowNanos += Math.min(readingNanos - lastReadingNanos, maxStepNanos);
     lastReadingNanos = readingNanos;
   }
 
-  /** Returns the time of the latest {@link #advance}. */
+  /** Returns the time of the latest {@link #updateTime}. */
   public long getNanos() {
     return nowNanos;
   }

@@ -88,7 +88,7 @@ public final class BrokerLauncher {
     }
     properties.setProperty("data-dir", file.resolveSibling("data").toString());
     properties.setProperty(
-        "http-url-file", file.resolveSibling(LocalBroker.HTTP_URL_FILE_NAME).toString());
+        "http-url-file", file.resolveSibling(LocalBrokerProcess.HTTP_URL_FILE_NAME).toString());
     properties.setProperty("fsync-delay", cluster.settings().fsyncDelay().toNanos() / 1000 + "us");
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     try (Writer writer = Files.newBufferedWriter(temporaryFile)) {

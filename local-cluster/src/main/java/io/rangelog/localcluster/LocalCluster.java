@@ -37,10 +37,10 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final Path directory;
-  private final List<LocalBroker> brokers = new CopyOnWriteArrayList<>();
+  private final List<LocalBrokerProcess> brokers = new CopyOnWriteArrayList<>();
 
   /** The brokers that this object has started and that have not been ready since. */
-  private final Set<LocalBroker> startingBrokers = new CopyOnWriteArraySet<>();
+  private final Set<LocalBrokerProcess> startingBrokers = new CopyOnWriteArraySet<>();
 
   private volatile ClusterDefinition definition;
   private volatile AddressTranslator translator = (_, listenAddress) -> listenAddress;
@@ -119,11 +119,11 @@ public final class LocalCluster implements AutoCloseable {
     return String.join(",", listAdvertisedAddresses());
   }
 
-  public List<LocalBroker> getBrokers() {
+  public List<LocalBrokerProcess> getBrokers() {
     return List.copyOf(brokers);
   }
 
-  public LocalBroker getBroker(int brokerId) {
+  public LocalBrokerProcess getBroker(int brokerId) {
     return brokers.get(brokerId);
   }
 
@@ -136,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Adds and starts one broker, and leaves stopped brokers stopped. Does not wait for it. */
-  public synchronized LocalBroker addBroker() throws IOException {
+  public synchronized LocalBrokerProcess addBroker() throws IOException {
     defineAndStartBrokers(brokers.size() + 1, brokers.size());
     return brokers.getLast();
   }
@@ -153,12 +153,12 @@ public final class LocalCluster implements AutoCloseable {
     try (ReadinessProbe probe =
         new ReadinessProbe(getCredentials().readClientSecurity(), definition.parseClusterId())) {
       if (!definition.isFormed()) {
-        for (LocalBroker seed : getBrokers().subList(0, definition.seedCount())) {
+        for (LocalBrokerProcess seed : getBrokers().subList(0, definition.seedCount())) {
           waitForBroker(seed, startNanos, () -> probe.requestFormation(seed.getAddress()));
         }
         recordFormation(probe.getClusterId());
       }
-      for (LocalBroker broker : brokers) {
+      for (LocalBrokerProcess broker : brokers) {
         waitForBroker(
             broker,
             startNanos,
@@ -182,8 +182,9 @@ public final class LocalCluster implements AutoCloseable {
     requireNoUnexpectedExit(brokers);
   }
 
-  private static void requireNoUnexpectedExit(Collection<LocalBroker> brokers) throws IOException {
-    for (LocalBroker broker : brokers) {
+  private static void requireNoUnexpectedExit(Collection<LocalBrokerProcess> brokers)
+      throws IOException {
+    for (LocalBrokerProcess broker : brokers) {
       if (broker.hasExitedUnexpectedly()) {
         throw createFailure(broker, "exited");
       }
@@ -196,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
     // Concurrently, so that every broker is killed even if one fails or on an interrupt.
     List<Future<?>> results = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (LocalBroker broker : brokers) {
+      for (LocalBrokerProcess broker : brokers) {
         results.add(
             executor.submit(
                 () -> {
@@ -212,7 +213,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void waitForBroker(LocalBroker broker, long startNanos, ProblemFinder finder)
+  private void waitForBroker(LocalBrokerProcess broker, long startNanos, ProblemFinder finder)
       throws IOException, InterruptedException {
     Duration timeout =
         BASE_READY_TIMEOUT.plus(READY_TIMEOUT_PER_BROKER.multipliedBy(brokers.size()));
@@ -248,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
           open(directory, getSettings()).definition.withBrokerCount(brokerCount);
       List<Integer> stoppedIds = new ArrayList<>();
       for (int id = firstStartedId; id < newDefinition.addresses().size(); id++) {
-        LocalBroker broker =
+        LocalBrokerProcess broker =
             id < brokers.size() ? brokers.get(id) : createBroker(id, newDefinition);
         if (!broker.isRunning()) {
           LoopbackAddresses.requireFreeAddress(broker.getAddress());
@@ -298,8 +299,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalBroker createBroker(int id, ClusterDefinition source) {
-    return new LocalBroker(
+  private LocalBrokerProcess createBroker(int id, ClusterDefinition source) {
+    return new LocalBrokerProcess(
         id,
         getBrokerDirectory(id),
         source.addresses().get(id),
@@ -321,7 +322,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<Integer> listRunningBrokerIds() throws IOException {
     List<Integer> brokerIds = new ArrayList<>();
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       if (broker.isRunning()) {
         brokerIds.add(broker.getId());
       }
@@ -329,7 +330,8 @@ public final class LocalCluster implements AutoCloseable {
     return brokerIds;
   }
 
-  private static IOException createFailure(LocalBroker broker, String problem) throws IOException {
+  private static IOException createFailure(LocalBrokerProcess broker, String problem)
+      throws IOException {
     return new IOException(
         String.format(
             "broker %d %s. The end of %s:%n%s",

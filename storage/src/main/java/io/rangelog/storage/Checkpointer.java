@@ -120,7 +120,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
     long startNanos = disk.getMonotonicNanos();
     requested = false;
     checkpointGroupNumber = appliedGroupNumber;
-    Checkpoint checkpoint =
+    CheckpointWrites checkpoint =
         state.takeCheckpoint(manifestHeader.toBuilder().setGroupNumber(appliedGroupNumber).build());
     flusher.startFlush(
         () -> {
@@ -144,7 +144,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
     startDueWork();
   }
 
-  private void finishCheckpoint(Checkpoint checkpoint) {
+  private void finishCheckpoint(CheckpointWrites checkpoint) {
     checkpoint.markStreamsCheckpointed(state.getCatalog());
     log.releaseSegments(checkpoint.getGroupNumber());
     synchronized (this) {

@@ -107,17 +107,17 @@ final class DurableState {
    *
    * @param header the manifest's identity, group number and epoch
    */
-  Checkpoint takeCheckpoint(Manifest header) {
+  CheckpointWrites takeCheckpoint(Manifest header) {
     List<CatalogEntry> deletions =
         deletedStreams.stream()
             .map(StoredStream::getStreamId)
             .map(id -> CatalogEntry.newBuilder().setStreamId(id).setDeleted(true).build())
             .toList();
-    List<Checkpoint.StreamChange> changes =
+    List<CheckpointWrites.StreamChange> changes =
         changedStreams.stream()
             .map(
                 stream ->
-                    new Checkpoint.StreamChange(
+                    new CheckpointWrites.StreamChange(
                         stream, stream.createCatalogEntry(), stream.getDurableMetadataVersion()))
             .toList();
     deletedStreams.clear();
@@ -128,7 +128,7 @@ final class DurableState {
     List<EntryFile.Append> stateAppends = stateFiles.takeAppends();
     Manifest manifest =
         header.toBuilder().clearStateFiles().addAllStateFiles(stateFiles.listFiles()).build();
-    return new Checkpoint(
+    return new CheckpointWrites(
         manifest, deletions, changes, stateAppends, stateFiles.takeObsoleteFileNames());
   }
 }

@@ -1,6 +1,6 @@
 package io.rangelog.audit.check;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ final class FaultTimeline {
     phases.put(Long.MIN_VALUE, new Phase("start", true));
   }
 
-  void readFaults(Path path, Event.ClockSampled clock) throws IOException {
+  void readFaults(Path path, HistoryEvent.ClockSampled clock) throws IOException {
     for (String line : Files.readAllLines(path)) {
       String[] fields = line.strip().split(" +", 3);
       long offsetNanos = (Long.parseLong(fields[0]) - clock.epochMillis()) * 1_000_000;
@@ -58,7 +58,7 @@ final class FaultTimeline {
   }
 
   /** Adds a delivery to the tail reader. Delays belong to the phase that scheduled the record. */
-  void addDelivery(SentRecord record, long timeNanos) {
+  void addDelivery(AuditedRecord record, long timeNanos) {
     if (lastDeliveryNanos < timeNanos) {
       Phase phase = getPhase(lastDeliveryNanos);
       phase.maxDeliveryGapNanos =

@@ -1,8 +1,8 @@
 package io.rangelog.audit.check;
 
-import io.rangelog.audit.check.Violations.Kind;
-import io.rangelog.audit.history.Event;
-import io.rangelog.audit.history.Event.Outcome;
+import io.rangelog.audit.check.AuditViolations.Kind;
+import io.rangelog.audit.history.HistoryEvent;
+import io.rangelog.audit.history.HistoryEvent.Outcome;
 import io.rangelog.audit.history.HistoryFile;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -26,17 +26,17 @@ public final class HistoryChecker {
       List.of("HTTP_NO_RESPONSE", "HTTP_TIMEOUT", "HTTP_KEY_UNAVAILABLE", "HTTP_OVERLOADED");
 
   private final Path directory;
-  private final Violations violations;
+  private final AuditViolations violations;
   private final FaultTimeline timeline = new FaultTimeline();
-  private final Map<Long, SentRecord> sentRecords = new HashMap<>();
+  private final Map<Long, AuditedRecord> sentRecords = new HashMap<>();
   private final List<KeyLog> logs = new ArrayList<>();
   private final Map<String, Long> statistics = new TreeMap<>();
-  private Event.SenderStarted sender = new Event.SenderStarted(false, false);
+  private HistoryEvent.SenderStarted sender = new HistoryEvent.SenderStarted(false, false);
   private @Nullable String initialProtectedState;
 
   private HistoryChecker(Path directory, PrintStream output) {
     this.directory = directory;
-    violations = new Violations(output);
+    violations = new AuditViolations(output);
   }
 
   /** Prints a report, and returns the count of each kind of violation that occurred. */
@@ -64,15 +64,15 @@ public final class HistoryChecker {
   }
 
   private void readAdminFile() throws IOException {
-    List<Event> events = new ArrayList<>();
+    List<HistoryEvent> events = new ArrayList<>();
     HistoryFile.readEvents(directory.resolve(HistoryFile.ADMIN), events::add);
     Path faultFile = directory.resolve(FAULT_FILE_NAME);
-    for (Event event : events) {
-      if (event instanceof Event.ClockSampled clock && Files.exists(faultFile)) {
+    for (HistoryEvent event : events) {
+      if (event instanceof HistoryEvent.ClockSampled clock && Files.exists(faultFile)) {
         timeline.readFaults(faultFile, clock);
-      } else if (event instanceof Event.CallFailed failure) {
+      } else if (event instanceof HistoryEvent.CallFailed failure) {
         checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), HistoryFile.ADMIN);
-      } else if (event instanceof Event.TopicSampled topic) {
+      } else if (event instanceof HistoryEvent.TopicSampled topic) {
         statistics.put("splits", topic.splitCount());
         statistics.put("merges", topic.mergeCount());
         statistics.put("handoffs", topic.handoffCount());
@@ -81,27 +81,27 @@ public final class HistoryChecker {
     }
   }
 
-  private void addSenderEvent(Event event) {
+  private void addSenderEvent(HistoryEvent event) {
     switch (event) {
-      case Event.SenderStarted started -> {
+      case HistoryEvent.SenderStarted started -> {
         sender = started;
         incrementStatistic("senders");
       }
-      case Event.SendInvoked send -> {
-        SentRecord record =
+      case HistoryEvent.SendInvoked send -> {
+        AuditedRecord record =
             sentRecords.computeIfAbsent(
                 getRecordId(send.producer(), send.sequence()),
-                _ -> new SentRecord(send, !sender.sequenced() && !sender.shortTimeout()));
+                _ -> new AuditedRecord(send, !sender.sequenced() && !sender.shortTimeout()));
         record.firstInvokedNanos = Math.min(record.firstInvokedNanos, send.timeNanos());
         record.sendCount++;
       }
-      case Event.SendCompleted completion -> addCompletion(completion);
+      case HistoryEvent.SendCompleted completion -> addCompletion(completion);
       default -> throw new IllegalStateException("unexpected event of a sender: " + event);
     }
   }
 
-  private void addCompletion(Event.SendCompleted event) {
-    SentRecord record =
+  private void addCompletion(HistoryEvent.SendCompleted event) {
+    AuditedRecord record =
         Objects.requireNonNull(sentRecords.get(getRecordId(event.producer(), event.sequence())));
     Outcome outcome = event.outcome();
     incrementStatistic(outcome.name());
@@ -123,13 +123,13 @@ public final class HistoryChecker {
   }
 
   private void readLogs() throws IOException {
-    List<List<SentRecord>> recordsByKey =
-        Stream.<List<SentRecord>>generate(ArrayList::new).limit(Event.KEY_COUNT).toList();
+    List<List<AuditedRecord>> recordsByKey =
+        Stream.<List<AuditedRecord>>generate(ArrayList::new).limit(HistoryEvent.KEY_COUNT).toList();
     HistoryFile.readEvents(
         directory.resolve(HistoryFile.READ_BACK),
         event -> {
-          if (event instanceof Event.RecordPolled polled) {
-            SentRecord record = findSentRecord(polled);
+          if (event instanceof HistoryEvent.RecordPolled polled) {
+            AuditedRecord record = findSentRecord(polled);
             if (record == null) {
               return;
             }
@@ -146,7 +146,7 @@ public final class HistoryChecker {
   }
 
   private void checkStoredRecords() {
-    for (SentRecord record : sentRecords.values()) {
+    for (AuditedRecord record : sentRecords.values()) {
       boolean stored = record.index >= 0;
       if (record.isAcknowledged() && !stored) {
         violations.add(Kind.LOST, record);
@@ -171,13 +171,13 @@ public final class HistoryChecker {
         event -> {
           incrementStatistic(event.getClass().getSimpleName());
           switch (event) {
-            case Event.ConsumerOpened opened -> reader.openConsumer(opened);
-            case Event.RecordPolled polled -> checkPolledRecord(name, reader, polled);
-            case Event.CursorSaved saved -> reader.saveCursor(saved);
-            case Event.CursorSplit split -> reader.splitCursor(split);
-            case Event.CursorsMerged merged -> reader.mergeCursors(merged);
-            case Event.EndReached _ -> reader.checkEnd();
-            case Event.CallFailed failure ->
+            case HistoryEvent.ConsumerOpened opened -> reader.openConsumer(opened);
+            case HistoryEvent.RecordPolled polled -> checkPolledRecord(name, reader, polled);
+            case HistoryEvent.CursorSaved saved -> reader.saveCursor(saved);
+            case HistoryEvent.CursorSplit split -> reader.splitCursor(split);
+            case HistoryEvent.CursorsMerged merged -> reader.mergeCursors(merged);
+            case HistoryEvent.EndReached _ -> reader.checkEnd();
+            case HistoryEvent.CallFailed failure ->
                 checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), name);
             default -> throw new IllegalStateException("unexpected event of a reader: " + event);
           }
@@ -185,8 +185,9 @@ public final class HistoryChecker {
     reader.checkCompleteness();
   }
 
-  private void checkPolledRecord(String name, ReaderChecker reader, Event.RecordPolled polled) {
-    SentRecord record = findStoredRecord(name, polled);
+  private void checkPolledRecord(
+      String name, ReaderChecker reader, HistoryEvent.RecordPolled polled) {
+    AuditedRecord record = findStoredRecord(name, polled);
     if (record == null) {
       return;
     }
@@ -198,25 +199,25 @@ public final class HistoryChecker {
 
   private void checkGroup() throws IOException {
     List<Path> paths = listFiles(HistoryFile.WORKER_PREFIX);
-    GroupChecker group = new GroupChecker(logs, violations, this::incrementStatistic);
+    GroupHistoryChecker group = new GroupHistoryChecker(logs, violations, this::incrementStatistic);
     for (Path path : paths) {
       String name = path.getFileName().toString();
-      GroupChecker.Worker worker = group.new Worker(name);
+      GroupHistoryChecker.Worker worker = group.new Worker(name);
       HistoryFile.readEvents(
           path,
           event -> {
             switch (event) {
-              case Event.BatchPolled batch -> worker.startBatch(batch);
-              case Event.RecordPolled polled -> {
-                SentRecord record = findStoredRecord(name, polled);
+              case HistoryEvent.BatchPolled batch -> worker.startBatch(batch);
+              case HistoryEvent.RecordPolled polled -> {
+                AuditedRecord record = findStoredRecord(name, polled);
                 if (record != null) {
                   worker.addRecord(record);
                 }
               }
-              case Event.CommitInvoked commit -> worker.invokeCommit(commit.timeNanos());
-              case Event.CommitCompleted commit -> worker.completeCommit(commit.accepted());
-              case Event.BatchesDiscarded _ -> worker.discardBatches();
-              case Event.CallFailed failure ->
+              case HistoryEvent.CommitInvoked commit -> worker.invokeCommit(commit.timeNanos());
+              case HistoryEvent.CommitCompleted commit -> worker.completeCommit(commit.accepted());
+              case HistoryEvent.BatchesDiscarded _ -> worker.discardBatches();
+              case HistoryEvent.CallFailed failure ->
                   checkError(failure.invokedNanos(), failure.timeNanos(), failure.error(), name);
               default -> throw new IllegalStateException("unexpected event of a worker: " + event);
             }
@@ -227,9 +228,9 @@ public final class HistoryChecker {
     }
   }
 
-  private void checkAccessEvent(Event event) {
+  private void checkAccessEvent(HistoryEvent event) {
     switch (event) {
-      case Event.ForbiddenCallCompleted call -> {
+      case HistoryEvent.ForbiddenCallCompleted call -> {
         String code = call.error().split(":", 2)[0].replaceFirst("^HTTP_", "");
         String expectedCode = call.authenticated() ? "PERMISSION_DENIED" : "UNAUTHENTICATED";
         if (code.isEmpty()) {
@@ -241,7 +242,7 @@ public final class HistoryChecker {
           checkError(call.invokedNanos(), call.timeNanos(), call.error(), call.call());
         }
       }
-      case Event.ProtectedStateSampled(String state) -> {
+      case HistoryEvent.ProtectedStateSampled(String state) -> {
         if (initialProtectedState == null) {
           initialProtectedState = state;
         } else if (!state.equals(initialProtectedState)) {
@@ -266,10 +267,10 @@ public final class HistoryChecker {
   }
 
   /** Reports a violation and returns null unless the read-back has the polled record. */
-  private @Nullable SentRecord findStoredRecord(String name, Event.RecordPolled polled) {
-    SentRecord record = findSentRecord(polled);
+  private @Nullable AuditedRecord findStoredRecord(String name, HistoryEvent.RecordPolled polled) {
+    AuditedRecord record = findSentRecord(polled);
     if (record == null) {
-      boolean forbidden = polled.producer() == Event.FORBIDDEN_PRODUCER;
+      boolean forbidden = polled.producer() == HistoryEvent.FORBIDDEN_PRODUCER;
       violations.add(forbidden ? Kind.ACCESS_GRANTED : Kind.NEVER_SENT, name, polled);
       return null;
     }
@@ -280,8 +281,8 @@ public final class HistoryChecker {
     return record;
   }
 
-  private @Nullable SentRecord findSentRecord(Event.RecordPolled polled) {
-    SentRecord record = sentRecords.get(getRecordId(polled.producer(), polled.sequence()));
+  private @Nullable AuditedRecord findSentRecord(HistoryEvent.RecordPolled polled) {
+    AuditedRecord record = sentRecords.get(getRecordId(polled.producer(), polled.sequence()));
     return record != null && record.key == polled.key() && record.checksum == polled.checksum()
         ? record
         : null;

@@ -1,6 +1,6 @@
 package io.rangelog.audit.check;
 
-import io.rangelog.audit.check.Violations.Kind;
+import io.rangelog.audit.check.AuditViolations.Kind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +8,11 @@ import java.util.function.IntPredicate;
 
 /** One key's records in read-back order. */
 final class KeyLog {
-  private final List<SentRecord> records;
+  private final List<AuditedRecord> records;
   private final long[] prefixMaxInvokedNanos;
   private final long[] suffixMinAcknowledgedNanos;
 
-  KeyLog(List<SentRecord> records) {
+  KeyLog(List<AuditedRecord> records) {
     this.records = records;
     int size = records.size();
     prefixMaxInvokedNanos = new long[size];
@@ -27,9 +27,9 @@ final class KeyLog {
     }
   }
 
-  void checkOrder(Violations violations) {
-    Map<Integer, SentRecord> lastByProducer = new HashMap<>();
-    for (SentRecord record : records) {
+  void checkOrder(AuditViolations violations) {
+    Map<Integer, AuditedRecord> lastByProducer = new HashMap<>();
+    for (AuditedRecord record : records) {
       int laterIndex = findFirstInvokedAfter(record.firstAcknowledgedNanos);
       if (laterIndex < record.index) {
         violations.add(Kind.ACKNOWLEDGED_ORDER, record, "follows", records.get(laterIndex));
@@ -40,7 +40,7 @@ final class KeyLog {
       }
       // A failed send may be stored late, and the send order of a repeated record is ambiguous.
       if (record.isAcknowledged() && record.sendCount == 1) {
-        SentRecord previous = lastByProducer.put(record.producer, record);
+        AuditedRecord previous = lastByProducer.put(record.producer, record);
         if (previous != null && previous.sequence > record.sequence) {
           violations.add(Kind.SEND_ORDER, record, "follows", previous);
         }
@@ -48,7 +48,7 @@ final class KeyLog {
     }
   }
 
-  SentRecord getRecord(int index) {
+  AuditedRecord getRecord(int index) {
     return records.get(index);
   }
 

@@ -1,9 +1,9 @@
 package io.rangelog.audit.check;
 
-import static io.rangelog.audit.history.Event.KEY_COUNT;
+import static io.rangelog.audit.history.HistoryEvent.KEY_COUNT;
 
-import io.rangelog.audit.check.Violations.Kind;
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.check.AuditViolations.Kind;
+import io.rangelog.audit.history.HistoryEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,49 +34,49 @@ final class ReaderChecker {
 
   private final String name;
   private final List<KeyLog> logs;
-  private final Violations violations;
+  private final AuditViolations violations;
   private final Map<Integer, CursorModel> savedCursors = new HashMap<>();
   private CursorModel current = new CursorModel();
-  private Event.ConsumerOpened opened =
-      new Event.ConsumerOpened(0, 0, Event.Start.EARLIEST, 0, false);
+  private HistoryEvent.ConsumerOpened opened =
+      new HistoryEvent.ConsumerOpened(0, 0, HistoryEvent.Start.EARLIEST, 0, false);
   private boolean atEnd;
 
-  ReaderChecker(String name, List<KeyLog> logs, Violations violations) {
+  ReaderChecker(String name, List<KeyLog> logs, AuditViolations violations) {
     this.name = name;
     this.logs = logs;
     this.violations = violations;
   }
 
-  void openConsumer(Event.ConsumerOpened event) {
+  void openConsumer(HistoryEvent.ConsumerOpened event) {
     opened = event;
     atEnd = false;
-    if (event.start() == Event.Start.AFTER_CURSOR) {
+    if (event.start() == HistoryEvent.Start.AFTER_CURSOR) {
       current = getCursor((int) event.argument()).createCopy();
       return;
     }
     current = new CursorModel();
     for (int key = 0; key < KEY_COUNT; key++) {
       KeyLog log = logs.get(key);
-      if (event.start() == Event.Start.LATEST) {
+      if (event.start() == HistoryEvent.Start.LATEST) {
         current.setBounds(
             key,
             log.findEndOfAcknowledged(event.invokedNanos()),
             log.findFirstInvokedAfter(event.timeNanos()));
-      } else if (event.start() == Event.Start.AT_TIME) {
+      } else if (event.start() == HistoryEvent.Start.AT_TIME) {
         int index = log.findFirstAppendedFrom(event.argument());
         current.setBounds(key, index, index);
       }
     }
   }
 
-  void checkRecord(Event.RecordPolled polled, SentRecord record) {
+  void checkRecord(HistoryEvent.RecordPolled polled, AuditedRecord record) {
     int key = record.key;
     if (current.maxIndexes[key] == OUTSIDE_SLICE) {
       violations.add(Kind.WRONG_SLICE, name, opened, polled);
       return;
     }
     if (record.index > current.maxIndexes[key]) {
-      SentRecord skipped = logs.get(key).getRecord(current.maxIndexes[key]);
+      AuditedRecord skipped = logs.get(key).getRecord(current.maxIndexes[key]);
       violations.add(Kind.GAP, name, opened, polled, "skips", skipped);
     } else if (record.index < current.minIndexes[key]) {
       violations.add(Kind.REPEAT, name, opened, record, "is before index", current.minIndexes[key]);
@@ -98,11 +98,11 @@ final class ReaderChecker {
     }
   }
 
-  void saveCursor(Event.CursorSaved event) {
+  void saveCursor(HistoryEvent.CursorSaved event) {
     savedCursors.put(event.cursorId(), current.createCopy());
   }
 
-  void splitCursor(Event.CursorSplit event) {
+  void splitCursor(HistoryEvent.CursorSplit event) {
     for (int i = 0; i < event.sliceCount(); i++) {
       CursorModel slice = getCursor(event.parentId()).createCopy();
       for (int key = 0; key < KEY_COUNT; key++) {
@@ -118,7 +118,7 @@ final class ReaderChecker {
     }
   }
 
-  void mergeCursors(Event.CursorsMerged event) {
+  void mergeCursors(HistoryEvent.CursorsMerged event) {
     CursorModel left = getCursor(event.leftId());
     CursorModel right = getCursor(event.rightId());
     CursorModel merged = new CursorModel();

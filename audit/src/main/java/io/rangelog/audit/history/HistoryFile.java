@@ -36,7 +36,7 @@ public final class HistoryFile implements AutoCloseable {
   private static final Map<String, Layout> LAYOUTS = new HashMap<>();
 
   static {
-    for (Class<?> type : Event.class.getPermittedSubclasses()) {
+    for (Class<?> type : HistoryEvent.class.getPermittedSubclasses()) {
       LAYOUTS.put(type.getSimpleName(), new Layout(type));
     }
   }
@@ -48,7 +48,7 @@ public final class HistoryFile implements AutoCloseable {
     writer.write(HEADER + "\n");
   }
 
-  public synchronized void append(Event event) {
+  public synchronized void append(HistoryEvent event) {
     String name = event.getClass().getSimpleName();
     StringBuilder line = new StringBuilder(96).append(name);
     try {
@@ -65,7 +65,7 @@ public final class HistoryFile implements AutoCloseable {
 
   /** Appends the failure of a call that ends now. */
   public void appendFailure(long invokedNanos, @Nullable String error) {
-    append(new Event.CallFailed(System.nanoTime(), invokedNanos, String.valueOf(error)));
+    append(new HistoryEvent.CallFailed(System.nanoTime(), invokedNanos, String.valueOf(error)));
   }
 
   /** Passes the appended events to the operating system, so that they survive a kill. */
@@ -82,7 +82,7 @@ public final class HistoryFile implements AutoCloseable {
     writer.close();
   }
 
-  public static void readEvents(Path path, Consumer<Event> action) throws IOException {
+  public static void readEvents(Path path, Consumer<HistoryEvent> action) throws IOException {
     try (BufferedReader reader = Files.newBufferedReader(path, UTF_8)) {
       String header = reader.readLine();
       if (header != null && !header.equals(HEADER)) {
@@ -98,13 +98,13 @@ public final class HistoryFile implements AutoCloseable {
     }
   }
 
-  private static Event parseEvent(String line) throws IOException {
+  private static HistoryEvent parseEvent(String line) throws IOException {
     String[] fields = line.split("\t", -1);
     Layout layout = getLayout(fields[0]);
     Object[] values = new Object[layout.components.length];
     Arrays.setAll(values, i -> parseValue(layout.components[i].getType(), fields[i + 1]));
     try {
-      return (Event) layout.constructor.newInstance(values);
+      return (HistoryEvent) layout.constructor.newInstance(values);
     } catch (ReflectiveOperationException e) {
       throw new IOException("cannot parse event: " + line, e);
     }
@@ -117,10 +117,10 @@ public final class HistoryFile implements AutoCloseable {
       return Integer.valueOf(text);
     } else if (type == boolean.class) {
       return Boolean.valueOf(text);
-    } else if (type == Event.Outcome.class) {
-      return Event.Outcome.valueOf(text);
+    } else if (type == HistoryEvent.Outcome.class) {
+      return HistoryEvent.Outcome.valueOf(text);
     }
-    return type == Event.Start.class ? Event.Start.valueOf(text) : text;
+    return type == HistoryEvent.Start.class ? HistoryEvent.Start.valueOf(text) : text;
   }
 
   private static Layout getLayout(String name) {

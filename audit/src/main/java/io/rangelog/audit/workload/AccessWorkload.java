@@ -5,7 +5,7 @@ import static io.rangelog.audit.workload.Credential.CLUSTER_ADMIN;
 import static io.rangelog.audit.workload.Credential.CONSUME;
 import static io.rangelog.audit.workload.Credential.PRODUCE;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.Admin;
 import io.rangelog.client.Consumer;
@@ -40,7 +40,7 @@ final class AccessWorkload {
   private static final String FORBIDDEN_NAME = "forbidden";
 
   private static final long CALL_INTERVAL_NANOS = 100_000_000;
-  private static final Payload PAYLOAD = new Payload(Event.FORBIDDEN_PRODUCER, 0);
+  private static final Payload PAYLOAD = new Payload(HistoryEvent.FORBIDDEN_PRODUCER, 0);
 
   /** A call, and the tokens that may make it. */
   private record Call(String name, List<Credential> permitted, Runnable action) {}
@@ -85,7 +85,7 @@ final class AccessWorkload {
   private void callNatively(
       HistoryFile history, Credential credential, Cursor cursor, BooleanSupplier stopped) {
     while (!stopped.getAsBoolean()) {
-      BooleanSupplier timedOut = Reader.createDeadline(Duration.ofSeconds(10));
+      BooleanSupplier timedOut = AuditReader.createDeadline(Duration.ofSeconds(10));
       try (RangelogClient client = launcher.connectClient(credential)) {
         List<Call> calls = listNativeCalls(client, cursor);
         makeCalls(
@@ -112,7 +112,7 @@ final class AccessWorkload {
                 : e.toString();
       }
       history.append(
-          new Event.ForbiddenCallCompleted(
+          new HistoryEvent.ForbiddenCallCompleted(
               System.nanoTime(),
               invokedNanos,
               credential.isAuthenticated(),
@@ -181,7 +181,7 @@ final class AccessWorkload {
   private void pollUntilRecord(RangelogClient client, Cursor cursor) {
     try (Consumer consumer = client.createConsumer(topic, StartPosition.after(cursor))) {
       // The poll returns at the first record or error, which an outage may delay.
-      consumer.poll(Reader.READ_TO_END_TIMEOUT);
+      consumer.poll(AuditReader.READ_TO_END_TIMEOUT);
     }
   }
 
@@ -210,11 +210,11 @@ final class AccessWorkload {
     return api.sendRequest(method, url, body).required(field).asString();
   }
 
-  private Event sampleProtectedState() {
+  private HistoryEvent sampleProtectedState() {
     try (RangelogClient client = launcher.connectClient(ADMIN)) {
       Admin admin = client.getAdmin();
       List<GroupDescription> groups = client.getGroupAdmin().listGroups(topic);
-      return new Event.ProtectedStateSampled(
+      return new HistoryEvent.ProtectedStateSampled(
           "retentionMillis=%d forbiddenTopic=%s forbiddenGroup=%s modes=%s idleCursor=%s"
               .formatted(
                   admin.describeTopic(topic, false).getSettings().getRetentionMillis(),

@@ -1,6 +1,6 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.GroupBatch;
@@ -41,7 +41,7 @@ public final class GroupWorkload {
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(6);
 
   private static final GroupOptions OPTIONS =
-      GroupOptions.createDefault().withProcessingTimeout(GroupWorker.PROCESSING_TIMEOUT);
+      GroupOptions.createDefault().withProcessingTimeout(AuditGroupWorker.PROCESSING_TIMEOUT);
   private static final GroupOptions FINAL_OPTIONS =
       GroupOptions.createDefault()
           .withConsumerOptions(ConsumerOptions.createDefault().withStopAtEnd(true));
@@ -87,7 +87,7 @@ public final class GroupWorkload {
       // The file is empty until the first commit. An earlier pause would find no keys to fence.
       Path file =
           launcher.directory().resolve(HistoryFile.WORKER_PREFIX + PROCESS_PREFIX + process.pid());
-      BooleanSupplier timedOut = Reader.createDeadline(FIRST_COMMIT_TIMEOUT);
+      BooleanSupplier timedOut = AuditReader.createDeadline(FIRST_COMMIT_TIMEOUT);
       while (file.toFile().length() == 0
           && process.isAlive()
           && !timedOut.getAsBoolean()
@@ -104,7 +104,7 @@ public final class GroupWorkload {
       process.destroyForcibly().waitFor();
     }
     ClientLauncher.joinThreads(workers);
-    runFinalWorker(CLUSTER_GROUP, FINAL_OPTIONS, new GroupWorker(history)::processToEnd);
+    runFinalWorker(CLUSTER_GROUP, FINAL_OPTIONS, new AuditGroupWorker(history)::processToEnd);
   }
 
   private void runStoreGroup(HistoryFile history, BooleanSupplier stopped)
@@ -125,7 +125,7 @@ public final class GroupWorkload {
             GroupBatch batch = consumer.poll(Duration.ofSeconds(1));
             consumer.commit(batch, store.createTransaction(batch));
           }
-          history.append(new Event.EndReached(System.nanoTime()));
+          history.append(new HistoryEvent.EndReached(System.nanoTime()));
         });
   }
 
@@ -146,9 +146,9 @@ public final class GroupWorkload {
                   try (GroupConsumer consumer =
                       client.joinGroup(launcher.topic(), group, options.withWorkerName(name))) {
                     if (store == null) {
-                      new GroupWorker(history).processBatches(consumer, leaving);
+                      new AuditGroupWorker(history).processBatches(consumer, leaving);
                     } else {
-                      new GroupWorker(history).processBatches(consumer, store, leaving);
+                      new AuditGroupWorker(history).processBatches(consumer, store, leaving);
                     }
                   }
                 }));
@@ -162,7 +162,8 @@ public final class GroupWorkload {
             rejoinUntilStopped(
                 history,
                 stopped,
-                leaving -> new GroupWorker(history).processBatches(api, CLUSTER_GROUP, leaving)));
+                leaving ->
+                    new AuditGroupWorker(history).processBatches(api, CLUSTER_GROUP, leaving)));
   }
 
   /** Runs memberships of up to 30 s. Each receives the condition for leaving the group. */
@@ -170,7 +171,8 @@ public final class GroupWorkload {
       HistoryFile history, BooleanSupplier stopped, Consumer<BooleanSupplier> membership) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     while (!stopped.getAsBoolean()) {
-      BooleanSupplier timedOut = Reader.createDeadline(Duration.ofMillis(random.nextInt(30_000)));
+      BooleanSupplier timedOut =
+          AuditReader.createDeadline(Duration.ofMillis(random.nextInt(30_000)));
       long invokedNanos = System.nanoTime();
       try {
         membership.accept(() -> timedOut.getAsBoolean() || stopped.getAsBoolean());
@@ -182,7 +184,7 @@ public final class GroupWorkload {
           history.appendFailure(invokedNanos, e.getMessage());
         }
       }
-      history.append(new Event.BatchesDiscarded());
+      history.append(new HistoryEvent.BatchesDiscarded());
       LockSupport.parkNanos(random.nextLong(1_000_000_000));
     }
   }
@@ -191,7 +193,7 @@ public final class GroupWorkload {
   private void runFinalWorker(
       String group, GroupOptions options, BiConsumer<GroupConsumer, BooleanSupplier> task)
       throws InterruptedException {
-    BooleanSupplier timedOut = Reader.createDeadline(Reader.READ_TO_END_TIMEOUT);
+    BooleanSupplier timedOut = AuditReader.createDeadline(AuditReader.READ_TO_END_TIMEOUT);
     try (RangelogClient client = launcher.connectClient(Credential.CONSUME)) {
       while (!client.getGroupAdmin().describeGroup(launcher.topic(), group).workers().isEmpty()
           && !timedOut.getAsBoolean()) {

@@ -3,8 +3,8 @@ package io.rangelog.audit.workload;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
-import io.rangelog.audit.history.Event;
-import io.rangelog.audit.history.Event.Outcome;
+import io.rangelog.audit.history.HistoryEvent;
+import io.rangelog.audit.history.HistoryEvent.Outcome;
 import io.rangelog.audit.history.HistoryFile;
 import java.time.Duration;
 import java.util.Arrays;
@@ -43,7 +43,8 @@ final class HttpSender {
   HttpSender(HistoryFile history, HttpApi api) {
     this.history = history;
     this.api = api;
-    history.append(new Event.SenderStarted(/* sequenced= */ true, /* shortTimeout= */ false));
+    history.append(
+        new HistoryEvent.SenderStarted(/* sequenced= */ true, /* shortTimeout= */ false));
   }
 
   void sendRecords(long originNanos, long endNanos) {
@@ -66,13 +67,16 @@ final class HttpSender {
   }
 
   private void sendUntilStored(int firstSequence) {
-    BooleanSupplier timedOut = Reader.createDeadline(Reader.READ_TO_END_TIMEOUT);
+    BooleanSupplier timedOut = AuditReader.createDeadline(AuditReader.READ_TO_END_TIMEOUT);
     while (!startRequest(firstSequence, RESPONSE_TIMEOUT)
         .completeOnTimeout(false, RETRY_TIMEOUT.toMillis(), MILLISECONDS)
         .join()) {
       if (timedOut.getAsBoolean()) {
         throw new IllegalStateException(
-            "no broker stored sequence " + firstSequence + " in " + Reader.READ_TO_END_TIMEOUT);
+            "no broker stored sequence "
+                + firstSequence
+                + " in "
+                + AuditReader.READ_TO_END_TIMEOUT);
       }
       LockSupport.parkNanos(HttpApi.RETRY_DELAY_NANOS);
     }
@@ -120,7 +124,8 @@ final class HttpSender {
     for (int i = 0; i < LINE_COUNT; i++) {
       int sequence = payloads.get(i).sequence;
       history.append(
-          new Event.SendCompleted(nowNanos, invokedNanos, PRODUCER, sequence, outcomes[i], error));
+          new HistoryEvent.SendCompleted(
+              nowNanos, invokedNanos, PRODUCER, sequence, outcomes[i], error));
     }
     return error.isEmpty();
   }

@@ -1,6 +1,6 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
@@ -46,7 +46,9 @@ final class OutputStore implements CheckpointStore {
   /** Starts a read to the end, so that the output must have all records acknowledged by now. */
   void recordReadToEnd() {
     long nowNanos = System.nanoTime();
-    history.append(new Event.CursorSaved(0, ""));
-    history.append(new Event.ConsumerOpened(nowNanos, nowNanos, Event.Start.AFTER_CURSOR, 0, true));
+    history.append(new HistoryEvent.CursorSaved(0, ""));
+    history.append(
+        new HistoryEvent.ConsumerOpened(
+            nowNanos, nowNanos, HistoryEvent.Start.AFTER_CURSOR, 0, true));
   }
 }

@@ -2,7 +2,7 @@ package io.rangelog.audit.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.client.ConsumerRecord;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -23,7 +23,7 @@ final class Payload {
     this.producer = producer;
     this.sequence = sequence;
     // The cube gives the busiest key 8% of the records.
-    key = (int) (Math.pow(random.nextDouble(), 3) * Event.KEY_COUNT);
+    key = (int) (Math.pow(random.nextDouble(), 3) * HistoryEvent.KEY_COUNT);
     value = new byte[random.nextInt(10_000) == 0 ? 100_000 : random.nextInt(8, 200)];
     random.nextBytes(value);
     ByteBuffer.wrap(value).putInt(producer).putInt(sequence);
@@ -33,8 +33,8 @@ final class Payload {
     return Integer.toString(key).getBytes(UTF_8);
   }
 
-  Event.SendInvoked describeSend(long timeNanos, long scheduledNanos) {
-    return new Event.SendInvoked(
+  HistoryEvent.SendInvoked describeSend(long timeNanos, long scheduledNanos) {
+    return new HistoryEvent.SendInvoked(
         timeNanos, scheduledNanos, producer, sequence, key, computeChecksum(value));
   }
 
@@ -47,12 +47,12 @@ final class Payload {
             Base64.getEncoder().encodeToString(value));
   }
 
-  static Event.RecordPolled describeRecord(long timeNanos, ConsumerRecord record) {
+  static HistoryEvent.RecordPolled describeRecord(long timeNanos, ConsumerRecord record) {
     String key = new String(record.getKey(), UTF_8);
     return describeRecord(timeNanos, key, record.getValue(), record.getAppendTimeNanos());
   }
 
-  static Event.RecordPolled describeRecord(long timeNanos, JsonNode record) {
+  static HistoryEvent.RecordPolled describeRecord(long timeNanos, JsonNode record) {
     byte[] value =
         record.has("value")
             ? record.required("value").asString().getBytes(UTF_8)
@@ -62,10 +62,10 @@ final class Payload {
     return describeRecord(timeNanos, record.required("key").asString(), value, appendTimeNanos);
   }
 
-  private static Event.RecordPolled describeRecord(
+  private static HistoryEvent.RecordPolled describeRecord(
       long timeNanos, String key, byte[] value, long appendTimeNanos) {
     ByteBuffer identity = ByteBuffer.wrap(value);
-    return new Event.RecordPolled(
+    return new HistoryEvent.RecordPolled(
         timeNanos,
         identity.getInt(0),
         identity.getInt(4),

@@ -1,19 +1,19 @@
 package io.rangelog.audit.check;
 
-import static io.rangelog.audit.history.Event.Outcome.APPENDED;
-import static io.rangelog.audit.history.Event.Outcome.DUPLICATE;
-import static io.rangelog.audit.history.Event.Outcome.NOT_STORED;
-import static io.rangelog.audit.history.Event.Outcome.UNKNOWN;
-import static io.rangelog.audit.history.Event.Start.AFTER_CURSOR;
-import static io.rangelog.audit.history.Event.Start.AT_TIME;
-import static io.rangelog.audit.history.Event.Start.EARLIEST;
-import static io.rangelog.audit.history.Event.Start.LATEST;
+import static io.rangelog.audit.history.HistoryEvent.Outcome.APPENDED;
+import static io.rangelog.audit.history.HistoryEvent.Outcome.DUPLICATE;
+import static io.rangelog.audit.history.HistoryEvent.Outcome.NOT_STORED;
+import static io.rangelog.audit.history.HistoryEvent.Outcome.UNKNOWN;
+import static io.rangelog.audit.history.HistoryEvent.Start.AFTER_CURSOR;
+import static io.rangelog.audit.history.HistoryEvent.Start.AT_TIME;
+import static io.rangelog.audit.history.HistoryEvent.Start.EARLIEST;
+import static io.rangelog.audit.history.HistoryEvent.Start.LATEST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.audit.check.Violations.Kind;
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.check.AuditViolations.Kind;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.audit.history.HistoryFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,23 +35,23 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class HistoryCheckerTest {
   private static final long MILLIS = 1_000_000;
-  private static final Event END = new Event.EndReached(0);
+  private static final HistoryEvent END = new HistoryEvent.EndReached(0);
 
   @TempDir Path directory;
-  private final List<Event> sends = new ArrayList<>();
-  private final List<Event> reads = new ArrayList<>();
-  private final Map<String, List<Event>> otherFiles = new TreeMap<>();
+  private final List<HistoryEvent> sends = new ArrayList<>();
+  private final List<HistoryEvent> reads = new ArrayList<>();
+  private final Map<String, List<HistoryEvent>> otherFiles = new TreeMap<>();
   private final ByteArrayOutputStream report = new ByteArrayOutputStream();
-  private List<Event> storedRecords = createPolls(0, 1, 2);
+  private List<HistoryEvent> storedRecords = createPolls(0, 1, 2);
   private String faults = "";
 
   @BeforeEach
   void addValidSends() {
-    sends.add(new Event.SenderStarted(false, false));
+    sends.add(new HistoryEvent.SenderStarted(false, false));
     addSend(0, 10, 20, APPENDED, "");
     addSend(1, 11, 20, APPENDED, "");
     addSend(2, 30, 40, APPENDED, "");
-    sends.add(new Event.SenderStarted(true, true));
+    sends.add(new HistoryEvent.SenderStarted(true, true));
     addSend(3, 50, 60, UNKNOWN, "TIMEOUT: test");
     addSend(4, 50, 60, NOT_STORED, "TIMEOUT: test");
   }
@@ -60,12 +60,12 @@ final class HistoryCheckerTest {
   void acceptsValidHistory() throws IOException {
     addSend(2, 70, 80, DUPLICATE, "");
     addConsumer(EARLIEST, 0, 0, false, 0);
-    reads.add(new Event.CursorSaved(7, ""));
+    reads.add(new HistoryEvent.CursorSaved(7, ""));
     reads.addAll(createPolls(1));
     addSplit('2');
     addConsumer(AFTER_CURSOR, 9, 45, false, 1);
-    reads.add(new Event.CursorSaved(10, ""));
-    reads.add(new Event.CursorsMerged(11, 8, 10));
+    reads.add(new HistoryEvent.CursorSaved(10, ""));
+    reads.add(new HistoryEvent.CursorsMerged(11, 8, 10));
     addConsumer(AFTER_CURSOR, 11, 45, true, 2);
     addConsumer(LATEST, 0, 15, false, 1);
     addConsumer(LATEST, 0, 25, false, 2);
@@ -117,7 +117,7 @@ final class HistoryCheckerTest {
 
   @Test
   void detectsChangedValue() throws IOException {
-    storedRecords.add(new Event.RecordPolled(0, 0, 3, 0, -1, 103));
+    storedRecords.add(new HistoryEvent.RecordPolled(0, 0, 3, 0, -1, 103));
     assertViolations(Kind.NEVER_SENT);
   }
 
@@ -150,7 +150,7 @@ final class HistoryCheckerTest {
   @Test
   void detectsGapAfterMidBatchCursor() throws IOException {
     addConsumer(EARLIEST, 0, 0, false, 0);
-    reads.add(new Event.CursorSaved(7, ""));
+    reads.add(new HistoryEvent.CursorSaved(7, ""));
     reads.addAll(createPolls(1));
     addConsumer(AFTER_CURSOR, 7, 45, true, 2);
     assertViolations(Kind.GAP);
@@ -159,16 +159,16 @@ final class HistoryCheckerTest {
   @Test
   void detectsRepeatAfterMergedCursor() throws IOException {
     addConsumer(EARLIEST, 0, 0, false, 0);
-    reads.add(new Event.CursorSaved(7, ""));
+    reads.add(new HistoryEvent.CursorSaved(7, ""));
     addSplit('2');
-    reads.add(new Event.CursorsMerged(10, 8, 9));
+    reads.add(new HistoryEvent.CursorsMerged(10, 8, 9));
     addConsumer(AFTER_CURSOR, 10, 45, true, 0, 1, 2);
     assertViolations(Kind.REPEAT);
   }
 
   @Test
   void detectsRecordOutsideSlice() throws IOException {
-    reads.add(new Event.CursorSaved(7, ""));
+    reads.add(new HistoryEvent.CursorSaved(7, ""));
     addSplit('2');
     addConsumer(AFTER_CURSOR, 8, 45, true, 0);
     assertViolations(Kind.WRONG_SLICE);
@@ -176,7 +176,7 @@ final class HistoryCheckerTest {
 
   @Test
   void detectsOverlappingSlices() throws IOException {
-    reads.add(new Event.CursorSaved(7, ""));
+    reads.add(new HistoryEvent.CursorSaved(7, ""));
     addSplit('3');
     assertViolations(Kind.WRONG_SLICE);
   }
@@ -222,7 +222,7 @@ final class HistoryCheckerTest {
   @Test
   void detectsTimeoutWithQuorum() throws IOException {
     faults = "100 outage no-quorum\n200 healed\n";
-    sends.add(new Event.SenderStarted(false, false));
+    sends.add(new HistoryEvent.SenderStarted(false, false));
     addSend(5, 210, 300, UNKNOWN, "TIMEOUT: test");
     assertViolations(Kind.UNEXPECTED_ERROR);
   }
@@ -230,14 +230,14 @@ final class HistoryCheckerTest {
   @Test
   void acceptsTimeoutWithoutQuorum() throws IOException {
     faults = "100 outage no-quorum\n200 healed\n";
-    reads.add(new Event.CallFailed(300 * MILLIS, 90 * MILLIS, "TIMEOUT: test"));
+    reads.add(new HistoryEvent.CallFailed(300 * MILLIS, 90 * MILLIS, "TIMEOUT: test"));
     assertViolations();
   }
 
   @Test
   void detectsExpiredCursorWithoutQuorum() throws IOException {
     faults = "100 outage no-quorum\n";
-    reads.add(new Event.CallFailed(300 * MILLIS, 150 * MILLIS, "CURSOR_EXPIRED: test"));
+    reads.add(new HistoryEvent.CallFailed(300 * MILLIS, 150 * MILLIS, "CURSOR_EXPIRED: test"));
     assertViolations(Kind.UNEXPECTED_ERROR);
   }
 
@@ -252,7 +252,7 @@ final class HistoryCheckerTest {
 
   @Test
   void acceptsUnavailableHttpBrokerWithQuorum() throws IOException {
-    sends.add(new Event.SenderStarted(true, false));
+    sends.add(new HistoryEvent.SenderStarted(true, false));
     addSend(5, 70, 80, UNKNOWN, "HTTP_NO_RESPONSE: test");
     addSend(5, 70, 80, NOT_STORED, "HTTP_OVERLOADED: test");
     assertViolations();
@@ -260,7 +260,7 @@ final class HistoryCheckerTest {
 
   @Test
   void detectsOtherHttpError() throws IOException {
-    reads.add(new Event.CallFailed(0, 0, "HTTP_CURSOR_DAMAGED: test"));
+    reads.add(new HistoryEvent.CallFailed(0, 0, "HTTP_CURSOR_DAMAGED: test"));
     assertViolations(Kind.UNEXPECTED_ERROR);
   }
 
@@ -279,7 +279,7 @@ final class HistoryCheckerTest {
   @Test
   void acceptsCommitThatWasAppliedButNotConfirmed() throws IOException {
     addBatch("a", 100, 1, 0);
-    getWorkerEvents("a").add(new Event.CommitInvoked(110 * MILLIS));
+    getWorkerEvents("a").add(new HistoryEvent.CommitInvoked(110 * MILLIS));
     addBatch("b", 120, 2, 1);
     addCommit("b", 130, false);
     addBatch("c", 140, 3, 2);
@@ -315,7 +315,7 @@ final class HistoryCheckerTest {
   @Test
   void detectsRewindWithoutEffect() throws IOException {
     addBatch("a", 100, 1, 0);
-    getWorkerEvents("a").add(new Event.BatchesDiscarded());
+    getWorkerEvents("a").add(new HistoryEvent.BatchesDiscarded());
     addBatch("a", 110, 1, 1, 2);
     assertViolations(Kind.GROUP_GAP);
   }
@@ -376,12 +376,12 @@ final class HistoryCheckerTest {
   void acceptsRefusalsOfForbiddenCalls() throws IOException {
     faults = "100 outage no-quorum\n";
     addAccessEvents(
-        new Event.ProtectedStateSampled("retention=2h"),
+        new HistoryEvent.ProtectedStateSampled("retention=2h"),
         createForbiddenCall(0, true, "PERMISSION_DENIED: test"),
         createForbiddenCall(0, false, "HTTP_UNAUTHENTICATED: test"),
         createForbiddenCall(0, true, "HTTP_WORKER_NOT_FOUND: test"),
         createForbiddenCall(200, true, "TIMEOUT: test"),
-        new Event.ProtectedStateSampled("retention=2h"));
+        new HistoryEvent.ProtectedStateSampled("retention=2h"));
     assertViolations();
   }
 
@@ -406,51 +406,62 @@ final class HistoryCheckerTest {
 
   @Test
   void detectsStoredForbiddenRecord() throws IOException {
-    storedRecords.add(new Event.RecordPolled(0, Event.FORBIDDEN_PRODUCER, 0, 0, 0, 103));
+    storedRecords.add(
+        new HistoryEvent.RecordPolled(0, HistoryEvent.FORBIDDEN_PRODUCER, 0, 0, 0, 103));
     assertViolations(Kind.ACCESS_GRANTED);
   }
 
   @Test
   void detectsChangeOfProtectedState() throws IOException {
     addAccessEvents(
-        new Event.ProtectedStateSampled("retention=2h"),
-        new Event.ProtectedStateSampled("retention=1s"));
+        new HistoryEvent.ProtectedStateSampled("retention=2h"),
+        new HistoryEvent.ProtectedStateSampled("retention=1s"));
     assertViolations(Kind.ACCESS_GRANTED);
   }
 
   private void addBatch(String worker, long timeMillis, long generation, int... sequences) {
     long timeNanos = timeMillis * MILLIS;
-    getWorkerEvents(worker).add(new Event.BatchPolled(timeNanos + 1, timeNanos, generation));
+    getWorkerEvents(worker).add(new HistoryEvent.BatchPolled(timeNanos + 1, timeNanos, generation));
     getWorkerEvents(worker).addAll(createPolls(sequences));
   }
 
   private void addCommit(String worker, long timeMillis, boolean accepted) {
-    getWorkerEvents(worker).add(new Event.CommitInvoked(timeMillis * MILLIS));
-    getWorkerEvents(worker).add(new Event.CommitCompleted(accepted));
+    getWorkerEvents(worker).add(new HistoryEvent.CommitInvoked(timeMillis * MILLIS));
+    getWorkerEvents(worker).add(new HistoryEvent.CommitCompleted(accepted));
   }
 
-  private List<Event> getWorkerEvents(String worker) {
+  private List<HistoryEvent> getWorkerEvents(String worker) {
     return otherFiles.computeIfAbsent(HistoryFile.WORKER_PREFIX + worker, _ -> new ArrayList<>());
   }
 
-  private void addAccessEvents(Event... events) {
+  private void addAccessEvents(HistoryEvent... events) {
     otherFiles.put(HistoryFile.ACCESS_PREFIX, List.of(events));
   }
 
-  private static Event createForbiddenCall(long timeMillis, boolean authenticated, String error) {
+  private static HistoryEvent createForbiddenCall(
+      long timeMillis, boolean authenticated, String error) {
     long timeNanos = timeMillis * MILLIS;
-    return new Event.ForbiddenCallCompleted(timeNanos, timeNanos, authenticated, "send", error);
+    return new HistoryEvent.ForbiddenCallCompleted(
+        timeNanos, timeNanos, authenticated, "send", error);
   }
 
-  private void addSend(int sequence, long start, long end, Event.Outcome outcome, String error) {
-    sends.add(new Event.SendInvoked(start * MILLIS, start * MILLIS, 0, sequence, 0, sequence));
-    sends.add(new Event.SendCompleted(end * MILLIS, start * MILLIS, 0, sequence, outcome, error));
+  private void addSend(
+      int sequence, long start, long end, HistoryEvent.Outcome outcome, String error) {
+    sends.add(
+        new HistoryEvent.SendInvoked(start * MILLIS, start * MILLIS, 0, sequence, 0, sequence));
+    sends.add(
+        new HistoryEvent.SendCompleted(end * MILLIS, start * MILLIS, 0, sequence, outcome, error));
   }
 
   private void addConsumer(
-      Event.Start start, long argument, long timeMillis, boolean stopAtEnd, int... sequences) {
+      HistoryEvent.Start start,
+      long argument,
+      long timeMillis,
+      boolean stopAtEnd,
+      int... sequences) {
     long timeNanos = timeMillis * MILLIS;
-    reads.add(new Event.ConsumerOpened(timeNanos + 1, timeNanos, start, argument, stopAtEnd));
+    reads.add(
+        new HistoryEvent.ConsumerOpened(timeNanos + 1, timeNanos, start, argument, stopAtEnd));
     reads.addAll(createPolls(sequences));
     if (stopAtEnd) {
       reads.add(END);
@@ -459,7 +470,9 @@ final class HistoryCheckerTest {
 
   /** Splits cursor 7 into 8 and 9. */
   private void addSplit(char firstKeyMask) {
-    reads.add(new Event.CursorSplit(7, 8, 2, firstKeyMask + "1".repeat(Event.KEY_COUNT - 1)));
+    reads.add(
+        new HistoryEvent.CursorSplit(
+            7, 8, 2, firstKeyMask + "1".repeat(HistoryEvent.KEY_COUNT - 1)));
   }
 
   private void assertViolations(Kind... expected) throws IOException {
@@ -471,31 +484,32 @@ final class HistoryCheckerTest {
   }
 
   private void writeHistory() throws IOException {
-    List<Event> readBack = new ArrayList<>(storedRecords);
-    readBack.addFirst(new Event.ConsumerOpened(1000 * MILLIS, 1000 * MILLIS, EARLIEST, 0, true));
+    List<HistoryEvent> readBack = new ArrayList<>(storedRecords);
+    readBack.addFirst(
+        new HistoryEvent.ConsumerOpened(1000 * MILLIS, 1000 * MILLIS, EARLIEST, 0, true));
     readBack.add(END);
     writeEvents(HistoryFile.READ_BACK, readBack);
-    writeEvents(HistoryFile.ADMIN, List.of(new Event.ClockSampled(0, 0)));
+    writeEvents(HistoryFile.ADMIN, List.of(new HistoryEvent.ClockSampled(0, 0)));
     writeEvents(HistoryFile.TAIL_READER, reads);
     writeEvents(HistoryFile.SENDER_PREFIX, sends);
-    for (Map.Entry<String, List<Event>> file : otherFiles.entrySet()) {
+    for (Map.Entry<String, List<HistoryEvent>> file : otherFiles.entrySet()) {
       writeEvents(file.getKey(), file.getValue());
     }
     Files.writeString(directory.resolve(HistoryFile.SENDER_PREFIX), "SendInvoked\t12", APPEND);
     Files.writeString(directory.resolve("faults"), faults);
   }
 
-  private void writeEvents(String name, List<Event> events) throws IOException {
+  private void writeEvents(String name, List<HistoryEvent> events) throws IOException {
     try (HistoryFile file = new HistoryFile(directory.resolve(name))) {
       events.forEach(file::append);
     }
   }
 
-  private static List<Event> createPolls(int... sequences) {
+  private static List<HistoryEvent> createPolls(int... sequences) {
     return new ArrayList<>(Arrays.stream(sequences).mapToObj(s -> createPoll(s, 100 + s)).toList());
   }
 
-  private static Event createPoll(int sequence, long appendTimeNanos) {
-    return new Event.RecordPolled(90 * MILLIS, 0, sequence, 0, sequence, appendTimeNanos);
+  private static HistoryEvent createPoll(int sequence, long appendTimeNanos) {
+    return new HistoryEvent.RecordPolled(90 * MILLIS, 0, sequence, 0, sequence, appendTimeNanos);
   }
 }

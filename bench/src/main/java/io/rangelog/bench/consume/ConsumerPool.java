@@ -61,7 +61,7 @@ public final class ConsumerPool implements AutoCloseable {
   private final Timeline timeline;
   private final WorkerContext context;
   private final List<ConsumerThread> threads = new ArrayList<>();
-  private final Queue<Worker> workers = new ConcurrentLinkedQueue<>();
+  private final Queue<ConsumerPoller> workers = new ConcurrentLinkedQueue<>();
   private final CountDownLatch clockStarted = new CountDownLatch(1);
   private final CountDownLatch readBackStarted = new CountDownLatch(1);
 
@@ -120,7 +120,7 @@ public final class ConsumerPool implements AutoCloseable {
       context.runBlocking(
           "start of " + plan.name(),
           () -> {
-            Worker worker;
+            ConsumerPoller worker;
             try {
               worker = joinWorker(plan, workerIndex);
             } finally {
@@ -162,12 +162,12 @@ public final class ConsumerPool implements AutoCloseable {
   }
 
   public ClassCounts countClassMembers(ConsumerClass spec) {
-    List<Worker> members =
+    List<ConsumerPoller> members =
         workers.stream().filter(worker -> worker.getConsumerClass().equals(spec)).toList();
     return new ClassCounts(
         members.size(),
-        members.stream().mapToLong(Worker::getRestartCount).sum(),
-        members.stream().mapToLong(Worker::getMidBatchRestartCount).sum());
+        members.stream().mapToLong(ConsumerPoller::getRestartCount).sum(),
+        members.stream().mapToLong(ConsumerPoller::getMidBatchRestartCount).sum());
   }
 
   /** Returns when no worker is running. The consumers close with the driver. */
@@ -186,7 +186,7 @@ public final class ConsumerPool implements AutoCloseable {
    * Opens a worker's consumer between two copies of the ledger. The start time is read from the
    * clock between them, so that a late wake-up widens the bounds instead of falsifying them.
    */
-  private Worker joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
+  private ConsumerPoller joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
     ConsumerClass spec = plan.consumerClass();
     TopicLedger ledger = ledgers.get(plan.topicIndex());
     int clientIndex = workerIndex % share.divideCount(scenario.consumers().clientCount());
@@ -225,7 +225,7 @@ public final class ConsumerPool implements AutoCloseable {
           }
         };
     ConsumerThread thread = threads.get(workerIndex % threads.size());
-    return new Worker(
+    return new ConsumerPoller(
         plan,
         context,
         thread.executor(),

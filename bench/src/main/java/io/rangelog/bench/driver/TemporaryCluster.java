@@ -6,7 +6,7 @@ import io.rangelog.bench.scenario.EventSchedule;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalClusterSettings;
 import io.rangelog.localcluster.PageCache;
@@ -84,7 +84,7 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   /** Returns the URLs of the brokers that serve their metrics without TLS. */
   public List<URI> listMetricsUrls() throws IOException {
     List<URI> urls = new ArrayList<>();
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       broker
           .findHttpUrl()
           .filter(url -> url.startsWith("http:"))
@@ -168,7 +168,7 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   @Override
   public double getCpuSeconds() throws IOException {
     double seconds = 0;
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       seconds += broker.getCpuSeconds();
     }
     return seconds;
@@ -177,7 +177,7 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   @Override
   public long getPeakResidentBytes() throws IOException {
     long peakBytes = 0;
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       peakBytes = Math.max(peakBytes, broker.getPeakResidentBytes());
     }
     return peakBytes;
@@ -196,7 +196,7 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   /** Copies the brokers' logs to a new directory that outlives this cluster, and returns it. */
   public synchronized Path saveLogs() throws IOException {
     Path target = Files.createDirectory(Path.of(directory + "-logs"));
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       Files.copy(broker.getLogFile(), target.resolve("broker-" + broker.getId() + ".log"));
     }
     return target;

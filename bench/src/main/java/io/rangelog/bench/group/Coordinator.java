@@ -1,7 +1,7 @@
 package io.rangelog.bench.group;
 
-import io.rangelog.bench.group.Messages.Status;
-import io.rangelog.bench.group.Messages.Update;
+import io.rangelog.bench.group.GroupBenchMessages.Status;
+import io.rangelog.bench.group.GroupBenchMessages.Update;
 import io.rangelog.bench.measure.RangeMonitor.TimedSeal;
 import io.rangelog.bench.measure.Timeline;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package io.rangelog.bench.group;
 
-import io.rangelog.bench.group.Messages.Admission;
-import io.rangelog.bench.group.Messages.Join;
-import io.rangelog.bench.group.Messages.Status;
-import io.rangelog.bench.group.Messages.Update;
+import io.rangelog.bench.group.GroupBenchMessages.Admission;
+import io.rangelog.bench.group.GroupBenchMessages.Join;
+import io.rangelog.bench.group.GroupBenchMessages.Status;
+import io.rangelog.bench.group.GroupBenchMessages.Update;
 import io.rangelog.bench.measure.RunClock;
 import java.io.Closeable;
 import java.io.IOException;

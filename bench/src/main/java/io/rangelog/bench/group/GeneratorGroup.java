@@ -1,8 +1,8 @@
 package io.rangelog.bench.group;
 
-import io.rangelog.bench.group.Messages.Join;
-import io.rangelog.bench.group.Messages.Status;
-import io.rangelog.bench.group.Messages.Update;
+import io.rangelog.bench.group.GroupBenchMessages.Join;
+import io.rangelog.bench.group.GroupBenchMessages.Status;
+import io.rangelog.bench.group.GroupBenchMessages.Update;
 import io.rangelog.bench.measure.RangeMonitor.TimedSeal;
 import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
@@ -65,7 +65,7 @@ public final class GeneratorGroup implements Closeable {
       Consumer<String> log)
       throws IOException {
     Coordinator coordinator = new Coordinator(count);
-    Join expected = new Join(Messages.VERSION, 0, count, scenario);
+    Join expected = new Join(GroupBenchMessages.VERSION, 0, count, scenario);
     CoordinatorServer server =
         new CoordinatorServer(address, coordinator, expected, topicSuffix, clock, log);
     CoordinatorLink link = new CoordinatorLink.Local(coordinator, server);
@@ -76,7 +76,7 @@ public final class GeneratorGroup implements Closeable {
   public static GeneratorGroup joinCoordinator(
       InetSocketAddress address, GeneratorShare share, String scenario, RunClock clock)
       throws IOException, InterruptedException {
-    Join join = new Join(Messages.VERSION, share.index(), share.count(), scenario);
+    Join join = new Join(GroupBenchMessages.VERSION, share.index(), share.count(), scenario);
     CoordinatorLink.Remote link = CoordinatorLink.Remote.connectLink(address, join, clock);
     return new GeneratorGroup(share, clock, link, link.topicSuffix());
   }

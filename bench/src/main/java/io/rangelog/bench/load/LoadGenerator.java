@@ -60,11 +60,11 @@ public final class LoadGenerator {
             .toList();
     SplittableRandom seeds = new SplittableRandom(scenario.seed() + ((long) share.index() << 32));
     for (int threadIndex = 0; threadIndex < scenario.load().threadCount(); threadIndex++) {
-      List<TopicSender> senders = new ArrayList<>();
+      List<TopicLoadSender> senders = new ArrayList<>();
       for (int i = 0; i < topics.size(); i++) {
         TopicSpec spec = scenario.topics().get(i);
         senders.add(
-            new TopicSender(
+            new TopicLoadSender(
                 spec,
                 share,
                 share.index() * scenario.load().threadCount() + threadIndex,
@@ -113,7 +113,7 @@ public final class LoadGenerator {
   }
 
   private void sendRecords(
-      List<TopicSender> senders, SplittableRandom random, LatencySeries.Recorder delays) {
+      List<TopicLoadSender> senders, SplittableRandom random, LatencySeries.Recorder delays) {
     ArrivalSchedule schedule =
         new ArrivalSchedule(
             scenario.load(),
@@ -136,7 +136,7 @@ public final class LoadGenerator {
   }
 
   /** Deals this process's producer IDs, at least one per thread, to its threads and clients. */
-  private List<TopicSender.Sender> createProducers(
+  private List<TopicLoadSender.Sender> createProducers(
       Driver.Topic topic, int topicIndex, int threadIndex, List<SendTracker> trackers) {
     int threadCount = scenario.load().threadCount();
     int totalCount = scenario.getProducerIdCount(scenario.topics().get(topicIndex));
@@ -148,7 +148,8 @@ public final class LoadGenerator {
         .parallel()
         .filter(id -> id % threadCount == threadIndex)
         .map(id -> (firstClientIndex + id) % trackers.size())
-        .mapToObj(index -> new TopicSender.Sender(topic.createProducer(index), trackers.get(index)))
+        .mapToObj(
+            index -> new TopicLoadSender.Sender(topic.createProducer(index), trackers.get(index)))
         .toList();
   }
 

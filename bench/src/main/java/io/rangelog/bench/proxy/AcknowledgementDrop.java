@@ -19,7 +19,7 @@ public final class AcknowledgementDrop extends NetworkFault {
   }
 
   @Override
-  synchronized boolean discardsResponse(ProxiedConnection connection, Frame frame) {
+  synchronized boolean discardsResponse(ProxiedConnection connection, ProxiedFrame frame) {
     if (!isFinished
         && frame.getType() == FrameType.PRODUCE_ACKNOWLEDGEMENT
         && brokerIndexes.contains(connection.getBrokerIndex())) {

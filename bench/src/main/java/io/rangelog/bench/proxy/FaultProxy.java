@@ -41,7 +41,7 @@ public final class FaultProxy implements Closeable {
 
   private final Map<Integer, Listener> listeners = new TreeMap<>();
   private final List<NetworkFault> faults = new CopyOnWriteArrayList<>();
-  private final StepDetector detector = new StepDetector(this::onStep);
+  private final ProxyStepDetector detector = new ProxyStepDetector(this::onStep);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private @Nullable ArmedTrigger trigger;
   private long holdEndNanos = System.nanoTime();
@@ -101,7 +101,7 @@ public final class FaultProxy implements Closeable {
     return listeners.values().stream().map(Listener::brokerAddress).toList();
   }
 
-  synchronized void detectSteps(Frame frame) {
+  synchronized void detectSteps(ProxiedFrame frame) {
     detector.inspectFrame(frame);
   }
 

@@ -37,7 +37,7 @@ final class FrameSocket implements Closeable {
     return new FrameSocket(new Socket(target.host(), target.port()));
   }
 
-  Frame readFrame() throws IOException {
+  ProxiedFrame readFrame() throws IOException {
     if (!hasReadMagic && input.readInt() != MAGIC) {
       throw new IOException("the peer does not use the Rangelog protocol");
     }
@@ -49,10 +49,10 @@ final class FrameSocket implements Closeable {
     FrameType type = FrameType.fromCode(input.readByte());
     byte[] payload = new byte[length];
     input.readFully(payload);
-    return new Frame(type, payload);
+    return new ProxiedFrame(type, payload);
   }
 
-  void writeFrame(Frame frame) throws IOException {
+  void writeFrame(ProxiedFrame frame) throws IOException {
     output.writeInt(frame.getPayload().length);
     output.writeByte(frame.getType().getCode());
     output.write(frame.getPayload());

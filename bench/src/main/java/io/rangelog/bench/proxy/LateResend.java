@@ -30,7 +30,7 @@ public final class LateResend extends NetworkFault {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
   private record Request(
-      ProxiedConnection connection, Frame frame, long firstSerial, long endSerial) {}
+      ProxiedConnection connection, ProxiedFrame frame, long firstSerial, long endSerial) {}
 
   private final List<Integer> brokerIndexes;
   private final List<Request> requests = new ArrayList<>();
@@ -46,7 +46,7 @@ public final class LateResend extends NetworkFault {
 
   @Override
   synchronized void onRequest(
-      ProxiedConnection connection, Frame frame, long firstSerial, long endSerial) {
+      ProxiedConnection connection, ProxiedFrame frame, long firstSerial, long endSerial) {
     if (copiedBytes < MAX_COPIED_BYTES && brokerIndexes.contains(connection.getBrokerIndex())) {
       copiedBytes += frame.getPayload().length;
       requests.add(new Request(connection, frame, firstSerial, endSerial));
@@ -55,7 +55,7 @@ public final class LateResend extends NetworkFault {
   }
 
   @Override
-  synchronized boolean discardsResponse(ProxiedConnection connection, Frame frame) {
+  synchronized boolean discardsResponse(ProxiedConnection connection, ProxiedFrame frame) {
     SpanSet serials = storedSerials.get(connection);
     if (serials != null) {
       serials.addAll(readSerials(frame, ProduceOutcome.APPENDED));
@@ -103,7 +103,7 @@ public final class LateResend extends NetworkFault {
             .setClientId(ThreadLocalRandom.current().nextLong())
             .build();
     try (FrameSocket socket = FrameSocket.connect(address)) {
-      socket.writeFrame(new Frame(FrameType.HELLO, hello.toByteArray()));
+      socket.writeFrame(new ProxiedFrame(FrameType.HELLO, hello.toByteArray()));
       // The broker accepts no request before its HELLO_RESPONSE.
       socket.readFrame();
       for (Request request : resent) {
@@ -123,16 +123,16 @@ public final class LateResend extends NetworkFault {
     }
   }
 
-  private static Frame resetAttempt(Frame request) {
+  private static ProxiedFrame resetAttempt(ProxiedFrame request) {
     WireReader reader = new WireReader(request.getPayload());
     WireWriter writer = new WireWriter();
     ProduceRequest.writeHeader(writer, reader.readLong(), 0);
     reader.readVarint();
     writer.writeBytes(reader.getArray(), reader.getOffset(), reader.getRemaining());
-    return new Frame(FrameType.PRODUCE, writer.toByteArray());
+    return new ProxiedFrame(FrameType.PRODUCE, writer.toByteArray());
   }
 
-  private static SpanSet readSerials(Frame response, ProduceOutcome outcome) {
+  private static SpanSet readSerials(ProxiedFrame response, ProduceOutcome outcome) {
     WireReader reader = new WireReader(response.getPayload());
     return response.getType() == FrameType.PRODUCE_ACKNOWLEDGEMENT
             && ProduceOutcome.read(reader) == outcome

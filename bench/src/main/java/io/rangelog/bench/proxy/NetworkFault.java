@@ -8,10 +8,11 @@ public abstract sealed class NetworkFault permits Partition, AcknowledgementDrop
   }
 
   /** Sees each PRODUCE frame, whose records have serial numbers below {@code endSerial}. */
-  void onRequest(ProxiedConnection connection, Frame frame, long firstSerial, long endSerial) {}
+  void onRequest(
+      ProxiedConnection connection, ProxiedFrame frame, long firstSerial, long endSerial) {}
 
   /** Sees each frame from a broker to a producer, and returns true to discard it. */
-  boolean discardsResponse(ProxiedConnection connection, Frame frame) {
+  boolean discardsResponse(ProxiedConnection connection, ProxiedFrame frame) {
     return false;
   }
 

@@ -40,7 +40,7 @@ final class ProxiedConnection {
     proxy.waitUntilPassable(brokerIndex, dialerIndex);
     try (FrameSocket socket = FrameSocket.connect(brokerAddress)) {
       broker = socket;
-      socket.writeFrame(new Frame(FrameType.HELLO, hello.toByteArray()));
+      socket.writeFrame(new ProxiedFrame(FrameType.HELLO, hello.toByteArray()));
       proxy.startThread(
           () -> {
             forwardDirection(socket, dialer, brokerIndex, dialerIndex);
@@ -62,7 +62,7 @@ final class ProxiedConnection {
       throws InterruptedException {
     try {
       while (true) {
-        Frame frame = input.readFrame();
+        ProxiedFrame frame = input.readFrame();
         proxy.waitUntilPassable(source, destination);
         if (inspectFrame(frame, source, destination)) {
           writeUnlessClosed(output, frame);
@@ -75,7 +75,7 @@ final class ProxiedConnection {
   }
 
   /** The other direction reads the closed socket to its end, and then passes the closing on. */
-  private static void writeUnlessClosed(FrameSocket output, Frame frame) {
+  private static void writeUnlessClosed(FrameSocket output, ProxiedFrame frame) {
     try {
       output.writeFrame(frame);
     } catch (IOException _) {
@@ -84,7 +84,7 @@ final class ProxiedConnection {
   }
 
   /** Returns false if a fault discards the frame. */
-  private boolean inspectFrame(Frame frame, int source, int destination)
+  private boolean inspectFrame(ProxiedFrame frame, int source, int destination)
       throws InterruptedException {
     if (hello.hasSender()) {
       proxy.detectSteps(frame);
@@ -99,7 +99,7 @@ final class ProxiedConnection {
     return true;
   }
 
-  private static int countRecords(Frame frame) {
+  private static int countRecords(ProxiedFrame frame) {
     ProduceRequest request = new ProduceRequest(frame.getPayload());
     int count = 0;
     while (request.hasNextSection()) {

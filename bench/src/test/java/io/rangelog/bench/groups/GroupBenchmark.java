@@ -9,7 +9,7 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.io.IOException;
@@ -250,7 +250,7 @@ public final class GroupBenchmark {
 
   private double sumCpuSeconds() throws IOException {
     double sum = 0;
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       sum += broker.getCpuSeconds();
     }
     return sum;

@@ -180,7 +180,7 @@ final class ClusterMember implements ControlPlane {
       groups.logWaits();
     }
     registrar.tick();
-    reports.advance();
+    reports.resendReports();
     requests.advance();
     if (swim != null) {
       swim.tick();
@@ -217,8 +217,8 @@ final class ClusterMember implements ControlPlane {
 
   private void onLeadersChanged() {
     publishState();
-    registrar.advance();
-    reports.advance();
+    registrar.requestRegistration();
+    reports.resendReports();
     requests.advance();
   }
 

@@ -2,7 +2,7 @@ package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
-import io.rangelog.broker.cluster.routing.ClientSession;
+import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -71,7 +71,8 @@ public final class ClusterNode {
   public Network.Admission admit(Hello hello) {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL ->
-          new Network.Accept(loop, connection -> new ClientSession(connection, this::routeRequest));
+          new Network.Accept(
+              loop, connection -> new ControlClientSession(connection, this::routeRequest));
       case PEER_CONTROL ->
           new Network.Accept(loop, connection -> getState().acceptPeer(connection));
       default ->

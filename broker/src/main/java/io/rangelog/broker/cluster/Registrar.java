@@ -39,7 +39,7 @@ final class Registrar {
   }
 
   /** Asks the root group's leader for whatever the cached registry lacks. */
-  void advance() {
+  void requestRegistration() {
     ClusterView view = store.getView();
     Registration entry = view.findBroker(local.getBrokerId());
     if ((entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint()))
@@ -64,7 +64,7 @@ final class Registrar {
   }
 
   void tick() {
-    advance();
+    requestRegistration();
     if (!isDiskRegistered() && local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
       LOG.warn("Broker {} is not registered yet: {}", local.getBrokerId(), obstacle);
     }

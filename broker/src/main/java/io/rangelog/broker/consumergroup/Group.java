@@ -6,7 +6,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.WorkerAssignment;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Group {
   private final GroupKey key;
   private final LongSupplier generations;
-  private final TreeMap<Long, Worker> workers = new TreeMap<>();
+  private final TreeMap<Long, GroupMember> workers = new TreeMap<>();
 
   /** Covers all keys. */
   IntervalMap<Long> line;
@@ -49,7 +49,8 @@ final class Group {
     group.resetGeneration = snapshot.getResetGeneration();
     snapshot
         .getWorkersList()
-        .forEach(worker -> group.workers.put(worker.getWorkerId(), Worker.fromSnapshot(worker)));
+        .forEach(
+            worker -> group.workers.put(worker.getWorkerId(), GroupMember.fromSnapshot(worker)));
     group.updateNeedsTargets();
     return group;
   }
@@ -61,7 +62,7 @@ final class Group {
         .setCursor(encodeLine(line))
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
-        .addAllWorkers(workers.values().stream().map(Worker::toSnapshot).toList())
+        .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
         .build();
   }
 
@@ -70,15 +71,15 @@ final class Group {
   }
 
   /** Returns the workers in the order of joining. */
-  Collection<Worker> getWorkers() {
+  Collection<GroupMember> getWorkers() {
     return Collections.unmodifiableCollection(workers.values());
   }
 
-  @Nullable Worker findWorker(long workerId) {
+  @Nullable GroupMember findWorker(long workerId) {
     return workers.get(workerId);
   }
 
-  @Nullable Worker findJoinedWorker(long joinKey) {
+  @Nullable GroupMember findJoinedWorker(long joinKey) {
     return workers.values().stream()
         .filter(worker -> joinKey != 0 && worker.joinKey() == joinKey)
         .findFirst()
@@ -99,7 +100,7 @@ final class Group {
     long workerId = generations.getAsLong();
     workers.put(
         workerId,
-        new Worker(
+        new GroupMember(
             workerId,
             joinKey,
             name,
@@ -107,20 +108,20 @@ final class Group {
             workerId,
             IntervalSet.EMPTY,
             IntervalSet.EMPTY));
-    grantKeys(Worker::targetKeys);
+    grantKeys(GroupMember::targetKeys);
     return workerId;
   }
 
   void removeWorker(long workerId) {
     workers.remove(workerId);
-    grantKeys(Worker::targetKeys);
+    grantKeys(GroupMember::targetKeys);
   }
 
-  void releaseKeys(Worker worker) {
+  void releaseKeys(GroupMember worker) {
     IntervalSet keptKeys = worker.ownedKeys().intersect(worker.targetKeys());
     workers.put(
         worker.workerId(), worker.withKeys(generations.getAsLong(), keptKeys, worker.targetKeys()));
-    grantKeys(Worker::targetKeys);
+    grantKeys(GroupMember::targetKeys);
   }
 
   void setTargets(Map<Long, IntervalSet> targetsByWorkerId) {
@@ -128,7 +129,7 @@ final class Group {
   }
 
   /** Omits what a worker that has {@code knownGeneration} already knows. */
-  WorkerAssignment createAssignment(Worker worker, long knownGeneration) {
+  WorkerAssignment createAssignment(GroupMember worker, long knownGeneration) {
     WorkerAssignment.Builder assignment =
         WorkerAssignment.newBuilder()
             .setWorkerId(worker.workerId())
@@ -136,7 +137,7 @@ final class Group {
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
     if (knownGeneration != worker.generation()) {
       assignment
-          .setCursor(encodeLine(Lines.restrictLine(line, worker.ownedKeys())))
+          .setCursor(encodeLine(PositionLines.restrictLine(line, worker.ownedKeys())))
           .addAllRevoked(worker.getRevokedKeys().toProto())
           .setResetGeneration(resetGeneration);
     }
@@ -150,7 +151,7 @@ final class Group {
             .setCursor(encodeLine(line))
             .setUsesCheckpointStore(usesCheckpointStore)
             .setRebalancing(isRebalancing());
-    for (Worker worker : workers.values()) {
+    for (GroupMember worker : workers.values()) {
       GroupSummary.Worker.Builder row =
           summary
               .addWorkersBuilder()
@@ -158,16 +159,17 @@ final class Group {
               .setGeneration(worker.generation())
               .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()));
       if (!worker.ownedKeys().isEmpty()) {
-        row.setMinPosition(Lines.findMinPosition(Lines.restrictLine(line, worker.ownedKeys())));
+        row.setMinPosition(
+            PositionLines.findMinPosition(PositionLines.restrictLine(line, worker.ownedKeys())));
       }
     }
     return summary.build();
   }
 
   /** Sets each worker's target, and gives it the keys of that target that nobody owns. */
-  private void grantKeys(Function<Worker, IntervalSet> getTarget) {
-    IntervalSet freeKeys = uniteKeys(Worker::ownedKeys).getComplement();
-    for (Worker worker : List.copyOf(workers.values())) {
+  private void grantKeys(Function<GroupMember, IntervalSet> getTarget) {
+    IntervalSet freeKeys = uniteKeys(GroupMember::ownedKeys).getComplement();
+    for (GroupMember worker : List.copyOf(workers.values())) {
       IntervalSet target = workers.size() == 1 ? IntervalSet.ALL : getTarget.apply(worker);
       IntervalSet ownedKeys = worker.ownedKeys().union(target.intersect(freeKeys));
       boolean isUnchanged =
@@ -182,11 +184,11 @@ final class Group {
   private void updateNeedsTargets() {
     needsTargets =
         !workers.isEmpty()
-            && (!uniteKeys(Worker::targetKeys).equals(IntervalSet.ALL)
+            && (!uniteKeys(GroupMember::targetKeys).equals(IntervalSet.ALL)
                 || workers.values().stream().anyMatch(worker -> worker.targetKeys().isEmpty()));
   }
 
-  private IntervalSet uniteKeys(Function<Worker, IntervalSet> getKeys) {
+  private IntervalSet uniteKeys(Function<GroupMember, IntervalSet> getKeys) {
     List<HashInterval> intervals = new ArrayList<>();
     workers.values().forEach(worker -> intervals.addAll(getKeys.apply(worker).getIntervals()));
     return IntervalSet.copyOf(intervals);

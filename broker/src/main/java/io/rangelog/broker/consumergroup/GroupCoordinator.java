@@ -121,7 +121,7 @@ final class GroupCoordinator {
       return outcome.toResponse();
     }
     Group group = table.findGroup(key);
-    Worker worker = group == null ? null : group.findWorker(outcome.workerId());
+    GroupMember worker = group == null ? null : group.findWorker(outcome.workerId());
     if (worker != null) {
       sessions.startSession(key, worker);
       // The routes then arrive before the first plan.
@@ -133,7 +133,7 @@ final class GroupCoordinator {
 
   private GroupResponse.Builder createAssignment(GroupKey key, long workerId, long generation) {
     Group group = table.findGroup(key);
-    Worker worker = group == null ? null : group.findWorker(workerId);
+    GroupMember worker = group == null ? null : group.findWorker(workerId);
     return group == null || worker == null || !sessions.isAlive(workerId)
         ? Outcome.FENCED.toResponse()
         : GroupResponse.newBuilder().setAssignment(group.createAssignment(worker, generation));

@@ -8,7 +8,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupStatus;
 import java.util.Collection;
@@ -64,7 +64,7 @@ final class GroupTable {
     Group group = groups.get(key);
     long idempotencyKey = change.getIdempotencyKey();
     if (appliedKeys.contains(idempotencyKey)) {
-      Worker joined = group == null ? null : group.findJoinedWorker(idempotencyKey);
+      GroupMember joined = group == null ? null : group.findJoinedWorker(idempotencyKey);
       if (joined != null) {
         return Outcome.createJoined(joined.workerId());
       }
@@ -137,14 +137,14 @@ final class GroupTable {
   }
 
   private Outcome applyHeartbeat(@Nullable Group group, GroupRequest.Heartbeat heartbeat) {
-    Worker worker = group == null ? null : group.findWorker(heartbeat.getWorkerId());
+    GroupMember worker = group == null ? null : group.findWorker(heartbeat.getWorkerId());
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
     if (!heartbeat.getCursor().isEmpty()) {
       IntervalMap<Long> committed =
-          Lines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
-      Outcome outcome = setLine(group, Lines.mergeLines(group.line, committed));
+          PositionLines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
+      Outcome outcome = setLine(group, PositionLines.mergeLines(group.line, committed));
       if (!outcome.isOk()) {
         return outcome;
       }

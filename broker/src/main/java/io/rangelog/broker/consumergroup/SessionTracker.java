@@ -35,7 +35,7 @@ final class SessionTracker {
     this.clock = new PauseTolerantClock(loop::getMonotonicNanos, 2 * tickIntervalNanos);
   }
 
-  void startSession(GroupKey groupKey, Worker worker) {
+  void startSession(GroupKey groupKey, GroupMember worker) {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(worker.sessionTimeoutMillis());
     sessionsByWorkerId.putIfAbsent(worker.workerId(), new Session(groupKey, timeoutNanos));
     renewSession(groupKey, worker.workerId());
@@ -44,7 +44,7 @@ final class SessionTracker {
   void renewSession(GroupKey groupKey, long workerId) {
     Session session = sessionsByWorkerId.get(workerId);
     if (session != null && session.groupKey.equals(groupKey)) {
-      clock.advance();
+      clock.updateTime();
       session.deadlineNanos = clock.getNanos() + session.timeoutNanos;
     }
   }
@@ -59,7 +59,7 @@ final class SessionTracker {
   }
 
   void expireSessions() {
-    clock.advance();
+    clock.updateTime();
     sessionsByWorkerId.forEach(
         (workerId, session) -> {
           if (!session.expired && clock.getNanos() > session.deadlineNanos) {

@@ -60,7 +60,7 @@ final class SlicePlanner {
       return;
     }
     GroupChange.Targets.Builder targets = GroupChange.Targets.newBuilder();
-    for (Worker worker : group.getWorkers()) {
+    for (GroupMember worker : group.getWorkers()) {
       IntervalSet slice = slices.get(targets.getTargetsCount());
       targets.addTargetsBuilder().setWorkerId(worker.workerId()).addAllKeys(slice.toProto());
     }
@@ -73,6 +73,6 @@ final class SlicePlanner {
   }
 
   private static List<IntervalSet> getTargets(Group group) {
-    return group.getWorkers().stream().map(Worker::targetKeys).toList();
+    return group.getWorkers().stream().map(GroupMember::targetKeys).toList();
   }
 }

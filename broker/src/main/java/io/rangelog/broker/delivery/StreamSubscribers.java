@@ -139,7 +139,7 @@ final class StreamSubscribers {
     }
     Read read = findCachedRead(afterPosition, maxPosition);
     if (read != null) {
-      advance(subscription, read);
+      deliverRead(subscription, read);
       return;
     }
     readFromDisk(
@@ -230,7 +230,7 @@ final class StreamSubscribers {
     return stoppedEarly ? blocks.getLast().getLastPosition() : maxPosition;
   }
 
-  private void advance(Subscription subscription, Read read) {
+  private void deliverRead(Subscription subscription, Read read) {
     DeliveryFrame frame = read.frames().get(subscription.intervals);
     if (frame == null) {
       frame =

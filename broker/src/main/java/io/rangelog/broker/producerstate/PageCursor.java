@@ -46,7 +46,7 @@ final class PageCursor {
   }
 
   /** Moves past {@code page}, and returns it as it may be imported or stored. */
-  ProducerStatePage advance(ProducerStatePage page) {
+  ProducerStatePage acceptPage(ProducerStatePage page) {
     if (page.getTableId() != request.getTableId()) {
       request.setTableId(page.getTableId()).setAfterVersion(0).setNextRow(0);
     }

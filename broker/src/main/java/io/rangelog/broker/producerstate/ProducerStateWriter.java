@@ -190,6 +190,6 @@ final class ProducerStateWriter {
   }
 
   private ProducerStatePage readPage(PageCursor cursor, boolean isSealWaiting) {
-    return cursor.advance(state.exportLogPage(cursor.createRequest(), isSealWaiting));
+    return cursor.acceptPage(state.exportLogPage(cursor.createRequest(), isSealWaiting));
   }
 }

@@ -96,7 +96,7 @@ final class RemoteScanner {
       nextScanCallbacks.clear();
       return;
     }
-    ProducerStatePage page = cursor.advance(response.getPage());
+    ProducerStatePage page = cursor.acceptPage(response.getPage());
     try {
       writer.importPage(page);
     } catch (MalformedDataException exception) {

@@ -52,7 +52,7 @@ final class CommittedPrefix {
   }
 
   /** Applies the blocks through {@code committedPosition}, and returns whether there were any. */
-  boolean advance(long committedPosition) {
+  boolean applyCommittedBlocks(long committedPosition) {
     long previousPosition = position;
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.element().getLastPosition() <= committedPosition) {

@@ -167,7 +167,7 @@ public final class StreamReplica {
 
   /** Applies and publishes the held blocks through a position that the leader has committed. */
   public void commit(long position) {
-    if (state instanceof Active active && active.committed().advance(position)) {
+    if (state instanceof Active active && active.committed().applyCommittedBlocks(position)) {
       publishView(active.committed(), active.advancing());
     }
   }

@@ -1,6 +1,6 @@
 package io.rangelog.broker.security;
 
-import io.rangelog.broker.cluster.routing.ClientSession;
+import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.Tokens;
@@ -116,7 +116,7 @@ public final class AccessControl {
   private Network.Admission acceptControlConnection(Grant grant) {
     RequestGuard guard = new RequestGuard(grant, names, pendingBytes, router);
     return new Network.Accept(
-        controlLoop, connection -> new ClientSession(connection, guard::routeRequest));
+        controlLoop, connection -> new ControlClientSession(connection, guard::routeRequest));
   }
 
   private ConnectionHandler guardConnection(

@@ -44,7 +44,7 @@ class AutomaticIdExpiryTest {
       sweepAfter(Duration.ofMinutes(random.nextInt(20)));
       if (step % 100 == 0) {
         do {
-          copy.importPage(cursor.advance(state.exportPage(cursor.createRequest())), null);
+          copy.importPage(cursor.acceptPage(state.exportPage(cursor.createRequest())), null);
         } while (cursor.isScanInProgress());
         for (ProducerState holder : List.of(state, copy)) {
           assertThat(stored)

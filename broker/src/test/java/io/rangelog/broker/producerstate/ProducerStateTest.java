@@ -163,7 +163,7 @@ class ProducerStateTest {
     ProducerState restarted = createState();
     addSequence(restarted, 0, 1);
 
-    target.importPage(cursor.advance(restarted.exportPage(cursor.createRequest())), null);
+    target.importPage(cursor.acceptPage(restarted.exportPage(cursor.createRequest())), null);
 
     assertThat(target.getCoveredThrough(HashInterval.ALL, 0)).isZero();
     assertThat(cursor.createRequest().getAfterVersion())
@@ -314,12 +314,12 @@ class ProducerStateTest {
 
   private static void copyRows(ProducerState from, ProducerState to, PageCursor scanCursor) {
     do {
-      to.importPage(scanCursor.advance(from.exportPage(scanCursor.createRequest())), null);
+      to.importPage(scanCursor.acceptPage(from.exportPage(scanCursor.createRequest())), null);
     } while (scanCursor.isScanInProgress());
   }
 
   private ProducerStatePage readPage() {
-    return cursor.advance(source.exportPage(cursor.createRequest()));
+    return cursor.acceptPage(source.exportPage(cursor.createRequest()));
   }
 
   private void assertProducerCounts(int sourceCount, int targetCount) {

@@ -7,7 +7,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.ClusterIds;
@@ -69,7 +69,7 @@ public final class ClusterCommand {
 
   private void writeHttpUrls(LocalCluster cluster, Path directory) throws IOException {
     List<String> urls = new ArrayList<>();
-    for (LocalBroker broker : cluster.getBrokers()) {
+    for (LocalBrokerProcess broker : cluster.getBrokers()) {
       broker.findHttpUrl().ifPresent(urls::add);
     }
     Files.write(directory.resolve("http-urls"), urls);

@@ -6,7 +6,7 @@ import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +88,7 @@ class AcceptedDataLossIT {
   /** Leaves all brokers running, those of {@code brokerIds} with empty data directories. */
   private void replaceDisks(List<Integer> brokerIds) throws Exception {
     for (int brokerId : brokerIds) {
-      LocalBroker broker = cluster.getBroker(brokerId);
+      LocalBrokerProcess broker = cluster.getBroker(brokerId);
       broker.kill();
       Files.move(broker.getDataDirectory(), directory.resolve("replaced-" + brokerId));
     }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.cli.CommandResult;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.runtime.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +49,7 @@ class ClusterIdentityIT {
     cluster.runCommand("topic create parcels");
     cluster.tryCommand("produce parcels", createInput(0, 100)).requireSuccess();
     JsonNode clusterId = getStatus().get("clusterId");
-    LocalBroker founder = cluster.getBroker(0);
+    LocalBrokerProcess founder = cluster.getBroker(0);
 
     cluster.getBroker(1).pause();
     cluster.getBroker(2).pause();
@@ -112,7 +112,7 @@ class ClusterIdentityIT {
         .containsExactly(getStatus().get("clusterId").asString());
   }
 
-  private void wipeBroker(LocalBroker broker) throws Exception {
+  private void wipeBroker(LocalBrokerProcess broker) throws Exception {
     broker.kill();
     Files.move(broker.getDataDirectory(), otherDirectory.resolve("wiped"));
     Files.writeString(broker.getLogFile(), "");

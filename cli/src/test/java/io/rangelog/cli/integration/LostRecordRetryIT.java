@@ -7,7 +7,7 @@ import io.rangelog.cli.CommandResult;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ class LostRecordRetryIT {
       cluster.getBroker(2).kill();
       assertThat(sendRecords(outbox, 1000, 2000)).containsOnly(SendResult.APPENDED);
 
-      for (LocalBroker broker : List.of(cluster.getBroker(0), cluster.getBroker(1))) {
+      for (LocalBrokerProcess broker : List.of(cluster.getBroker(0), cluster.getBroker(1))) {
         broker.kill();
         Files.move(broker.getDataDirectory(), directory.resolve("destroyed-" + broker.getId()));
       }

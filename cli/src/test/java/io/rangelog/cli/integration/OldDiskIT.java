@@ -3,7 +3,7 @@ package io.rangelog.cli.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -33,9 +33,9 @@ class OldDiskIT {
   void keysWaitUntilTheHolderReturnsOrIsDeclaredLost() throws Exception {
     cluster.startCluster(directory.resolve("cluster"), 3);
     cluster.runCommand("topic create parcels");
-    LocalBroker holder = cluster.getBroker(0);
-    LocalBroker restored = cluster.getBroker(1);
-    LocalBroker lagging = cluster.getBroker(2);
+    LocalBrokerProcess holder = cluster.getBroker(0);
+    LocalBrokerProcess restored = cluster.getBroker(1);
+    LocalBrokerProcess lagging = cluster.getBroker(2);
     lagging.kill();
     Path backup = copyDataDirectory(restored, "first-backup");
     cluster.runCommand("topic create later");
@@ -77,7 +77,7 @@ class OldDiskIT {
     assertThat(produceRecords(1500)).isEqualTo(NumberedRecords.formatSummary(500, 1000, 0));
   }
 
-  private Path copyDataDirectory(LocalBroker broker, String name) throws Exception {
+  private Path copyDataDirectory(LocalBrokerProcess broker, String name) throws Exception {
     broker.kill();
     Path copy = Files.createDirectory(directory.resolve(name));
     try (Stream<Path> files = Files.list(broker.getDataDirectory())) {
@@ -89,7 +89,8 @@ class OldDiskIT {
     return copy;
   }
 
-  private static void restoreDataDirectory(LocalBroker broker, Path backup) throws Exception {
+  private static void restoreDataDirectory(LocalBrokerProcess broker, Path backup)
+      throws Exception {
     broker.kill();
     Files.move(
         broker.getDataDirectory(), backup.resolveSibling("replaced-by-" + backup.getFileName()));
@@ -97,19 +98,19 @@ class OldDiskIT {
     broker.start();
   }
 
-  private static void waitUntilHolderIsAwaited(LocalBroker observer) throws Exception {
+  private static void waitUntilHolderIsAwaited(LocalBrokerProcess observer) throws Exception {
     TestCluster.waitUntil(
         "the status names the command",
         () -> readStatus(observer).output().contains(DECLARE_LOST_COMMAND));
   }
 
-  private static CommandResult readStatus(LocalBroker broker) {
+  private static CommandResult readStatus(LocalBrokerProcess broker) {
     return CommandResult.runCommand(
             "cluster", "status", "--json", "--bootstrap=" + broker.getAddress())
         .requireSuccess();
   }
 
-  private static String readMetrics(LocalBroker broker) throws IOException {
+  private static String readMetrics(LocalBrokerProcess broker) throws IOException {
     try (InputStream input =
         URI.create(broker.findHttpUrl().orElseThrow()).resolve("/metrics").toURL().openStream()) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);

@@ -3,7 +3,7 @@ package io.rangelog.cli.integration;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.cli.Main;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ final class TestCluster implements AfterEachCallback {
     cluster.close();
   }
 
-  LocalBroker getBroker(int brokerId) {
+  LocalBrokerProcess getBroker(int brokerId) {
     return cluster.getBroker(brokerId);
   }
 
@@ -93,7 +93,7 @@ final class TestCluster implements AfterEachCallback {
   @Override
   public void afterEach(ExtensionContext context) throws IOException {
     if (context.getExecutionException().isPresent()) {
-      for (LocalBroker broker : cluster.getBrokers()) {
+      for (LocalBrokerProcess broker : cluster.getBrokers()) {
         System.err.println(broker.getLogFile() + ":\n" + Files.readString(broker.getLogFile()));
       }
     }

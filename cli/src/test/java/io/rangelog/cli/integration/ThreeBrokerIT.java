@@ -6,7 +6,7 @@ import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.RangelogClient;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -74,7 +74,7 @@ class ThreeBrokerIT {
       CLUSTER.startMissingBrokers(3);
       traffic.waitForProgress();
 
-      LocalBroker pausedLeader = findLeader("failover");
+      LocalBrokerProcess pausedLeader = findLeader("failover");
       pausedLeader.pause();
       try {
         traffic.waitForProgress();
@@ -83,7 +83,7 @@ class ThreeBrokerIT {
       }
       traffic.waitForProgress();
 
-      LocalBroker drainedLeader = findLeader("failover");
+      LocalBrokerProcess drainedLeader = findLeader("failover");
       drainedLeader.stop();
       assertThat(drainedLeader.readLogTail()).endsWith("Stopping");
       traffic.waitForProgress();
@@ -155,7 +155,7 @@ class ThreeBrokerIT {
   }
 
   /** Returns the leader of the topic's first range. */
-  private static LocalBroker findLeader(String topic) throws IOException {
+  private static LocalBrokerProcess findLeader(String topic) throws IOException {
     return CLUSTER.getBroker(describeTopic(topic).at("/ranges/0/replicas/0").asInt());
   }
 }

@@ -11,7 +11,7 @@ public record LoopContext(
     Network network,
     Ticker ticker,
     SharedConnectionPool consumeConnections,
-    BrokerDirectory brokers,
+    BrokerAddressCache brokers,
     ClusterBinding cluster) {
   /** In a burst of TLS handshakes, each one that is abandoned and repeated delays the rest. */
   private static final int TLS_HANDSHAKE_SILENCE_FACTOR = 6;
@@ -33,7 +33,7 @@ public record LoopContext(
         network,
         new Ticker(loop),
         new SharedConnectionPool(loop, network),
-        new BrokerDirectory(loop, config.bootstrapAddresses()),
+        new BrokerAddressCache(loop, config.bootstrapAddresses()),
         cluster);
   }
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each interval of one consumer subscribed at one replica. There is no unsubscribe message:
  * an interval leaves an open connection only through a redirect or the connection's close.
  */
-final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Locator.Listener {
+final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Locator.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
 
   /** Unused connections are closed this rarely, so that retries during a seal can reuse them. */
@@ -46,7 +46,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
    * @param triedAddresses the replicas of {@code route} that were used, the current one included
    */
   private record Source(
-      @Nullable ConsumeConnection connection, StreamRoute route, List<String> triedAddresses) {}
+      @Nullable ReplicaConnection connection, StreamRoute route, List<String> triedAddresses) {}
 
   private final LoopContext context;
   private final PrefetchQueue queue;
@@ -55,8 +55,8 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   private final FetchProgress progress;
   private final Locator locator;
   private final LossTracker losses;
-  private final Map<String, ConsumeConnection> connections = new LinkedHashMap<>();
-  private final ReplicaSelector selector;
+  private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
+  private final ReadReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
   private long tickCount;
   private int refusalCount;
@@ -77,7 +77,8 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     this.progress = new FetchProgress(start, queue);
     this.losses = new LossTracker(start, progress);
     this.selector =
-        new ReplicaSelector(context, progress.getUnfinishedIntervals(), connections::containsKey);
+        new ReadReplicaSelector(
+            context, progress.getUnfinishedIntervals(), connections::containsKey);
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 
@@ -93,13 +94,13 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     stopped = true;
     locator.stop();
     context.ticker().removeListener(this);
-    connections.values().forEach(ConsumeConnection::close);
+    connections.values().forEach(ReplicaConnection::close);
     connections.clear();
   }
 
   @Override
   public void onTick() {
-    List.copyOf(connections.values()).forEach(ConsumeConnection::checkSilence);
+    List.copyOf(connections.values()).forEach(ReplicaConnection::checkSilence);
     locator.onTick();
     if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
       closeUnusedConnections();
@@ -141,7 +142,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   @Override
-  public void onOpen(ConsumeConnection connection) {
+  public void onOpen(ReplicaConnection connection) {
     hasConnected = true;
     context.brokers().markReachable(connection.getAddress());
     groupSources(IntervalSet.ALL, source -> source.connection() == connection)
@@ -153,7 +154,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   @Override
-  public void onDelivery(ConsumeConnection connection, Delivery delivery, int payloadBytes) {
+  public void onDelivery(ReplicaConnection connection, Delivery delivery, int payloadBytes) {
     for (HashInterval interval : delivery.getIntervals()) {
       checkSubscribed(connection, interval);
     }
@@ -163,7 +164,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   @Override
-  public void onRedirect(ConsumeConnection connection, Redirect redirect) {
+  public void onRedirect(ReplicaConnection connection, Redirect redirect) {
     groupSources(
             IntervalSet.fromProto(redirect.getIntervalsList()),
             source ->
@@ -182,20 +183,20 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   @Override
-  public void onSlowHandshake(ConsumeConnection connection) {
+  public void onSlowHandshake(ReplicaConnection connection) {
     // No subscription was sent yet, so the intervals can move while the connection keeps trying.
     moveToOtherReplicas(connection);
   }
 
   @Override
-  public void onClose(ConsumeConnection connection, String reason) {
+  public void onClose(ReplicaConnection connection, String reason) {
     LOG.debug("Consume connection to {} closed: {}", connection.getAddress(), reason);
     connections.remove(connection.getAddress());
     moveToOtherReplicas(connection);
   }
 
   @Override
-  public void onResourceExhausted(ConsumeConnection connection, String reason) {
+  public void onResourceExhausted(ReplicaConnection connection, String reason) {
     // The broker is not suspected, which would make the client replace its control connection.
     connections.remove(connection.getAddress());
     reassignSources(connection);
@@ -207,12 +208,12 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     }
   }
 
-  private void moveToOtherReplicas(ConsumeConnection connection) {
+  private void moveToOtherReplicas(ReplicaConnection connection) {
     context.brokers().markSuspected(connection.getAddress());
     reassignSources(connection);
   }
 
-  private void reassignSources(ConsumeConnection connection) {
+  private void reassignSources(ReplicaConnection connection) {
     groupSources(IntervalSet.ALL, source -> source.connection() == connection)
         .forEach(
             (source, intervals) ->
@@ -231,9 +232,9 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
       unassignSource(unfinished, route);
       return;
     }
-    ConsumeConnection connection =
+    ReplicaConnection connection =
         connections.computeIfAbsent(
-            selected.get(), address -> new ConsumeConnection(context, address, compression, this));
+            selected.get(), address -> new ReplicaConnection(context, address, compression, this));
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
     nowTriedAddresses.add(selected.get());
     sources.put(unfinished, new Source(connection, route, nowTriedAddresses));
@@ -260,7 +261,7 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   /** Records from a second source would repeat or reorder records. */
-  private void checkSubscribed(ConsumeConnection connection, HashInterval interval) {
+  private void checkSubscribed(ReplicaConnection connection, HashInterval interval) {
     long hash = interval.first();
     while (true) {
       Source source = sources.get(hash);
@@ -275,11 +276,11 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
     }
   }
 
-  private void grantCredit(ConsumeConnection connection) {
+  private void grantCredit(ReplicaConnection connection) {
     grantCredit(connection, Math.max(1, connections.size()));
   }
 
-  private void grantCredit(ConsumeConnection connection, int shareCount) {
+  private void grantCredit(ReplicaConnection connection, int shareCount) {
     long targetBytes = Math.max(1, totalCreditBytes / shareCount);
     if (connection.needsCredit(targetBytes)
         && queue.checkSpace(() -> connections.values().forEach(this::grantCredit))) {
@@ -288,13 +289,13 @@ final class Fetcher implements Ticker.Listener, ConsumeConnection.Listener, Loca
   }
 
   private void closeUnusedConnections() {
-    Map<String, ConsumeConnection> unused = new LinkedHashMap<>(connections);
+    Map<String, ReplicaConnection> unused = new LinkedHashMap<>(connections);
     for (Source source : groupSources(progress.getUnfinishedIntervals(), source -> true).keySet()) {
       if (source.connection() != null) {
         unused.remove(source.connection().getAddress());
       }
     }
-    for (ConsumeConnection connection : unused.values()) {
+    for (ReplicaConnection connection : unused.values()) {
       connection.close();
       connections.remove(connection.getAddress());
       sources.put(sources.findIntervals(source -> source.connection() == connection), null);

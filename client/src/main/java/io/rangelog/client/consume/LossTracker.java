@@ -4,7 +4,7 @@ import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.List;
@@ -44,7 +44,7 @@ final class LossTracker {
       return Optional.empty();
     }
     IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
-    long startPosition = Lines.findMinPosition(lossEnds);
+    long startPosition = PositionLines.findMinPosition(lossEnds);
     for (TopicState.Run run : lostRuns) {
       for (IntervalMap.Entry<Long> entry : lossEnds.getEntries(getInterval(run))) {
         if (run.getStartPosition() <= entry.value() && entry.value() < run.getEndPosition()) {
@@ -63,7 +63,7 @@ final class LossTracker {
                 start.topicName(),
                 Instant.ofEpochSecond(0, startPosition),
                 Instant.ofEpochSecond(0, endPosition));
-    IntervalMap<Long> resumeLine = Lines.mergeLines(computeConsumedLine(), lossEnds);
+    IntervalMap<Long> resumeLine = PositionLines.mergeLines(computeConsumedLine(), lossEnds);
     return Optional.of(
         new DataLostException(
             detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
@@ -77,7 +77,7 @@ final class LossTracker {
             .subtract(stoppedIntervals)
             .intersect(IntervalSet.of(getInterval(run)));
     return !intervals.isEmpty()
-        && Lines.findMinPosition(progress.getPositions(intervals)) < run.getEndPosition();
+        && PositionLines.findMinPosition(progress.getPositions(intervals)) < run.getEndPosition();
   }
 
   private IntervalMap<Long> computeConsumedLine() {

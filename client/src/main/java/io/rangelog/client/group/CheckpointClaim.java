@@ -6,7 +6,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +35,13 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   @Override
   public List<Checkpoint> apply(List<Checkpoint> checkpoints) {
     result = null;
-    IntervalSet keys = Lines.getKeys(assignment.line());
+    IntervalSet keys = PositionLines.getKeys(assignment.line());
     // A key that the store has never held starts at the cluster's cursor.
     IntervalMap<Long> line = new IntervalMap<>(assignment.line());
     List<Checkpoint> updated = new ArrayList<>();
     for (Checkpoint checkpoint : checkpoints) {
       IntervalMap<Long> storedLine = decodeLine(checkpoint);
-      IntervalMap<Long> claimedLine = Lines.restrictLine(storedLine, keys);
+      IntervalMap<Long> claimedLine = PositionLines.restrictLine(storedLine, keys);
       if (claimedLine.isEmpty()) {
         updated.add(checkpoint);
         continue;
@@ -52,7 +52,8 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
       if (checkpoint.generation() >= assignment.resetGeneration()) {
         claimedLine.getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
       }
-      IntervalMap<Long> remainingLine = Lines.restrictLine(storedLine, keys.getComplement());
+      IntervalMap<Long> remainingLine =
+          PositionLines.restrictLine(storedLine, keys.getComplement());
       if (!remainingLine.isEmpty()) {
         updated.add(new Checkpoint(checkpoint.generation(), group.toCursor(remainingLine)));
       }

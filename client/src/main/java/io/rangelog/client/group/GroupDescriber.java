@@ -5,7 +5,7 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.TopicState;
@@ -54,7 +54,7 @@ final class GroupDescriber {
 
   private CompletableFuture<Lag> measureLag(GroupSummary summary, long nowNanos) {
     IntervalMap<Long> line = GroupId.decodeLine(summary.getCursor());
-    long minPosition = Lines.findMinPosition(line);
+    long minPosition = PositionLines.findMinPosition(line);
     CompletableFuture<Lag> upperBound =
         CompletableFuture.completedFuture(
             LagProbe.createLag(minPosition, nowNanos, retention, /* exact= */ false));

@@ -9,7 +9,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import java.util.LinkedHashSet;
@@ -115,7 +115,7 @@ public final class GroupJoiner {
         new ResolvedStart(
             group.topic(),
             group.toTopicCursor(line),
-            endLine == null ? null : Lines.raiseLine(line, endLine),
+            endLine == null ? null : PositionLines.raiseLine(line, endLine),
             /* earliest= */ false);
     return context.consumerFactory().apply(start, options.consumerOptions());
   }

@@ -7,7 +7,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
@@ -199,7 +199,8 @@ final class GroupSession implements Ticker.Listener {
     long generation = worker.getProgress().assignment().generation();
     if (response.getAssignment().getGeneration() != generation) {
       storedLine =
-          Lines.raiseLine(GroupId.decodeLine(response.getAssignment().getCursor()), storedLine);
+          PositionLines.raiseLine(
+              GroupId.decodeLine(response.getAssignment().getCursor()), storedLine);
     }
     worker.renewSession(response.getAssignment(), sendNanos);
     nextRequestNanos =

@@ -10,7 +10,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
@@ -53,7 +53,7 @@ final class LagProbe {
                     new ResolvedStart(
                         group.topic(),
                         group.toTopicCursor(startLine),
-                        Lines.raiseLine(startLine, endLine),
+                        PositionLines.raiseLine(startLine, endLine),
                         /* earliest= */ false),
                     OPTIONS);
     this.consumer = consumerFactory.apply(line);
@@ -122,6 +122,6 @@ final class LagProbe {
   }
 
   private long findReadPosition() {
-    return Lines.findMinPosition(GroupId.toLine(consumer.getCursor()));
+    return PositionLines.findMinPosition(GroupId.toLine(consumer.getCursor()));
   }
 }

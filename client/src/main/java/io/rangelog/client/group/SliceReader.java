@@ -5,7 +5,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +51,14 @@ final class SliceReader {
     IntervalMap<Long> polledLine =
         consumer == null
             ? startLine
-            : Lines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
+            : PositionLines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
     if (newAssignment.workerId() != assignment.workerId()) {
       epoch = new Object();
       lastBatch = null;
     }
     assignment = newAssignment;
-    committedLine = Lines.raiseLine(assignment.line(), committedLine);
-    restartAt(Lines.raiseLine(assignment.line(), polledLine));
+    committedLine = PositionLines.raiseLine(assignment.line(), committedLine);
+    restartAt(PositionLines.raiseLine(assignment.line(), polledLine));
   }
 
   void rewind() {
@@ -83,7 +83,7 @@ final class SliceReader {
   void startAtCheckpoint(Checkpoint claimed) {
     checkpoint = claimed;
     startLine = GroupId.toLine(claimed.cursor());
-    committedLine = Lines.raiseLine(committedLine, startLine);
+    committedLine = PositionLines.raiseLine(committedLine, startLine);
     consumer = consumerFactory.apply(startLine);
   }
 
@@ -99,7 +99,7 @@ final class SliceReader {
       // Until a later batch is committed, a rewind or another worker reports the loss again.
       IntervalMap<Long> resumeLine = GroupId.toLine(e.getResumeCursor());
       closeConsumer();
-      startLine = Lines.raiseLine(startLine, resumeLine);
+      startLine = PositionLines.raiseLine(startLine, resumeLine);
       consumer = consumerFactory.apply(resumeLine);
       throw e;
     }
@@ -113,7 +113,7 @@ final class SliceReader {
   WorkerBatch createEmptyBatch() {
     // Its commit must still cover all earlier batches.
     IntervalMap<Long> line =
-        lastBatch == null ? startLine : Lines.raiseLine(startLine, lastBatch.computeLine());
+        lastBatch == null ? startLine : PositionLines.raiseLine(startLine, lastBatch.computeLine());
     return new WorkerBatch(createOrigin(line, null), null);
   }
 
@@ -122,7 +122,7 @@ final class SliceReader {
   }
 
   void markCommitted(IntervalMap<Long> line) {
-    committedLine = Lines.raiseLine(committedLine, line);
+    committedLine = PositionLines.raiseLine(committedLine, line);
   }
 
   /** Makes the next poll read the store again, unless {@code batch} is committed before it. */
@@ -152,7 +152,8 @@ final class SliceReader {
     }
     // With a store, the next owner's claim would make the open batch fail for all its keys.
     return !usesStore
-        && coversLine(committedLine, Lines.restrictLine(lastBatch.computeLine(), revokedKeys));
+        && coversLine(
+            committedLine, PositionLines.restrictLine(lastBatch.computeLine(), revokedKeys));
   }
 
   boolean isAtEnd() {
@@ -174,7 +175,7 @@ final class SliceReader {
     checkpoint = null;
     startLine = line;
     IntervalMap<Long> activeLine =
-        Lines.restrictLine(line, assignment.revokedKeys().getComplement());
+        PositionLines.restrictLine(line, assignment.revokedKeys().getComplement());
     if (!usesStore && !activeLine.isEmpty()) {
       consumer = consumerFactory.apply(activeLine);
     }
@@ -186,6 +187,6 @@ final class SliceReader {
   }
 
   private static boolean coversLine(IntervalMap<Long> line, IntervalMap<Long> other) {
-    return Lines.mergeLines(line, other).equals(line);
+    return PositionLines.mergeLines(line, other).equals(line);
   }
 }

@@ -5,7 +5,7 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.StreamSupport;
@@ -59,7 +59,7 @@ final class WorkerBatch implements GroupBatch {
     if (records == null) {
       return origin.startLine();
     }
-    return Lines.mergeLines(
+    return PositionLines.mergeLines(
         origin.startLine(),
         GroupId.toLine(
             lastRecord == null ? records.getCursor() : records.getCursorAfter(lastRecord)));

@@ -16,8 +16,8 @@ import java.util.Set;
 final class ConnectionPool {
   private final LoopContext context;
   private final LeaderPaths paths;
-  private final ProduceConnection.Listener listener;
-  private final Map<String, ProduceConnection> connections = new LinkedHashMap<>();
+  private final ClientProduceConnection.Listener listener;
+  private final Map<String, ClientProduceConnection> connections = new LinkedHashMap<>();
   private final WireWriter requestWriter = new WireWriter();
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
@@ -26,14 +26,15 @@ final class ConnectionPool {
   private long clientId;
   private long connectionCount;
 
-  ConnectionPool(LoopContext context, ControlClient control, ProduceConnection.Listener listener) {
+  ConnectionPool(
+      LoopContext context, ControlClient control, ClientProduceConnection.Listener listener) {
     this.context = context;
     this.paths = new LeaderPaths(context, control);
     this.listener = listener;
   }
 
-  ProduceConnection getOrConnect(String address) {
-    ProduceConnection connection = connections.get(address);
+  ClientProduceConnection getOrConnect(String address) {
+    ClientProduceConnection connection = connections.get(address);
     if (connection == null) {
       if (connectionCount == 0) {
         // The constructor may run off the loop, which owns the random generator.
@@ -46,7 +47,7 @@ final class ConnectionPool {
               .setConnectionNumber(++connectionCount)
               .build();
       connection =
-          new ProduceConnection(
+          new ClientProduceConnection(
               context, address, paths.getOrCreatePath(address), hello, requestWriter, listener);
       if (disconnectedAddresses.remove(address)) {
         connection.restartCongestionWindow();
@@ -57,15 +58,15 @@ final class ConnectionPool {
   }
 
   boolean isOpen(String address) {
-    ProduceConnection connection = connections.get(address);
+    ClientProduceConnection connection = connections.get(address);
     return connection != null && connection.isOpen();
   }
 
-  void removeConnection(ProduceConnection connection) {
+  void removeConnection(ClientProduceConnection connection) {
     connections.remove(connection.getAddress(), connection);
   }
 
-  void removeFailedConnection(ProduceConnection connection) {
+  void removeFailedConnection(ClientProduceConnection connection) {
     removeConnection(connection);
     disconnectedAddresses.add(connection.getAddress());
   }
@@ -73,11 +74,11 @@ final class ConnectionPool {
   /** Links come first, so that a forwarder's silence is not attributed to its channels. */
   void onTick() {
     paths.onTick();
-    listConnections().forEach(ProduceConnection::onTick);
+    listConnections().forEach(ClientProduceConnection::onTick);
   }
 
   void close() {
-    listConnections().forEach(ProduceConnection::close);
+    listConnections().forEach(ClientProduceConnection::close);
     paths.close();
   }
 
@@ -85,7 +86,7 @@ final class ConnectionPool {
     return connections.size();
   }
 
-  List<ProduceConnection> listConnections() {
+  List<ClientProduceConnection> listConnections() {
     return List.copyOf(connections.values());
   }
 }

@@ -17,7 +17,7 @@ final class PendingRecord {
   private static final byte[] RELEASED = {};
 
   final CompletableFuture<SendResult> future = new GuardedFuture<>();
-  final ProducerState producer;
+  final ProducerSendState producer;
   final long keyHash;
   final int encodedLength;
   byte[] encoded;
@@ -48,7 +48,7 @@ final class PendingRecord {
   @Nullable PendingRecord nextInProducer;
 
   PendingRecord(
-      ProducerState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
+      ProducerSendState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
     this.producer = producer;
     this.sequence = sequence;
     this.keyHash = keyHash;

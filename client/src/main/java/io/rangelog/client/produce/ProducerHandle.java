@@ -24,10 +24,10 @@ abstract class ProducerHandle {
   private static final int LENGTH_PREFIX_CAPACITY_BYTES = 16;
 
   private final Sender sender;
-  private final ProducerState state;
+  private final ProducerSendState state;
   private volatile boolean closed;
 
-  private ProducerHandle(Sender sender, ProducerState state) {
+  private ProducerHandle(Sender sender, ProducerSendState state) {
     this.sender = sender;
     this.state = state;
   }
@@ -106,7 +106,7 @@ abstract class ProducerHandle {
 
   /** The loop assigns the sequences, in {@link DispatchOrder}. */
   static final class Automatic extends ProducerHandle implements Producer {
-    Automatic(Sender sender, ProducerState state) {
+    Automatic(Sender sender, ProducerSendState state) {
       super(sender, state);
     }
 
@@ -122,7 +122,7 @@ abstract class ProducerHandle {
   }
 
   static final class Sequenced extends ProducerHandle implements SequencedProducer {
-    Sequenced(Sender sender, ProducerState state) {
+    Sequenced(Sender sender, ProducerSendState state) {
       super(sender, state);
     }
 

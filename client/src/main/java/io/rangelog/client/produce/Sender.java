@@ -77,7 +77,7 @@ public final class Sender implements Ticker.Listener {
         topic -> {
           ProducerId id = ProducerId.createAutomatic(loop.getRandom());
           return new ProducerHandle.Automatic(
-              this, new ProducerState(topic, id, producerCount++, /* automatic= */ true));
+              this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ true));
         });
   }
 
@@ -87,7 +87,7 @@ public final class Sender implements Ticker.Listener {
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
-                this, new ProducerState(topic, id, producerCount++, /* automatic= */ false)));
+                this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ false)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */
@@ -139,7 +139,7 @@ public final class Sender implements Ticker.Listener {
     return buffer.addRecord(record, mayBlock ? sendTimeoutNanos : 0);
   }
 
-  CompletableFuture<Void> submitFlush(ProducerState producer) {
+  CompletableFuture<Void> submitFlush(ProducerSendState producer) {
     return calls.submitCall(
         future -> {
           dispatchBufferedRecords();
@@ -203,7 +203,7 @@ public final class Sender implements Ticker.Listener {
         record -> nowNanos - record.sendNanos >= sendTimeoutNanos,
         SendFailure.create(ErrorCode.TIMEOUT, detail));
     topics.getTopics().forEach(TopicSender::removeFailedRecords);
-    connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
+    connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
   }
 
   private void checkDrained() {
@@ -214,9 +214,9 @@ public final class Sender implements Ticker.Listener {
     }
   }
 
-  private final class ConnectionEvents implements ProduceConnection.Listener {
+  private final class ConnectionEvents implements ClientProduceConnection.Listener {
     @Override
-    public void onOpen(ProduceConnection connection) {
+    public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
       topics.getTopics().forEach(TopicSender::requestResume);
     }
@@ -228,7 +228,10 @@ public final class Sender implements Ticker.Listener {
 
     @Override
     public void onRejection(
-        ProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint) {
+        ClientProduceConnection connection,
+        long topicId,
+        IntervalSet intervals,
+        String leaderHint) {
       TopicSender topic = topics.findTopic(topicId);
       if (topic != null) {
         topic.onRejection(connection, intervals, leaderHint);
@@ -245,7 +248,7 @@ public final class Sender implements Ticker.Listener {
     }
 
     @Override
-    public void onClose(ProduceConnection connection, String reason) {
+    public void onClose(ClientProduceConnection connection, String reason) {
       String address = connection.getAddress();
       lastConnectionError = address + ": " + reason;
       LOG.debug("Produce connection to {} closed: {}", address, reason);
@@ -260,13 +263,13 @@ public final class Sender implements Ticker.Listener {
     }
 
     @Override
-    public void onPathChange(ProduceConnection connection) {
+    public void onPathChange(ClientProduceConnection connection) {
       connections.removeConnection(connection);
       topics.getTopics().forEach(topic -> topic.onPathChange(connection.getAddress()));
       takeBackRecords(connection);
     }
 
-    private void takeBackRecords(ProduceConnection connection) {
+    private void takeBackRecords(ClientProduceConnection connection) {
       connection.removeRecords(
           record -> true, record -> record.producer.topic.takeBackRecord(record));
     }

@@ -136,7 +136,7 @@ final class TopicSender {
     }
   }
 
-  void onRejection(ProduceConnection connection, IntervalSet intervals, String leaderHint) {
+  void onRejection(ClientProduceConnection connection, IntervalSet intervals, String leaderHint) {
     routes.applyRejection(connection.getAddress(), intervals, leaderHint, loop.getMonotonicNanos());
     connection.removeRecords(
         record -> record.producer.topic == this && intervals.contains(record.keyHash),
@@ -215,7 +215,7 @@ final class TopicSender {
     terminalFailure = failure;
     unresolvedRecords.failRecords(record -> record.producer.topic == this, failure);
     removeFailedRecords();
-    connections.listConnections().forEach(ProduceConnection::removeFailedRecords);
+    connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
   }
 
   private void addWaitingRecord(PendingRecord record) {

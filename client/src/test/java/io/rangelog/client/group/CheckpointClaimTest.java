@@ -7,7 +7,7 @@ import io.rangelog.client.Checkpoint;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.Lines;
+import io.rangelog.protocol.cursor.PositionLines;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +35,7 @@ class CheckpointClaimTest {
         createClaim(2, HashInterval.ALL).apply(List.of(createCheckpoint(1, LOWER, 10)));
 
     IntervalMap<Long> expected =
-        Lines.mergeLines(createLine(LOWER, 10), createLine(UPPER, CLUSTER_POSITION));
+        PositionLines.mergeLines(createLine(LOWER, 10), createLine(UPPER, CLUSTER_POSITION));
     assertThat(updated).containsExactly(new Checkpoint(2, GROUP.toCursor(expected)));
   }
 

@@ -18,7 +18,7 @@ final class Election {
 
   private final MemberContext context;
   private final RaftLog log;
-  private final DurableState durableState;
+  private final PersistentRaftState durableState;
   private final RandomGenerator random;
 
   private long deadlineNanos;

@@ -9,7 +9,7 @@ record MemberContext(
     MemberId self,
     PauseTolerantClock clock,
     RaftLog log,
-    DurableState durableState,
+    PersistentRaftState durableState,
     MemberHistory history,
     RaftHost host) {
 

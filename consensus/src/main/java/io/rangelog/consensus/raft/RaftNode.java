@@ -33,7 +33,7 @@ public final class RaftNode<R> {
   private final MemberId self;
   private final PauseTolerantClock clock;
   private final RaftLog log = new RaftLog();
-  private final DurableState durableState;
+  private final PersistentRaftState durableState;
   private final RaftStateMachine<R> stateMachine;
   private final RaftHost host;
   private final MemberContext context;
@@ -80,7 +80,8 @@ public final class RaftNode<R> {
     this.stateMachine = stateMachine;
     this.host = host;
     clock = new PauseTolerantClock(monotonicNanos, config.heartbeatIntervalNanos());
-    durableState = new DurableState(config, clock, log, store, stateMachine, host::requestFlush);
+    durableState =
+        new PersistentRaftState(config, clock, log, store, stateMachine, host::requestFlush);
     context = new MemberContext(config, self, clock, log, durableState, new MemberHistory(), host);
     election = new Election(context, random);
     durableState.recover();
@@ -102,7 +103,7 @@ public final class RaftNode<R> {
       // No leader has term 0, so this entry is identical in all logs.
       Membership membership = new Membership(voters, List.of());
       log.commit(log.append(LogEntry.newBuilder().setMembership(membership.toProto()).build()));
-      clock.advance();
+      clock.updateTime();
       election.resetTimer();
       host.requestFlush();
     }
@@ -110,7 +111,7 @@ public final class RaftNode<R> {
 
   /** Drives all timeouts. A gap between calls counts as at most one heartbeat interval. */
   public void tick() {
-    clock.advance();
+    clock.updateTime();
     boolean leaderAlive = follower != null && follower.isLeaderAlive();
     if (!leaderAlive || durableState.isCommitWriteDue()) {
       host.requestFlush();
@@ -122,7 +123,7 @@ public final class RaftNode<R> {
    * if a leader is known, and it never deposes one that a majority still hears from.
    */
   public void campaign() {
-    clock.advance();
+    clock.updateTime();
     if (leader == null && follower == null && canCampaign()) {
       election.startPreVote();
       host.requestFlush();
@@ -134,7 +135,7 @@ public final class RaftNode<R> {
    * successor without waiting for the election timeout. A wrong hint at a minority has no effect.
    */
   public void onPeerDown(int brokerId) {
-    clock.advance();
+    clock.updateTime();
     if (follower != null && follower.getLeader().brokerId() == brokerId) {
       election.expediteTimer(follower.getLeader());
       follower = null;
@@ -148,7 +149,7 @@ public final class RaftNode<R> {
    */
   public void onTermAnnounced(long term) {
     if (term > durableState.getTerm()) {
-      clock.advance();
+      clock.updateTime();
       enterTerm(term, null);
       host.requestFlush();
     }
@@ -255,7 +256,7 @@ public final class RaftNode<R> {
       }
       return;
     }
-    clock.advance();
+    clock.updateTime();
     host.requestFlush();
     long term = message.getTerm();
     switch (message.getBodyCase()) {
@@ -289,7 +290,7 @@ public final class RaftNode<R> {
 
   /** Applies committed commands, runs callbacks, sends, and starts a write. */
   public void flush() {
-    clock.advance();
+    clock.updateTime();
     if (leader == null) {
       advanceElection();
     }
@@ -473,7 +474,7 @@ public final class RaftNode<R> {
   }
 
   private boolean askLeader(Predicate<Leader<R>> request) {
-    clock.advance();
+    clock.updateTime();
     if (leader == null || !request.test(leader)) {
       return false;
     }

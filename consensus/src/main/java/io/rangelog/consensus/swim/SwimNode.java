@@ -28,7 +28,7 @@ public final class SwimNode {
   private final LocalHealth health;
   private final MemberTable table;
   private final AntiEntropy antiEntropy;
-  private final FailureDetector detector;
+  private final NeighborProber detector;
   private long nextForwardNanos;
 
   /** Creates a member that knows only itself. It does not call {@code host} yet. */
@@ -45,7 +45,7 @@ public final class SwimNode {
     health = new LocalHealth(config.maxHealthMultiplier());
     table = new MemberTable(config, brokerId, clock, random, host, health);
     antiEntropy = new AntiEntropy(config, table);
-    detector = new FailureDetector(config, clock, random, table, antiEntropy, health, this::send);
+    detector = new NeighborProber(config, clock, random, table, antiEntropy, health, this::send);
     updatePayload(payload, true);
   }
 
@@ -87,7 +87,7 @@ public final class SwimNode {
    * has just returned.
    */
   public void suspect(int brokerId) {
-    clock.advance();
+    clock.updateTime();
     MemberRecord record = table.getRecord(brokerId);
     if (record != null && brokerId != table.getSelf().brokerId && !health.isDegraded()) {
       table.suspect(brokerId, record.generation);
@@ -96,18 +96,18 @@ public final class SwimNode {
 
   /** Drives all timeouts. A gap between calls counts as at most two tick intervals. */
   public void tick() {
-    clock.advance();
+    clock.updateTime();
     detector.tick();
     // An old suspicion stops spreading at members that already hold it, and might not reach its
     // subject in time for a refutation.
-    table.adoptDueVerdicts().forEach(id -> detector.sendPing(id, FailureDetector.NO_PROBE));
+    table.adoptDueVerdicts().forEach(id -> detector.sendPing(id, NeighborProber.NO_PROBE));
     table.expireSuspicions();
     forwardUrgentUpdates();
   }
 
   /** Handles a message. Its sender need not have been added yet. */
   public void receive(SwimMessage message) {
-    clock.advance();
+    clock.updateTime();
     int senderId = message.getSenderId();
     boolean senderDead = table.isRecentlyDead(senderId);
     boolean urgent = false;
@@ -125,7 +125,7 @@ public final class SwimNode {
         detector.onAck(message.getAck().getSequence());
         // Having missed urgent changes suggests a restart or a partition: pull on while it pays.
         if (urgent) {
-          detector.sendPing(senderId, FailureDetector.NO_PROBE);
+          detector.sendPing(senderId, NeighborProber.NO_PROBE);
         }
       }
       case PING_REQUEST -> detector.onPingRequest(senderId, message.getPingRequest());

@@ -60,7 +60,7 @@ class ProducerStatePageFuzzTest {
 
   private static ProducerStatePage readFirstPage(ProducerState state) {
     PageCursor cursor = new PageCursor(0, 0, /* blocksOnly= */ false);
-    return cursor.advance(state.exportPage(cursor.createRequest()));
+    return cursor.acceptPage(state.exportPage(cursor.createRequest()));
   }
 
   private static ProducerState createState() {

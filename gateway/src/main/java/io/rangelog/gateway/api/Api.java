@@ -11,14 +11,14 @@ import java.util.function.Function;
 public final class Api implements AutoCloseable {
   private final ApiLimits limits;
   private final ClientPool clients;
-  private final ConsumerPool consumers;
+  private final HttpConsumerPool consumers;
   private final WorkerRegistry workers;
 
   /** {@code clientFactory} takes a bearer token, which is empty for a request without one. */
   public Api(Function<String, RangelogClient> clientFactory, ApiLimits limits) {
     this.limits = limits;
     this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
-    this.consumers = new ConsumerPool(limits, System::nanoTime);
+    this.consumers = new HttpConsumerPool(limits, System::nanoTime);
     this.workers = new WorkerRegistry(consumers, limits, System::nanoTime);
   }
 

@@ -12,7 +12,7 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
-import io.rangelog.gateway.api.ConsumerPool.Lease;
+import io.rangelog.gateway.api.HttpConsumerPool.Lease;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -31,9 +31,9 @@ final class ConsumeEndpoints {
   /** Identifies the consumers that can answer a long poll. */
   private record Continuation(String topic, Cursor cursor, ConsumerOptions options) {}
 
-  private final ConsumerPool consumers;
+  private final HttpConsumerPool consumers;
 
-  ConsumeEndpoints(ConsumerPool consumers) {
+  ConsumeEndpoints(HttpConsumerPool consumers) {
     this.consumers = consumers;
   }
 
@@ -132,7 +132,7 @@ final class ConsumeEndpoints {
   }
 
   private static ConsumerOptions readOptions(Request request) {
-    return ConsumerPool.OPTIONS
+    return HttpConsumerPool.OPTIONS
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
         .withKey(

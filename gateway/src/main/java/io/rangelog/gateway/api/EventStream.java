@@ -9,7 +9,7 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
-import io.rangelog.gateway.api.ConsumerPool.Lease;
+import io.rangelog.gateway.api.HttpConsumerPool.Lease;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -26,7 +26,7 @@ final class EventStream implements Response.ChunkSource {
   /** Starts an event without records. Some clients ignore the ID of an event that has no data. */
   private static final String CURSOR_EVENT_START = "event: cursor\ndata: []\n";
 
-  private final ConsumerPool consumers;
+  private final HttpConsumerPool consumers;
   private final Session session;
   private final Request request;
   private final PollSettings settings;
@@ -37,7 +37,7 @@ final class EventStream implements Response.ChunkSource {
 
   /** Opens the consumer, so that a wrong topic or cursor fails before the response starts. */
   EventStream(
-      ConsumerPool consumers,
+      HttpConsumerPool consumers,
       Session session,
       Request request,
       StartPosition start,

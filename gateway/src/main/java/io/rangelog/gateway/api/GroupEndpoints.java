@@ -131,7 +131,7 @@ final class GroupEndpoints {
                 StartPositions.parseStartPosition(
                     "field \"from\"", Objects.requireNonNullElse(body.from(), "earliest")))
             .withProcessingTimeout(timeout)
-            .withConsumerOptions(ConsumerPool.OPTIONS.withPrefetchBytes(WORKER_PREFETCH_BYTES));
+            .withConsumerOptions(HttpConsumerPool.OPTIONS.withPrefetchBytes(WORKER_PREFETCH_BYTES));
     String workerId = workers.joinGroup(session, getTopic(request), getGroup(request), options);
     return Response.createJson(
         HttpResponseStatus.CREATED, createObject().put("workerId", workerId));

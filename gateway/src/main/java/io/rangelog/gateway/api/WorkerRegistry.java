@@ -45,11 +45,11 @@ final class WorkerRegistry {
   }
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
-  private final ConsumerPool consumers;
+  private final HttpConsumerPool consumers;
   private final long maxPrefetchedBytes;
   private final LongSupplier clock;
 
-  WorkerRegistry(ConsumerPool consumers, ApiLimits limits, LongSupplier clock) {
+  WorkerRegistry(HttpConsumerPool consumers, ApiLimits limits, LongSupplier clock) {
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
     this.consumers = consumers;
     this.clock = clock;

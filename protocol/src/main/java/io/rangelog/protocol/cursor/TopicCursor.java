@@ -77,11 +77,11 @@ public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> pos
       throw new IllegalArgumentException(
           String.format("topic IDs %016x and %016x differ", topicId, other.topicId));
     }
-    return withPositions(Lines.mergeLines(positions, other.positions));
+    return withPositions(PositionLines.mergeLines(positions, other.positions));
   }
 
   private TopicCursor restrictTo(HashInterval interval) {
-    return withPositions(Lines.restrictLine(positions, IntervalSet.of(interval)));
+    return withPositions(PositionLines.restrictLine(positions, IntervalSet.of(interval)));
   }
 
   /** Returns the member of {@code intervals} that has {@code rank} members below it. */

@@ -54,7 +54,7 @@ final class LogSegments {
   }
 
   /** Ends the current segment at {@code groupNumber}, and returns the next one. Never waits. */
-  synchronized Segment advance(long groupNumber) {
+  synchronized Segment rotateSegment(long groupNumber) {
     lastGroupByLiveName.replace(currentName, groupNumber);
     boolean created = freeNames.isEmpty();
     currentName = created ? NAME_PREFIX + nextNumber++ : freeNames.remove();
@@ -69,7 +69,7 @@ final class LogSegments {
   synchronized Segment replaceCurrentSegment(long groupNumber) {
     lastGroupByLiveName.remove(currentName);
     deleteSegment(currentName);
-    return advance(groupNumber);
+    return rotateSegment(groupNumber);
   }
 
   /** Frees the segments that hold no group above {@code groupNumber}. */

@@ -101,7 +101,7 @@ final class LogWriter {
       if (unwrittenFrameBytes == 0) {
         // A copy of the data directory that shares the segment would replay this group.
         if (segmentOffset == config.logSegmentBytes() || disk.isShared(segmentName)) {
-          LogSegments.Segment segment = segments.advance(groupNumber);
+          LogSegments.Segment segment = segments.rotateSegment(groupNumber);
           while (disk.isShared(segment.name())) {
             segment = segments.replaceCurrentSegment(groupNumber);
           }

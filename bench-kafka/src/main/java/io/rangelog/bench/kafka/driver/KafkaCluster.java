@@ -3,7 +3,7 @@ package io.rangelog.bench.kafka.driver;
 import io.rangelog.bench.driver.BrokerControl;
 import io.rangelog.bench.scenario.ClusterSpec;
 import io.rangelog.localcluster.BrokerLauncher;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LoopbackAddresses;
 import io.rangelog.localcluster.PageCache;
 import io.rangelog.localcluster.TemporaryDirectories;
@@ -35,7 +35,7 @@ public final class KafkaCluster implements BrokerControl, Closeable {
   private final ClusterSpec spec;
   private final KafkaSettings settings;
   private final String clusterId = Uuid.randomUuid().toString();
-  private final List<LocalBroker> brokers = new ArrayList<>();
+  private final List<LocalBrokerProcess> brokers = new ArrayList<>();
   private final List<String> controllerAddresses;
   private final Path directory;
   private boolean isClosed;
@@ -53,17 +53,18 @@ public final class KafkaCluster implements BrokerControl, Closeable {
     for (int i = 0; i < brokerCount; i++) {
       int id = i;
       brokers.add(
-          new LocalBroker(id, getBrokerDirectory(id), addresses.get(id), () -> prepareProcess(id)));
+          new LocalBrokerProcess(
+              id, getBrokerDirectory(id), addresses.get(id), () -> prepareProcess(id)));
     }
   }
 
   /** Starts the brokers, and returns their addresses when all have registered. */
   public String startBrokers() throws IOException, InterruptedException {
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       restartBroker(broker.getId());
     }
     String bootstrap =
-        brokers.stream().map(LocalBroker::getAddress).collect(Collectors.joining(","));
+        brokers.stream().map(LocalBrokerProcess::getAddress).collect(Collectors.joining(","));
     long startNanos = System.nanoTime();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       while (countRegisteredBrokers(admin) < brokers.size()) {
@@ -121,7 +122,7 @@ public final class KafkaCluster implements BrokerControl, Closeable {
   @Override
   public double getCpuSeconds() throws IOException {
     double seconds = 0;
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       seconds += broker.getCpuSeconds();
     }
     return seconds;
@@ -130,7 +131,7 @@ public final class KafkaCluster implements BrokerControl, Closeable {
   @Override
   public long getPeakResidentBytes() throws IOException {
     long peakBytes = 0;
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       peakBytes = Math.max(peakBytes, broker.getPeakResidentBytes());
     }
     return peakBytes;
@@ -143,7 +144,7 @@ public final class KafkaCluster implements BrokerControl, Closeable {
 
   @Override
   public synchronized void requireNoUnexpectedExit() throws IOException {
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       if (broker.hasExitedUnexpectedly()) {
         throw createFailure(broker, "exited");
       }
@@ -157,7 +158,7 @@ public final class KafkaCluster implements BrokerControl, Closeable {
       return;
     }
     isClosed = true;
-    for (LocalBroker broker : brokers) {
+    for (LocalBrokerProcess broker : brokers) {
       try {
         broker.kill();
       } catch (InterruptedException e) {
@@ -220,7 +221,8 @@ public final class KafkaCluster implements BrokerControl, Closeable {
     }
   }
 
-  private static IOException createFailure(LocalBroker broker, String problem) throws IOException {
+  private static IOException createFailure(LocalBrokerProcess broker, String problem)
+      throws IOException {
     return new IOException(
         String.format(
             "Kafka broker %d %s. The end of its log:%n%s",

@@ -336,15 +336,15 @@ public final class BrokerDirectory {
   /** Gossip suspects a broker that has really failed, so such a failure causes no probes. */
   private void reviewRelayRoutes() {
     relays.expireRoutes(REVIEW_INTERVAL_NANOS + local.getTimeouts().peerTimeoutNanos());
-    List<Integer> hiddenIds = new ArrayList<>();
+    List<Integer> unlinkedBrokerIds = new ArrayList<>();
     reviewedEntries.forEach(
         (brokerId, entry) -> {
           if ((entry.gossiped.serving() || relays.findDestination(brokerId) != null)
               && links.isDown(getAddress(entry))) {
-            hiddenIds.add(brokerId);
+            unlinkedBrokerIds.add(brokerId);
           }
         });
-    relays.probeBrokers(hiddenIds);
+    relays.probeBrokers(unlinkedBrokerIds);
   }
 
   /** Returns the incarnation that serves the registered disk and is reachable, or 0. */

@@ -50,7 +50,7 @@ public final class ReportRouter {
   }
 
   /** Called on each tick, and whenever a leader may have changed. */
-  public void advance() {
+  public void resendReports() {
     long oldestNanos = local.getUptimeNanos() - RETENTION_NANOS;
     for (ArrayDeque<Report> retained : reportsByShard.values()) {
       retained.removeIf(report -> report.createdNanos < oldestNanos);

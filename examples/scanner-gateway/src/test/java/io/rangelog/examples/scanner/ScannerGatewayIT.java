@@ -11,7 +11,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.examples.testing.ExampleProcess;
-import io.rangelog.localcluster.LocalBroker;
+import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.Writer;
@@ -77,7 +77,7 @@ class ScannerGatewayIT {
   }
 
   private void killWhileTheClusterIsUnreachable() throws Exception {
-    LocalBroker broker = fixture.getCluster().getBroker(0);
+    LocalBrokerProcess broker = fixture.getCluster().getBroker(0);
     broker.pause();
     ExampleProcess gateway = startGateway("outbox.db");
     expectedScans.addAll(writeScans(gateway));

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One CLIENT_CONTROL connection. It stops reading while too many requests are unanswered. */
-public final class ClientSession implements ConnectionHandler {
+public final class ControlClientSession implements ConnectionHandler {
   private static final int MAX_IN_FLIGHT_REQUESTS = 256;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -26,7 +26,7 @@ public final class ClientSession implements ConnectionHandler {
    *
    * @param router answers each request exactly once
    */
-  public ClientSession(
+  public ControlClientSession(
       Connection connection, BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
     this.connection = connection;
     this.router = router;

@@ -1,10 +1,10 @@
 package io.rangelog.audit.check;
 
-import static io.rangelog.audit.check.SentRecord.NEVER;
+import static io.rangelog.audit.check.AuditedRecord.NEVER;
 import static java.util.Comparator.comparingLong;
 
-import io.rangelog.audit.check.Violations.Kind;
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.check.AuditViolations.Kind;
+import io.rangelog.audit.history.HistoryEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,11 +19,11 @@ import java.util.stream.Stream;
  * refused commit may have been applied, because its worker can be replaced before the response
  * arrives, but not if its records had been delivered again before it was invoked.
  */
-final class GroupChecker {
+final class GroupHistoryChecker {
   /** The records of one key in one batch: the indexes from startIndex to before endIndex. */
   private static final class Delivery {
     final String workerName;
-    final Event.BatchPolled batch;
+    final HistoryEvent.BatchPolled batch;
     final int startIndex;
     int endIndex;
 
@@ -34,7 +34,7 @@ final class GroupChecker {
     boolean committed;
     boolean redeliveredBeforeCommit;
 
-    Delivery(String workerName, Event.BatchPolled batch, int startIndex, boolean continued) {
+    Delivery(String workerName, HistoryEvent.BatchPolled batch, int startIndex, boolean continued) {
       this.workerName = workerName;
       this.batch = batch;
       this.startIndex = startIndex;
@@ -54,17 +54,17 @@ final class GroupChecker {
     private final String name;
     private final List<Delivery> uncommitted = new ArrayList<>();
     private final Map<Integer, Delivery> lastUncommittedByKey = new HashMap<>();
-    private Event.BatchPolled batch = new Event.BatchPolled(0, 0, 0);
+    private HistoryEvent.BatchPolled batch = new HistoryEvent.BatchPolled(0, 0, 0);
 
     Worker(String name) {
       this.name = name;
     }
 
-    void startBatch(Event.BatchPolled event) {
+    void startBatch(HistoryEvent.BatchPolled event) {
       batch = event;
     }
 
-    void addRecord(SentRecord record) {
+    void addRecord(AuditedRecord record) {
       Delivery delivery = lastUncommittedByKey.get(record.key);
       boolean continued = delivery != null && delivery.endIndex == record.index;
       if (delivery == null || !delivery.batch.equals(batch)) {
@@ -102,20 +102,20 @@ final class GroupChecker {
   }
 
   private final List<KeyLog> logs;
-  private final Violations violations;
+  private final AuditViolations violations;
   private final Consumer<String> statistics;
   private final List<List<Delivery>> deliveriesByKey =
-      Stream.<List<Delivery>>generate(ArrayList::new).limit(Event.KEY_COUNT).toList();
+      Stream.<List<Delivery>>generate(ArrayList::new).limit(HistoryEvent.KEY_COUNT).toList();
 
   /** {@code statistics} increments the counter of the given name. */
-  GroupChecker(List<KeyLog> logs, Violations violations, Consumer<String> statistics) {
+  GroupHistoryChecker(List<KeyLog> logs, AuditViolations violations, Consumer<String> statistics) {
     this.logs = logs;
     this.violations = violations;
     this.statistics = statistics;
   }
 
   void checkDeliveries() {
-    for (int key = 0; key < Event.KEY_COUNT; key++) {
+    for (int key = 0; key < HistoryEvent.KEY_COUNT; key++) {
       List<Delivery> byPollEnd = sortDeliveries(key, delivery -> delivery.batch.timeNanos());
       checkRedeliveries(key, byPollEnd);
       checkGaps(key, byPollEnd);
@@ -134,7 +134,7 @@ final class GroupChecker {
     int earlierCount = 0;
     Delivery previous = null;
     for (Delivery delivery : sortDeliveries(key, d -> d.batch.invokedNanos())) {
-      Event.BatchPolled batch = delivery.batch;
+      HistoryEvent.BatchPolled batch = delivery.batch;
       // The loop stops at this delivery at the latest.
       while (byPollEnd.get(earlierCount).batch.timeNanos() < batch.invokedNanos()) {
         Delivery earlier = byPollEnd.get(earlierCount++);
@@ -182,7 +182,7 @@ final class GroupChecker {
         }
       }
       if (!delivery.continued && delivery.startIndex > maxCommittedIndex) {
-        SentRecord skipped = logs.get(key).getRecord(maxCommittedIndex);
+        AuditedRecord skipped = logs.get(key).getRecord(maxCommittedIndex);
         violations.add(Kind.GROUP_GAP, delivery, "skips the uncommitted", skipped);
       }
     }

@@ -1,7 +1,7 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
-import io.rangelog.audit.history.Event.Outcome;
+import io.rangelog.audit.history.HistoryEvent;
+import io.rangelog.audit.history.HistoryEvent.Outcome;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
@@ -18,24 +18,24 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An open-loop producer. Sequence s is scheduled at {@code originNanos + s * intervalNanos}. */
-final class Sender {
+final class AuditSender {
   private static final long TICK_NANOS = 2_000_000;
   private static final int MAX_TICK_RECORD_COUNT = 1000;
   private static final int SEQUENCES_PER_REPEAT = 4;
 
   private final HistoryFile history;
   private final int producer;
-  private final Event.SenderStarted profile;
+  private final HistoryEvent.SenderStarted profile;
   private final Function<Payload, CompletableFuture<SendResult>> sendFunction;
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final SplittableRandom random = new SplittableRandom();
 
-  Sender(
+  AuditSender(
       HistoryFile history,
       RangelogClient client,
       String topic,
       int producer,
-      Event.SenderStarted profile) {
+      HistoryEvent.SenderStarted profile) {
     this.history = history;
     this.producer = producer;
     this.profile = profile;
@@ -100,7 +100,7 @@ final class Sender {
     }
     String error = failure == null ? "" : String.valueOf(failure.getMessage());
     history.append(
-        new Event.SendCompleted(
+        new HistoryEvent.SendCompleted(
             System.nanoTime(), invokedNanos, producer, sequence, outcome, error));
     pendingCount.decrementAndGet();
   }

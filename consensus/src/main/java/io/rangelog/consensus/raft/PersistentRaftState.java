@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the term, the vote, the log and a snapshot in a {@link RaftStore}. One write is in flight
  * at a time, and carries everything that has changed since the previous one.
  */
-final class DurableState {
+final class PersistentRaftState {
   /** Format 1 differs only in that its members have no lineage. */
   private static final int FORMAT_VERSION = 2;
 
@@ -38,7 +38,7 @@ final class DurableState {
   private long writeStartNanos;
   private long lastWriteNanos;
 
-  DurableState(
+  PersistentRaftState(
       RaftConfig config,
       PauseTolerantClock clock,
       RaftLog log,

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * <p>Within the rack preference, a narrow slice of a widely spread topic is read from its leaders.
  * A follower's failure then delays none of its keys (journal/overload.md).
  */
-final class ReplicaSelector {
+final class ReadReplicaSelector {
   /** A wider slice would need more connections for its leaders than for shared followers. */
   private static final int MAX_LEADER_READ_STREAM_COUNT = 2;
 
@@ -28,7 +28,7 @@ final class ReplicaSelector {
   private final double sliceFraction;
   private final Map<Integer, Long> ranksByBrokerId = new HashMap<>();
 
-  ReplicaSelector(LoopContext context, IntervalSet slice, Predicate<String> isConnected) {
+  ReadReplicaSelector(LoopContext context, IntervalSet slice, Predicate<String> isConnected) {
     this.context = context;
     this.isConnected = isConnected;
     this.sliceFraction =

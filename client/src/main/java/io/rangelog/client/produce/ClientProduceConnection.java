@@ -33,7 +33,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The produce connection to one broker: its send queues, its window and its attempt number. */
-final class ProduceConnection implements LeaderPath.Handler {
+final class ClientProduceConnection implements LeaderPath.Handler {
   /**
    * With one more record of the maximum size and one summary of the maximum size, a request stays
    * below {@link io.rangelog.protocol.Limits#MAX_PRODUCE_REQUEST_BYTES}.
@@ -56,19 +56,19 @@ final class ProduceConnection implements LeaderPath.Handler {
 
   /** Receives the events that affect routes or records. */
   interface Listener {
-    void onOpen(ProduceConnection connection);
+    void onOpen(ClientProduceConnection connection);
 
     void onOutcome(PendingRecord record, ProduceOutcome outcome);
 
     void onRejection(
-        ProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
+        ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
 
     void onBarrierResponse(BarrierResponse response);
 
-    void onClose(ProduceConnection connection, String reason);
+    void onClose(ClientProduceConnection connection, String reason);
 
     /** The connection has closed without any sign that its leader has failed. */
-    void onPathChange(ProduceConnection connection);
+    void onPathChange(ClientProduceConnection connection);
   }
 
   private final LoopContext context;
@@ -103,7 +103,7 @@ final class ProduceConnection implements LeaderPath.Handler {
    *
    * @param writer scratch space, which all connections of the loop may share
    */
-  ProduceConnection(
+  ClientProduceConnection(
       LoopContext context,
       String address,
       LeaderPath path,
@@ -389,7 +389,7 @@ final class ProduceConnection implements LeaderPath.Handler {
     long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes());
     List<PendingRecord> records = new ArrayList<>();
     while (!queue.isEmpty() && writer.getSize() < limitBytes) {
-      ProducerState producer = queue.getFirst().producer;
+      ProducerSendState producer = queue.getFirst().producer;
       int sectionStart = records.size();
       long requestBytes = writer.getSize();
       while (!queue.isEmpty()

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
-final class ProducerState {
+final class ProducerSendState {
   private static final long STALL_NANOS = 250_000_000;
 
   /**
@@ -41,7 +41,7 @@ final class ProducerState {
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
 
-  ProducerState(TopicSender topic, ProducerId id, long number, boolean automatic) {
+  ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic) {
     this.topic = topic;
     this.id = id;
     this.number = number;

@@ -3,11 +3,11 @@ package io.rangelog.bench.proxy;
 import io.rangelog.protocol.FrameType;
 
 /** One frame of the wire protocol. */
-final class Frame {
+final class ProxiedFrame {
   private final FrameType type;
   private final byte[] payload;
 
-  Frame(FrameType type, byte[] payload) {
+  ProxiedFrame(FrameType type, byte[] payload) {
     this.type = type;
     this.payload = payload;
   }

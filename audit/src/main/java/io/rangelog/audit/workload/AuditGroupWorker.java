@@ -1,6 +1,6 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
  * The polls and commits of one worker's membership. Now and then it skips a commit, commits a part
  * of a batch, rewinds, or stalls until it is replaced and then tries to commit.
  */
-final class GroupWorker {
+final class AuditGroupWorker {
   static final Duration PROCESSING_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -26,7 +26,7 @@ final class GroupWorker {
   private final SplittableRandom random = new SplittableRandom();
   private long nextStallNanos = System.nanoTime() + random.nextLong(MAX_STALL_INTERVAL.toNanos());
 
-  GroupWorker(HistoryFile history) {
+  AuditGroupWorker(HistoryFile history) {
     this.history = history;
   }
 
@@ -39,7 +39,7 @@ final class GroupWorker {
       if (rewinding && random.nextBoolean()) {
         // A commit after the rewind must have no effect.
         consumer.rewind();
-        history.append(new Event.BatchesDiscarded());
+        history.append(new HistoryEvent.BatchesDiscarded());
         recordCommit(() -> consumer.commit(batch));
       } else if (rewinding) {
         recordCommit(() -> consumer.commit(batch));
@@ -78,11 +78,11 @@ final class GroupWorker {
             + api.sendRequest("POST", workersUrl, joinBody).required("workerId").asString();
     while (!stopped.getAsBoolean()) {
       // Every poll over HTTP starts at the last commit.
-      history.append(new Event.BatchesDiscarded());
+      history.append(new HistoryEvent.BatchesDiscarded());
       long invokedNanos = System.nanoTime();
       JsonNode batch = api.sendRequest("POST", url + "/poll?appendTime&timeout=100ms", "");
       long nowNanos = System.nanoTime();
-      history.append(new Event.BatchPolled(nowNanos, invokedNanos, 0));
+      history.append(new HistoryEvent.BatchPolled(nowNanos, invokedNanos, 0));
       batch.required("records").forEach(r -> history.append(Payload.describeRecord(nowNanos, r)));
       simulateProcessing(batch.required("records").isEmpty());
       if (!batch.required("records").isEmpty() && random.nextInt(10) > 0) {
@@ -100,7 +100,7 @@ final class GroupWorker {
     long invokedNanos = System.nanoTime();
     GroupBatch batch = consumer.poll(POLL_TIMEOUT, random.nextInt(1, 20_000));
     long nowNanos = System.nanoTime();
-    history.append(new Event.BatchPolled(nowNanos, invokedNanos, batch.getGeneration()));
+    history.append(new HistoryEvent.BatchPolled(nowNanos, invokedNanos, batch.getGeneration()));
     int recordCount = 0;
     for (ConsumerRecord record : batch) {
       history.append(Payload.describeRecord(nowNanos, record));
@@ -112,10 +112,10 @@ final class GroupWorker {
   }
 
   private void recordCommit(BooleanSupplier commit) {
-    history.append(new Event.CommitInvoked(System.nanoTime()));
+    history.append(new HistoryEvent.CommitInvoked(System.nanoTime()));
     // A kill must not leave an applied commit without its invocation.
     history.flush();
-    history.append(new Event.CommitCompleted(commit.getAsBoolean()));
+    history.append(new HistoryEvent.CommitCompleted(commit.getAsBoolean()));
   }
 
   /** Stalls only with records, because their redelivery shows that the worker was replaced. */

@@ -8,8 +8,8 @@ import io.rangelog.protocol.IntervalSet;
  * Operations on lines: step functions from key hashes to positions, which unlike cursors may be
  * empty. No method modifies its arguments.
  */
-public final class Lines {
-  private Lines() {}
+public final class PositionLines {
+  private PositionLines() {}
 
   public static IntervalSet getKeys(IntervalMap<Long> line) {
     return line.findIntervals(position -> true);

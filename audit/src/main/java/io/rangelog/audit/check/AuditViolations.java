@@ -5,7 +5,7 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /** Counts violations, and prints the first few of each kind. */
-public final class Violations {
+public final class AuditViolations {
   private static final int PRINTED_COUNT_PER_KIND = 5;
 
   /** The checks. Each is described in docs/audit.md. */
@@ -37,7 +37,7 @@ public final class Violations {
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
   private final PrintStream output;
 
-  Violations(PrintStream output) {
+  AuditViolations(PrintStream output) {
     this.output = output;
   }
 

@@ -19,23 +19,23 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.SharedConnection;
 
 /** One consumer's session with one broker: its credit and its liveness. */
-final class ConsumeConnection implements ConnectionHandler {
+final class ReplicaConnection implements ConnectionHandler {
   /** After this many ticks without a handshake, another replica is likely to answer sooner. */
   private static final int SLOW_HANDSHAKE_TICK_COUNT = 3;
 
   interface Listener {
-    void onOpen(ConsumeConnection connection);
+    void onOpen(ReplicaConnection connection);
 
-    void onDelivery(ConsumeConnection connection, Delivery delivery, int payloadBytes);
+    void onDelivery(ReplicaConnection connection, Delivery delivery, int payloadBytes);
 
-    void onRedirect(ConsumeConnection connection, Redirect redirect);
+    void onRedirect(ReplicaConnection connection, Redirect redirect);
 
-    void onSlowHandshake(ConsumeConnection connection);
+    void onSlowHandshake(ReplicaConnection connection);
 
     /** Replaces {@link #onClose} if the broker had no resources for the connection. */
-    void onResourceExhausted(ConsumeConnection connection, String reason);
+    void onResourceExhausted(ReplicaConnection connection, String reason);
 
-    void onClose(ConsumeConnection connection, String reason);
+    void onClose(ReplicaConnection connection, String reason);
   }
 
   private final LoopContext context;
@@ -51,7 +51,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private int silentTickCount;
   private boolean open;
 
-  ConsumeConnection(LoopContext context, String address, boolean compression, Listener listener) {
+  ReplicaConnection(LoopContext context, String address, boolean compression, Listener listener) {
     this.context = context;
     this.address = address;
     this.listener = listener;

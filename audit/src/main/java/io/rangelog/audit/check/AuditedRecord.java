@@ -1,9 +1,9 @@
 package io.rangelog.audit.check;
 
-import io.rangelog.audit.history.Event;
+import io.rangelog.audit.history.HistoryEvent;
 
 /** What all sends of one (producer, sequence) reported, and where the read-back found it. */
-final class SentRecord {
+final class AuditedRecord {
   static final long NEVER = Long.MAX_VALUE;
 
   final int producer;
@@ -26,7 +26,7 @@ final class SentRecord {
 
   long appendTimeNanos;
 
-  SentRecord(Event.SendInvoked send, boolean timed) {
+  AuditedRecord(HistoryEvent.SendInvoked send, boolean timed) {
     producer = send.producer();
     sequence = send.sequence();
     key = send.key();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * continues with its prefetched records, unless a new consumer has replaced it. A caller that stops
  * reading therefore holds nothing that another one needs. Thread-safe.
  */
-final class ConsumerPool {
+final class HttpConsumerPool {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   static final ConsumerOptions OPTIONS = ConsumerOptions.createDefault().withPrefetchBytes(1 << 20);
 
@@ -41,7 +41,7 @@ final class ConsumerPool {
   /** Only a lease that was opened in the current generation is reused. */
   private volatile long generation;
 
-  ConsumerPool(ApiLimits limits, LongSupplier clock) {
+  HttpConsumerPool(ApiLimits limits, LongSupplier clock) {
     this.maxConsumerCount = limits.maxConsumerCount();
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
     this.clock = clock;

@@ -10,7 +10,7 @@ import io.rangelog.protocol.IntervalSet;
  * @param generation changes exactly when the owned or the revoked keys do
  * @param targetKeys the keys that it is to own; the targets of a group are disjoint
  */
-record Worker(
+record GroupMember(
     long workerId,
     long joinKey,
     String name,
@@ -18,8 +18,8 @@ record Worker(
     long generation,
     IntervalSet ownedKeys,
     IntervalSet targetKeys) {
-  static Worker fromSnapshot(GroupSnapshot.Worker worker) {
-    return new Worker(
+  static GroupMember fromSnapshot(GroupSnapshot.Worker worker) {
+    return new GroupMember(
         worker.getWorkerId(),
         worker.getJoinKey(),
         worker.getName(),
@@ -45,8 +45,8 @@ record Worker(
     return ownedKeys.subtract(targetKeys);
   }
 
-  Worker withKeys(long newGeneration, IntervalSet newOwnedKeys, IntervalSet newTargetKeys) {
-    return new Worker(
+  GroupMember withKeys(long newGeneration, IntervalSet newOwnedKeys, IntervalSet newTargetKeys) {
+    return new GroupMember(
         workerId, joinKey, name, sessionTimeoutMillis, newGeneration, newOwnedKeys, newTargetKeys);
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that make one checkpoint durable. Replacing the manifest commits them. */
-final class Checkpoint {
+final class CheckpointWrites {
   /** Bounds the open files and threads of one round of concurrent fsyncs. */
   private static final int MAX_CONCURRENT_SYNC_COUNT = 32;
 
@@ -32,7 +32,7 @@ final class Checkpoint {
   /** A stream, and its state at the checkpoint's group. */
   record StreamChange(StoredStream stream, CatalogEntry entry, long metadataVersion) {}
 
-  Checkpoint(
+  CheckpointWrites(
       Manifest header,
       List<CatalogEntry> deletions,
       List<StreamChange> streamChanges,

@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests to the coordinator, and its replies. */
-final class Messages {
+final class GroupBenchMessages {
   static final int VERSION = 2;
 
-  private Messages() {}
+  private GroupBenchMessages() {}
 
   /** The first request; {@code scenario} is the JSON after all overrides. */
   record Join(int version, int index, int count, String scenario) {}

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Polls one consumer as its class prescribes: at once, late, rate-limited or with restarts. */
-final class Worker {
+final class ConsumerPoller {
   private static final long CURSOR_SAMPLE_INTERVAL_NANOS = 1_000_000_000;
   private static final int SLOW_BATCH_RECORD_COUNT = 128;
 
@@ -31,7 +31,7 @@ final class Worker {
   private long nextRestartNanos;
   private long rateLimitNanos;
 
-  Worker(
+  ConsumerPoller(
       WorkerPlan plan,
       WorkerContext context,
       Executor thread,

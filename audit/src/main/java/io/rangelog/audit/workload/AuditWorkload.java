@@ -1,7 +1,7 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
-import io.rangelog.audit.history.Event.SenderStarted;
+import io.rangelog.audit.history.HistoryEvent;
+import io.rangelog.audit.history.HistoryEvent.SenderStarted;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
@@ -26,7 +26,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Runs senders, readers, groups and range operations, each with its own client and history file.
  */
-public final class Workload {
+public final class AuditWorkload {
   /** The command by which the main class starts {@link #runOutboxProcess}. */
   public static final String OUTBOX_COMMAND = "outbox";
 
@@ -48,7 +48,7 @@ public final class Workload {
   private final Cluster cluster;
   private final String topic;
 
-  public Workload(ClientLauncher launcher) {
+  public AuditWorkload(ClientLauncher launcher) {
     this.launcher = launcher;
     cluster = launcher.cluster();
     topic = launcher.topic();
@@ -98,7 +98,7 @@ public final class Workload {
         .startClient(
             HistoryFile.READ_BACK,
             Credential.CONSUME,
-            (history, client) -> new Reader(history, client, null, topic).readAll())
+            (history, client) -> new AuditReader(history, client, null, topic).readAll())
         .join();
   }
 
@@ -111,7 +111,7 @@ public final class Workload {
             HistoryFile.SENDER_PREFIX + "outbox-" + System.nanoTime(),
             Credential.PRODUCE,
             (history, client) ->
-                new Sender(history, client, topic, OUTBOX_PRODUCER, profile)
+                new AuditSender(history, client, topic, OUTBOX_PRODUCER, profile)
                     .sendRecords(originNanos, SIDE_INTERVAL_NANOS, startNanos, endNanos))
         .join();
   }
@@ -139,7 +139,7 @@ public final class Workload {
               HistoryFile.SENDER_PREFIX + i,
               config,
               (history, client) ->
-                  new Sender(history, client, topic, producer, profile)
+                  new AuditSender(history, client, topic, producer, profile)
                       .sendRecords(originNanos, interval, originNanos, endNanos)));
     }
     if (cluster.hasHttp()) {
@@ -156,32 +156,34 @@ public final class Workload {
   private List<Thread> startReaders(List<String> racks, BooleanSupplier stopped) {
     String prefix = HistoryFile.READER_PREFIX;
     List<String> names = List.of(HistoryFile.TAIL_READER, prefix + "resume", prefix + "bounds");
-    List<BiConsumer<Reader, BooleanSupplier>> tasks =
-        List.of(Reader::followTail, Reader::resumeRepeatedly, Reader::probeBounds);
+    List<BiConsumer<AuditReader, BooleanSupplier>> tasks =
+        List.of(AuditReader::followTail, AuditReader::resumeRepeatedly, AuditReader::probeBounds);
     List<Thread> readers = new ArrayList<>();
     for (int i = 0; i < tasks.size(); i++) {
-      BiConsumer<Reader, BooleanSupplier> task = tasks.get(i);
+      BiConsumer<AuditReader, BooleanSupplier> task = tasks.get(i);
       readers.add(
           launcher.startClient(
               names.get(i),
               cluster.createConfig(Credential.CONSUME).setRack(racks.get(i % racks.size())),
-              (history, client) -> task.accept(new Reader(history, client, null, topic), stopped)));
+              (history, client) ->
+                  task.accept(new AuditReader(history, client, null, topic), stopped)));
       if (cluster.hasHttp()) {
-        BiConsumer<Reader, BooleanSupplier> httpTask = i == 0 ? Reader::followWithReconnects : task;
+        BiConsumer<AuditReader, BooleanSupplier> httpTask =
+            i == 0 ? AuditReader::followWithReconnects : task;
         HttpApi http = new HttpApi(cluster, Credential.CONSUME, topic);
         readers.add(
             launcher.startClient(
                 names.get(i) + "-http",
                 Credential.CONSUME,
                 (history, client) ->
-                    httpTask.accept(new Reader(history, client, http, topic), stopped)));
+                    httpTask.accept(new AuditReader(history, client, http, topic), stopped)));
       }
     }
     return readers;
   }
 
   private void changeRanges(HistoryFile history, Admin admin, long endNanos) {
-    history.append(new Event.ClockSampled(System.nanoTime(), System.currentTimeMillis()));
+    history.append(new HistoryEvent.ClockSampled(System.nanoTime(), System.currentTimeMillis()));
     SplittableRandom random = new SplittableRandom();
     int rangeCount = 0;
     while (System.nanoTime() < endNanos) {
@@ -192,7 +194,7 @@ public final class Workload {
         TopicState state = admin.forceOperations(topic, kind, random.nextInt(1, 5));
         rangeCount = state.getRangeCount();
         history.append(
-            new Event.TopicSampled(
+            new HistoryEvent.TopicSampled(
                 System.nanoTime(),
                 state.getSplitCount(),
                 state.getMergeCount(),

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * replicas, so only the first frame of a step counts. A coordinator's messages to and from its own
  * broker are not visible. Not thread-safe.
  */
-final class StepDetector {
+final class ProxyStepDetector {
   private static final int MAX_STREAM_COUNT = 10_000;
   private static final Map<String, SealStep> STEPS_BY_NAME =
       Stream.of(SealStep.values()).collect(Collectors.toMap(SealStep::name, step -> step));
@@ -75,11 +75,11 @@ final class StepDetector {
   private final Consumer<StepOccurrence> listener;
   private final LinkedHashMap<Long, StreamState> streams = new LinkedHashMap<>(16, 0.75f, true);
 
-  StepDetector(Consumer<StepOccurrence> listener) {
+  ProxyStepDetector(Consumer<StepOccurrence> listener) {
     this.listener = listener;
   }
 
-  void inspectFrame(Frame frame) {
+  void inspectFrame(ProxiedFrame frame) {
     byte[] payload = frame.getPayload();
     switch (frame.getType()) {
       case STREAM_START ->

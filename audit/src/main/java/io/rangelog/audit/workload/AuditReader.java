@@ -1,7 +1,7 @@
 package io.rangelog.audit.workload;
 
-import io.rangelog.audit.history.Event;
-import io.rangelog.audit.history.Event.Start;
+import io.rangelog.audit.history.HistoryEvent;
+import io.rangelog.audit.history.HistoryEvent.Start;
 import io.rangelog.audit.history.HistoryFile;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
  * {@link HttpApi}, most consumers are long polls or event streams, and the others use their cursors
  * natively.
  */
-final class Reader {
+final class AuditReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration LONG_POLL_SERIES_TIMEOUT = Duration.ofSeconds(5);
   static final Duration READ_TO_END_TIMEOUT = Duration.ofMinutes(3);
@@ -49,7 +49,7 @@ final class Reader {
   /** Set after the senders have stopped, when long polls alone must reach the end. */
   private boolean usesOnlyLongPolls;
 
-  Reader(HistoryFile history, RangelogClient client, @Nullable HttpApi http, String topic) {
+  AuditReader(HistoryFile history, RangelogClient client, @Nullable HttpApi http, String topic) {
     this.http = http;
     this.history = history;
     this.client = client;
@@ -106,7 +106,7 @@ final class Reader {
   private Position readSlices(int parentId, Cursor parent) {
     List<Cursor> slices = parent.split(random.nextInt(2, 4));
     StringBuilder sliceMasks = new StringBuilder();
-    for (int key = 0; key < Event.KEY_COUNT; key++) {
+    for (int key = 0; key < HistoryEvent.KEY_COUNT; key++) {
       int mask = 0;
       for (int i = 0; i < slices.size(); i++) {
         mask |= slices.get(i).containsKey(Payload.encodeKey(key)) ? 1 << i : 0;
@@ -114,7 +114,7 @@ final class Reader {
       sliceMasks.append(mask);
     }
     history.append(
-        new Event.CursorSplit(parentId, nextCursorId, slices.size(), sliceMasks.toString()));
+        new HistoryEvent.CursorSplit(parentId, nextCursorId, slices.size(), sliceMasks.toString()));
     List<Position> positions = new ArrayList<>();
     slices.forEach(slice -> positions.add(createPosition(slice)));
     Position merged = readBriefly(positions.getFirst());
@@ -123,7 +123,7 @@ final class Reader {
       Position right = readBriefly(position);
       merged = createPosition(getCursor(left).merge(getCursor(right)));
       history.append(
-          new Event.CursorsMerged(
+          new HistoryEvent.CursorsMerged(
               (int) merged.argument(), (int) left.argument(), (int) right.argument()));
     }
     return merged;
@@ -171,7 +171,7 @@ final class Reader {
         if (firstBatch) {
           // Each long poll has an end of its own, so only a stream must stop at the first one.
           history.append(
-              new Event.ConsumerOpened(
+              new HistoryEvent.ConsumerOpened(
                   nowNanos,
                   invokedNanos,
                   position.start(),
@@ -197,7 +197,7 @@ final class Reader {
     long invokedNanos = System.nanoTime();
     try (Consumer consumer = client.createConsumer(topic, position.value(), options)) {
       history.append(
-          new Event.ConsumerOpened(
+          new HistoryEvent.ConsumerOpened(
               System.nanoTime(), invokedNanos, position.start(), position.argument(), stopAtEnd));
       while (!consumer.isAtEnd()) {
         boolean lastBatch = stopped.getAsBoolean();
@@ -227,7 +227,7 @@ final class Reader {
 
   private Position saveCursor(Cursor cursor) {
     String text = cursor.encode();
-    history.append(new Event.CursorSaved(nextCursorId, text));
+    history.append(new HistoryEvent.CursorSaved(nextCursorId, text));
     return createPosition(Cursor.parse(text));
   }
 
@@ -235,13 +235,13 @@ final class Reader {
     return new Position(Start.AFTER_CURSOR, nextCursorId++, StartPosition.after(cursor));
   }
 
-  private void recordPoll(Event.RecordPolled polled) {
+  private void recordPoll(HistoryEvent.RecordPolled polled) {
     history.append(polled);
     lastAppendTimeNanos = polled.appendTimeNanos();
   }
 
   private void recordEnd() {
-    history.append(new Event.EndReached(System.nanoTime()));
+    history.append(new HistoryEvent.EndReached(System.nanoTime()));
     endReached = true;
   }
 

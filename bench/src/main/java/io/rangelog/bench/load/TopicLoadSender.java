@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Builds, stamps and sends one thread's records of one topic. */
-final class TopicSender {
+final class TopicLoadSender {
   /** A producer ID, and the receiver of its client's outcomes. */
   record Sender(DriverProducer producer, SendTracker tracker) {}
 
@@ -30,7 +30,7 @@ final class TopicSender {
   private final PayloadFactory payloads;
   private final Stamp stamp;
 
-  TopicSender(
+  TopicLoadSender(
       TopicSpec topic,
       GeneratorShare share,
       int threadIndex,

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class StepDetectorTest {
+class ProxyStepDetectorTest {
   private static final long STREAM_ID = 7;
   private static final Operation SPLIT =
       Operation.newBuilder()
@@ -28,7 +28,7 @@ class StepDetectorTest {
           .build();
 
   private final List<StepOccurrence> occurrences = new ArrayList<>();
-  private final StepDetector detector = new StepDetector(occurrences::add);
+  private final ProxyStepDetector detector = new ProxyStepDetector(occurrences::add);
 
   @Test
   void reportsEachStepOfRepeatedMessagesOnce() {
@@ -95,7 +95,7 @@ class StepDetectorTest {
   }
 
   private void sendTwice(PeerFrame.Builder message) {
-    Frame frame = new Frame(FrameType.PEER_CONTROL, message.build().toByteArray());
+    ProxiedFrame frame = new ProxiedFrame(FrameType.PEER_CONTROL, message.build().toByteArray());
     detector.inspectFrame(frame);
     detector.inspectFrame(frame);
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class ConsumerPoolTest {
+class HttpConsumerPoolTest {
   private long nowNanos;
 
   /** The clients are never called, so they open no connection. */
@@ -21,8 +21,8 @@ class ConsumerPoolTest {
       new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, () -> 0);
 
   private final Session session = clients.acquireSession("");
-  private final ConsumerPool pool =
-      new ConsumerPool(new ApiLimits(2, 4, 100, 0, Duration.ZERO), () -> nowNanos);
+  private final HttpConsumerPool pool =
+      new HttpConsumerPool(new ApiLimits(2, 4, 100, 0, Duration.ZERO), () -> nowNanos);
 
   @AfterEach
   void closeClients() {
@@ -50,7 +50,7 @@ class ConsumerPoolTest {
     pool.closeIdleLeases();
     assertThat(idle).map(consumer -> consumer.isClosed).containsExactly(false, true, false);
 
-    nowNanos += ConsumerPool.IDLE_TIMEOUT.toNanos();
+    nowNanos += HttpConsumerPool.IDLE_TIMEOUT.toNanos();
     pool.closeIdleLeases();
     assertThat(idle).allMatch(consumer -> consumer.isClosed);
     assertThat(pool.hasConsumers()).isFalse();
@@ -79,7 +79,7 @@ class ConsumerPoolTest {
   @Test
   void invalidationClosesIdleConsumersAndThoseInUseAtTheirRelease() {
     List<FakeConsumer> consumers = List.of(addIdleConsumer("a"), addIdleConsumer("b"));
-    ConsumerPool.Lease leaseInUse = pool.takeIdleLease(session, "b");
+    HttpConsumerPool.Lease leaseInUse = pool.takeIdleLease(session, "b");
 
     pool.invalidateLeases();
     assertThat(consumers).map(consumer -> consumer.isClosed).containsExactly(true, false);
@@ -92,7 +92,7 @@ class ConsumerPoolTest {
   private FakeConsumer addIdleConsumer(String key) {
     FakeConsumer consumer = new FakeConsumer();
     pool.reserveConsumer(session);
-    pool.releaseLease(new ConsumerPool.Lease(session, consumer, 0), key);
+    pool.releaseLease(new HttpConsumerPool.Lease(session, consumer, 0), key);
     return consumer;
   }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One broker process on this machine, across its restarts. Thread-safe. */
-public final class LocalBroker {
+public final class LocalBrokerProcess {
   static final String HTTP_URL_FILE_NAME = "http-url";
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(40);
   private static final int LOG_TAIL_BYTES = 4096;
@@ -38,7 +38,7 @@ public final class LocalBroker {
     ProcessBuilder prepareProcess() throws IOException;
   }
 
-  public LocalBroker(int id, Path directory, String address, ProcessFactory processFactory) {
+  public LocalBrokerProcess(int id, Path directory, String address, ProcessFactory processFactory) {
     this.id = id;
     this.directory = directory;
     this.address = address;
@@ -134,7 +134,8 @@ public final class LocalBroker {
 
   /** Returns the CPU time of the current process and of those that this object ended. */
   public synchronized double getCpuSeconds() throws IOException {
-    Duration currentCpuTime = findProcess().map(LocalBroker::readCpuTime).orElse(Duration.ZERO);
+    Duration currentCpuTime =
+        findProcess().map(LocalBrokerProcess::readCpuTime).orElse(Duration.ZERO);
     return endedProcessesCpuTime.plus(currentCpuTime).toNanos() / 1e9;
   }
 

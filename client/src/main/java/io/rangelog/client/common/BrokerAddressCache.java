@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** The known broker addresses, and which of them failed recently. All of it is a hint. */
-public final class BrokerDirectory {
+public final class BrokerAddressCache {
   private static final long SUSPICION_NANOS = 3_000_000_000L;
   private static final int MAX_ADDRESS_COUNT = 4096;
 
@@ -18,7 +18,7 @@ public final class BrokerDirectory {
   private final Map<String, Long> failureNanosByAddress = new LinkedHashMap<>();
   private long suspicionCount;
 
-  BrokerDirectory(EventLoop loop, List<String> bootstrapAddresses) {
+  BrokerAddressCache(EventLoop loop, List<String> bootstrapAddresses) {
     this.loop = loop;
     this.bootstrapAddresses = bootstrapAddresses;
     this.addresses = new LinkedHashSet<>(bootstrapAddresses);

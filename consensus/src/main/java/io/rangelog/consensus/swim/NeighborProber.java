@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Probes the neighbors in turn, directly and then through others, and suspects the silent. */
-final class FailureDetector {
+final class NeighborProber {
   /** The sequence of a ping whose ack no probe waits for. */
   static final long NO_PROBE = 0;
 
@@ -56,7 +56,7 @@ final class FailureDetector {
   private long probeCount;
   private long nextProbeNanos;
 
-  FailureDetector(
+  NeighborProber(
       SwimConfig config,
       PauseTolerantClock clock,
       RandomGenerator random,
