@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Proposes the changes of one loop pass as one Raft command, stamped with the shard's clocks. */
-final class ChangeProposer {
+public final class ChangeProposer {
   private static final int TARGET_COMMAND_BYTES = 512 << 10;
 
   private final ShardContext<Effects> context;
@@ -39,16 +39,16 @@ final class ChangeProposer {
     this.elapsedOffsetNanos = committedElapsedNanos - loop.getMonotonicNanos();
   }
 
-  long getElapsedNanos() {
+  public long getElapsedNanos() {
     return loop.getMonotonicNanos() + elapsedOffsetNanos;
   }
 
-  void propose(Change.Builder change) {
+  public void propose(Change.Builder change) {
     propose(change, () -> {});
   }
 
   /** {@code onApplied} runs whether or not the change's precondition held. */
-  void propose(Change.Builder change, Runnable onApplied) {
+  public void propose(Change.Builder change, Runnable onApplied) {
     changes.add(change.build());
     callbacks.add(onApplied);
     sizeBytes += changes.getLast().getSerializedSize();
@@ -60,7 +60,7 @@ final class ChangeProposer {
   }
 
   /** Runs {@code callback} once the metadata is known to be current. */
-  void confirmLeadership(Runnable callback) {
+  public void confirmLeadership(Runnable callback) {
     context.confirmLeadership(callback);
   }
 

@@ -26,24 +26,24 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 
 /** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
-final class CommandSender {
+public final class CommandSender {
   private static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
   private final ShardContext<?> context;
   private final ShardMetadata metadata;
-  private final BrokerDirectory brokers;
+  private final BrokerTracker brokers;
   private final CoalescedTask flushTask;
   private final TreeMap<Integer, List<StreamCommand>> commandsByBroker = new TreeMap<>();
 
   CommandSender(
-      ShardContext<?> context, EventLoop loop, ShardMetadata metadata, BrokerDirectory brokers) {
+      ShardContext<?> context, EventLoop loop, ShardMetadata metadata, BrokerTracker brokers) {
     this.context = context;
     this.metadata = metadata;
     this.brokers = brokers;
     this.flushTask = new CoalescedTask(loop, this::flush);
   }
 
-  void sendAssign(OpenStream stream) {
+  public void sendAssign(OpenStream stream) {
     StreamCommand.Assign.Builder assign =
         StreamCommand.Assign.newBuilder()
             .setVersion(stream.getAssignmentVersion())
@@ -58,12 +58,12 @@ final class CommandSender {
     send(stream.getLeaderId(), stream, StreamCommand.newBuilder().setAssign(assign));
   }
 
-  void sendFence(int brokerId, OpenStream stream) {
+  public void sendFence(int brokerId, OpenStream stream) {
     StreamCommand.Fence fence = StreamCommand.Fence.getDefaultInstance();
     send(brokerId, stream, StreamCommand.newBuilder().setFence(fence));
   }
 
-  void sendFence(int brokerId, long deletedTopicId, PendingDeletion.Stream stream) {
+  public void sendFence(int brokerId, long deletedTopicId, PendingDeletion.Stream stream) {
     send(
         brokerId,
         StreamDescriptor.newBuilder().setStreamId(stream.getStreamId()).setTopicId(deletedTopicId),
@@ -81,13 +81,13 @@ final class CommandSender {
         StreamCommand.newBuilder().setFenceShard(StreamCommand.FenceShard.getDefaultInstance()));
   }
 
-  void sendCopy(int brokerId, OpenStream stream, long throughPosition) {
+  public void sendCopy(int brokerId, OpenStream stream, long throughPosition) {
     StreamCommand.Copy.Builder copy =
         StreamCommand.Copy.newBuilder().setThroughPosition(throughPosition);
     send(brokerId, stream, StreamCommand.newBuilder().setCopy(copy));
   }
 
-  void sendClose(int brokerId, ClosedStream stream) {
+  public void sendClose(int brokerId, ClosedStream stream) {
     StreamClosure.Builder closure =
         StreamClosure.newBuilder()
             .setEndPosition(stream.endPosition())
@@ -110,12 +110,12 @@ final class CommandSender {
         StreamCommand.newBuilder().setClose(StreamCommand.Close.newBuilder().setClosure(closure)));
   }
 
-  void sendDelete(int brokerId, long streamId) {
+  public void sendDelete(int brokerId, long streamId) {
     sendDelete(brokerId, streamId, StreamCommand.Delete.newBuilder());
   }
 
   /** Deletes the copy of a broker that {@code stream} does not list. */
-  void sendRedundantCopyDelete(int brokerId, ClosedStream stream) {
+  public void sendRedundantCopyDelete(int brokerId, ClosedStream stream) {
     sendDelete(
         brokerId,
         stream.streamId(),

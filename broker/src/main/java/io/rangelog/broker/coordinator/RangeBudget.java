@@ -58,12 +58,12 @@ public final class RangeBudget {
   }
 
   /** Counts topics that are proposed but not applied yet. A negative count releases them. */
-  void reserveTopics(int shard, long topicCount) {
+  public void reserveTopics(int shard, long topicCount) {
     reservedTopicCountsByShard.merge(shard, topicCount, Long::sum);
   }
 
   /** Counts ranges that are proposed but not applied yet. A negative count releases them. */
-  void reserveRanges(int shard, long rangeCount) {
+  public void reserveRanges(int shard, long rangeCount) {
     reservedCountsByShard.merge(shard, rangeCount, Long::sum);
   }
 
@@ -73,14 +73,14 @@ public final class RangeBudget {
     reservedTopicCountsByShard.remove(shard);
   }
 
-  int getFreeRangeCount() {
+  public int getFreeRangeCount() {
     long usedCount =
         sumUsage(Usage::rangeCount)
             + reservedCountsByShard.values().stream().mapToLong(Long::longValue).sum();
     return Math.clamp(maxRangeCount - usedCount, 0, Integer.MAX_VALUE);
   }
 
-  String describeShortage(int addedRangeCount) {
+  public String describeShortage(int addedRangeCount) {
     return ("%d more ranges do not fit: the coordinator's heap allows %d ranges over all topics, of"
             + " which %d are free; delete topics, merge ranges or raise the brokers' -Xmx")
         .formatted(addedRangeCount, maxRangeCount, getFreeRangeCount());
@@ -89,7 +89,7 @@ public final class RangeBudget {
   /**
    * Returns why no further topic fits, if {@code brokerCount} brokers share the streams' copies.
    */
-  Optional<String> findTopicShortage(int brokerCount) {
+  public Optional<String> findTopicShortage(int brokerCount) {
     long streamCount =
         Math.max(
             sumUsage(Usage::openStreamCount),

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -201,7 +202,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
 
   /** A forgotten stream may be on any broker that has not been decommissioned. */
   private List<Integer> listUnfencedBrokerIds() {
-    BrokerDirectory brokers = services.brokers();
+    BrokerTracker brokers = services.brokers();
     return brokers.getView().getBrokerIds().stream()
         .filter(
             id ->

@@ -9,22 +9,22 @@ import io.rangelog.protocol.proto.StatusCode;
 import org.jspecify.annotations.Nullable;
 
 /** What the request handlers share: topic lookup and failure responses. */
-final class Responses {
+public final class Responses {
   private Responses() {}
 
-  static @Nullable Topic findTopic(ShardMetadata metadata, ControlRequest request) {
+  public static @Nullable Topic findTopic(ShardMetadata metadata, ControlRequest request) {
     return request.hasTopicName()
         ? metadata.findTopic(request.getTopicName())
         : metadata.findTopic(request.getTopicId());
   }
 
-  static ControlResponse createFailure(StatusCode code, String message) {
+  public static ControlResponse createFailure(StatusCode code, String message) {
     return ControlResponse.newBuilder()
         .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
         .build();
   }
 
-  static ControlResponse createTopicNotFound(ControlRequest request) {
+  public static ControlResponse createTopicNotFound(ControlRequest request) {
     return createFailure(
         StatusCode.TOPIC_NOT_FOUND,
         request.hasTopicName()

@@ -13,7 +13,7 @@ import io.rangelog.protocol.HashInterval;
 import java.util.List;
 
 /** Tells a leader the {@link io.rangelog.broker.metadata.ProducerScopes} of an Open. */
-record ScopeDescriber(ShardMetadata metadata, BrokerDirectory brokers, Topic topic) {
+record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic) {
   List<ProducerScope> describeScopes(HashInterval interval) {
     return topic.getProducerScopes().getChanges(interval).stream()
         .map(entry -> describeScope(entry.interval(), entry.value()))

@@ -7,13 +7,13 @@ import io.rangelog.runtime.EventLoop;
 import java.util.function.Consumer;
 
 /** What all parts of one coordinator share. */
-record Services(
+public record Services(
     CoordinatorConfig config,
     EventLoop loop,
     ShardMetadata metadata,
     RangeBudget rangeBudget,
     ChangeProposer proposer,
-    BrokerDirectory brokers,
+    BrokerTracker brokers,
     CommandSender sender) {
   static Services createServices(
       ShardContext<Effects> context,
@@ -22,7 +22,7 @@ record Services(
       ShardMetadata metadata,
       RangeBudget rangeBudget,
       Consumer<Effects> effectsListener) {
-    BrokerDirectory brokers = new BrokerDirectory(loop, config);
+    BrokerTracker brokers = new BrokerTracker(loop, config);
     return new Services(
         config,
         loop,
@@ -34,7 +34,7 @@ record Services(
   }
 
   /** Returns the shard's accumulated monotonic time, the clock of all timeouts and ages. */
-  long getElapsedNanos() {
+  public long getElapsedNanos() {
     return proposer.getElapsedNanos();
   }
 }

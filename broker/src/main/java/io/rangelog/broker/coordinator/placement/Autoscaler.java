@@ -1,0 +1,189 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.LayoutPolicy;
+import io.rangelog.broker.policy.PlacementConfig;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.ScalingConfig;
+import io.rangelog.broker.policy.ScalingPolicy;
+import io.rangelog.broker.policy.SlowStart;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the load-driven policies of each topic: layout, balance, splits and merges. */
+public final class Autoscaler {
+  /** Twice the mean age of a gossiped load, which grows with the cluster (journal/swim.md). */
+  private static final long GOSSIP_NANOS_PER_BROKER = 45_000_000;
+
+  /** Everything that the policies' result depends on while a topic has no load. */
+  private record IdleInput(long topicChangeCount, List<Integer> leaderCandidateIds) {}
+
+  /** Brokers that are started together join within this time, and then share one layout. */
+  private static final long JOIN_DELAY_NANOS = 2_000_000_000;
+
+  private static final class TopicState {
+    int candidateCount = Integer.MAX_VALUE;
+    long layoutNanos;
+    long balanceNanos;
+
+    /** An input for which nothing was to be done. It spares idle topics the walk of all ranges. */
+    @Nullable IdleInput finalInput;
+
+    /** The latest plan, while it has steps left. */
+    @Nullable SlowStart slowStart;
+
+    TopicState(long nowNanos) {
+      layoutNanos = nowNanos;
+      balanceNanos = nowNanos;
+    }
+  }
+
+  private final Services services;
+  private final ScalingConfig scaling;
+  private final PlacementConfig placement;
+  private final Planner planner;
+  private final long startNanos;
+  private final Map<Long, TopicState> statesByTopicId = new HashMap<>();
+
+  public Autoscaler(Services services, Planner planner) {
+    this.services = services;
+    this.scaling = services.config().scaling();
+    this.placement = services.config().placement();
+    this.planner = planner;
+    this.startNanos = services.getElapsedNanos();
+  }
+
+  public void onTopicDeleted(long topicId) {
+    statesByTopicId.remove(topicId);
+  }
+
+  public void evaluateTopic(Topic topic) {
+    if (!topic.getSettings().getAutoscale()) {
+      return;
+    }
+    long nowNanos = services.getElapsedNanos();
+    TopicState state =
+        statesByTopicId.computeIfAbsent(topic.getTopicId(), id -> new TopicState(nowNanos));
+    IdleInput input =
+        new IdleInput(topic.getChangeCount(), services.brokers().getView().getLeaderCandidateIds());
+    delayLayoutAfterJoin(state, input.leaderCandidateIds().size(), nowNanos);
+    if (planner.isIdle(topic) && input.equals(state.finalInput)) {
+      return;
+    }
+    List<RangeLoad> ranges = planner.getPlannableRanges(topic);
+    boolean isForcing = !topic.getUnfinishedForcedRequests().isEmpty();
+    boolean holdsLayout = ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+    // A new coordinator has seen no load yet, which does not prove that there is none.
+    boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
+    if (isForcing
+        || holdsLayout
+        || (state.slowStart != null
+            && !state.slowStart.hasNextStep(services.brokers().getView()))) {
+      state.slowStart = null;
+    }
+    boolean mayMove =
+        !isForcing
+            && !holdsLayout
+            && (state.slowStart != null
+                || nowNanos - state.layoutNanos >= placement.layoutIntervalNanos())
+            && planner.isSettled(topic);
+    boolean mayMerge =
+        !isForcing
+            && mayShrink
+            && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
+    // Moves come first and win any overlap: only they add capacity.
+    if (mayMove) {
+      submitMoves(topic, state, ranges, mayShrink);
+    }
+    submitRepartitions(topic, ranges, mayMerge, holdsLayout);
+    boolean isFinal =
+        mayMove
+            && mayMerge
+            && state.slowStart == null
+            && planner.isIdle(topic)
+            && ranges.size() == topic.getRangeCount()
+            && !planner.hasUnappliedPlan(topic);
+    state.finalInput = isFinal ? input : null;
+  }
+
+  /** Never extends a delay, so that a series of joins cannot postpone all layouts. */
+  private void delayLayoutAfterJoin(TopicState state, int candidateCount, long nowNanos) {
+    long dueNanos = state.layoutNanos + placement.layoutIntervalNanos();
+    if (candidateCount > state.candidateCount && nowNanos - dueNanos > JOIN_DELAY_NANOS) {
+      state.layoutNanos = nowNanos + JOIN_DELAY_NANOS - placement.layoutIntervalNanos();
+    }
+    state.candidateCount = candidateCount;
+  }
+
+  private void submitMoves(
+      Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
+    if (state.slowStart == null) {
+      Plan plan = planMoves(topic, state, ranges, mayShrink);
+      if (plan.isEmpty()) {
+        return;
+      }
+      state.layoutNanos = services.getElapsedNanos();
+      state.slowStart = new SlowStart(plan, ranges, placement, services.brokers().getView());
+    }
+    state.balanceNanos = services.getElapsedNanos();
+    planner.submitPlan(topic, state.slowStart.takeStep(ranges, planner.getFreeHandoffCount()), 0);
+  }
+
+  private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
+    long nowNanos = services.getElapsedNanos();
+    LayoutPolicy policy =
+        new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
+    Plan plan = policy.planLayout(ranges, topic.getCreatedRangeCount(), mayShrink);
+    if (plan.isEmpty() && nowNanos - state.balanceNanos >= getBalanceIntervalNanos()) {
+      state.balanceNanos = nowNanos;
+      plan = policy.planBalance(ranges);
+    }
+    return plan;
+  }
+
+  private long getBalanceIntervalNanos() {
+    return Math.max(
+        placement.balanceIntervalNanos(),
+        GOSSIP_NANOS_PER_BROKER * services.brokers().getView().getBrokerIds().size());
+  }
+
+  private void submitRepartitions(
+      Topic topic, List<RangeLoad> ranges, boolean mayMerge, boolean holdsLayout) {
+    int maxRangeCount = topic.getRangeCount();
+    int minRangeCount = topic.getRangeCount();
+    for (PendingOperation operation : topic.getPendingOperations()) {
+      if (operation.hasRepartition()) {
+        int parentCount = topic.getRanges(HashInterval.fromProto(operation.getInterval())).size();
+        maxRangeCount += operation.getRepartition().getRangeFirstsCount() - 1;
+        minRangeCount -= parentCount - 1;
+      }
+    }
+    double splitRate = topic.getSettings().getSplitRecordsPerSecond();
+    long allowedRangeCount =
+        Math.min(
+            scaling.maxRangeCount(),
+            (long) topic.getRangeCount() + services.rangeBudget().getFreeRangeCount());
+    planner.submitPlan(
+        topic,
+        ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount),
+        0);
+    if (mayMerge) {
+      Plan merges =
+          ScalingPolicy.planMerges(
+              ranges,
+              splitRate,
+              topic.getCreatedRangeCount(),
+              minRangeCount - topic.getCreatedRangeCount(),
+              LayoutPolicy.getNoiseRecordsPerSecond(placement));
+      planner.submitPlan(
+          topic, holdsLayout ? Plan.ofRepartitions(merges.repartitions()) : merges, 0);
+    }
+  }
+}

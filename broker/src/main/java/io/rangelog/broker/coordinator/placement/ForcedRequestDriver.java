@@ -1,0 +1,142 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.ForcedPolicy;
+import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.Repartition;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Carries out forced splits, merges and handoffs in rounds. The remaining count is in the metadata
+ * and falls with each seal, so operations that a failure drops are planned again, by any
+ * coordinator.
+ */
+public final class ForcedRequestDriver {
+  /** A request without progress for this many Prepare timeouts is abandoned. */
+  private static final int ABANDON_TIMEOUT_FACTOR = 6;
+
+  private final Services services;
+  private final Planner planner;
+
+  public ForcedRequestDriver(Services services, Planner planner) {
+    this.services = services;
+    this.planner = planner;
+  }
+
+  /** Returns whether the policies must still leave the result of a forced {@code kind} alone. */
+  static boolean isHeld(Services services, Topic topic, ForceOperations.Kind kind) {
+    return findHeldOperations(services, topic).anyMatch(operations -> operations.getKind() == kind);
+  }
+
+  /** Returns whether a recent forced handoff named exactly the stream's brokers. */
+  static boolean isChosenByOperator(Services services, OpenStream stream) {
+    Set<Integer> brokerIds = Set.copyOf(stream.getBrokerIds());
+    return findHeldOperations(services, stream.getTopic())
+        .anyMatch(operations -> Set.copyOf(operations.getTargetBrokerIdsList()).equals(brokerIds));
+  }
+
+  private static Stream<ForceOperations> findHeldOperations(Services services, Topic topic) {
+    long minProgressNanos =
+        services.getElapsedNanos() - services.config().scaling().forcedHoldNanos();
+    return topic.getForcedRequests().stream()
+        .filter(request -> request.getProgressElapsedNanos() > minProgressNanos)
+        .map(ForcedRequest::getOperations);
+  }
+
+  public static int countPendingOperations(Topic topic, ForcedRequest request) {
+    return (int)
+        topic.getPendingOperations().stream()
+            .filter(operation -> operation.getForcedKey() == request.getIdempotencyKey())
+            .count();
+  }
+
+  /**
+   * Plans the next round of each request, on disjoint ranges. Only a handoff waits for the topic's
+   * other operations, because it chooses its target from the layout that they change.
+   */
+  public void advanceRequests(Topic topic) {
+    List<RangeLoad> ranges = null;
+    for (ForcedRequest request : topic.getUnfinishedForcedRequests()) {
+      boolean isHandoff = request.getOperations().getKind() == ForceOperations.Kind.HANDOFF;
+      if ((isHandoff && !planner.isSettled(topic)) || countPendingOperations(topic, request) > 0) {
+        continue;
+      }
+      if (ranges == null) {
+        ranges = new ArrayList<>(planner.getPlannableRanges(topic));
+      }
+      Plan plan = planRound(ranges, request);
+      planner.submitPlan(topic, plan, request.getIdempotencyKey());
+      IntervalSet planned =
+          IntervalSet.copyOf(
+              Stream.concat(
+                      plan.moves().stream().map(Move::interval),
+                      plan.repartitions().stream().map(Repartition::interval))
+                  .toList());
+      ranges.removeIf(range -> planned.contains(range.interval().first()));
+    }
+  }
+
+  public void abandonStalledRequests(Topic topic) {
+    long timeoutNanos = ABANDON_TIMEOUT_FACTOR * services.config().seal().prepareTimeoutNanos();
+    for (ForcedRequest request : topic.getUnfinishedForcedRequests()) {
+      if (services.getElapsedNanos() - request.getProgressElapsedNanos() > timeoutNanos) {
+        services
+            .proposer()
+            .propose(
+                Change.newBuilder()
+                    .setAbandonForcedRequest(
+                        Change.AbandonForcedRequest.newBuilder()
+                            .setTopicId(topic.getTopicId())
+                            .setIdempotencyKey(request.getIdempotencyKey())));
+      }
+    }
+  }
+
+  private Plan planRound(List<RangeLoad> ranges, ForcedRequest request) {
+    int count = request.getRemainingCount();
+    ForceOperations operations = request.getOperations();
+    return switch (operations.getKind()) {
+      case SPLIT -> ForcedPolicy.planSplits(ranges, count);
+      case MERGE -> ForcedPolicy.planMerges(ranges, count);
+      case HANDOFF -> planHandoffs(ranges, count, operations);
+      case KIND_UNSPECIFIED, UNRECOGNIZED ->
+          throw new IllegalStateException("unvalidated forced request: " + request);
+    };
+  }
+
+  private Plan planHandoffs(List<RangeLoad> ranges, int count, ForceOperations operations) {
+    ClusterView cluster = services.brokers().getView();
+    RandomGenerator random = services.loop().getRandom();
+    List<Integer> targetIds = operations.getTargetBrokerIdsList();
+    // A plan for a dead leader would be dropped and made again without a pause.
+    if (!targetIds.isEmpty() && !cluster.isAlive(targetIds.getFirst())) {
+      return Plan.EMPTY;
+    }
+    if (!operations.hasKeyHash()) {
+      return ForcedPolicy.planHandoffs(ranges, count, targetIds, cluster, random);
+    }
+    for (RangeLoad range : ranges) {
+      if (range.interval().contains(operations.getKeyHash())) {
+        List<Integer> leader = List.of(range.leaderId());
+        List<Integer> brokerIds =
+            targetIds.isEmpty() ? cluster.selectLeaders(1, leader, random) : targetIds;
+        Move.Target target = new Move.ToBrokers(brokerIds.isEmpty() ? leader : brokerIds);
+        return Plan.ofMoves(List.of(new Move(range.interval(), target)));
+      }
+    }
+    return Plan.EMPTY;
+  }
+}

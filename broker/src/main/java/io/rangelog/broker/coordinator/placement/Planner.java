@@ -1,0 +1,177 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.Repartition;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.Interval;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Connects the policies to the metadata: it provides their input, and proposes their plans. */
+public final class Planner {
+  private final Services services;
+  private final AssignmentDriver assignments;
+  private final HandoffWindow window;
+  private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
+  private final Map<Long, Integer> proposalCountsByTopicId = new HashMap<>();
+
+  public Planner(Services services, AssignmentDriver assignments) {
+    this.services = services;
+    this.assignments = assignments;
+    this.window = new HandoffWindow(services);
+  }
+
+  public void onInterval() {
+    window.onInterval();
+  }
+
+  public void onTopicChanged(Topic topic) {
+    if (!hasUnappliedPlan(topic)) {
+      window.onTopicChanged(topic);
+    }
+  }
+
+  /** Returns how many targets a deferrable plan may have now. Moves to any others are dropped. */
+  int getFreeHandoffCount() {
+    return window.getFreeCount();
+  }
+
+  public void onLoad(Topic topic, LeaderStatus.Load load) {
+    getEstimator(topic).addReport(topic, load, services.getElapsedNanos());
+  }
+
+  public void onTopicDeleted(long topicId) {
+    estimatorsByTopicId.remove(topicId);
+  }
+
+  boolean isIdle(Topic topic) {
+    return getEstimator(topic).isIdle();
+  }
+
+  public RangeLoad getLoad(Topic topic, Range range) {
+    OpenStream owner = topic.getOwner(range.interval().first());
+    return getEstimator(topic).getLoad(range.interval(), owner, services.getElapsedNanos());
+  }
+
+  /** Returns, in hash order, the ranges on available streams that have no pending operation. */
+  List<RangeLoad> getPlannableRanges(Topic topic) {
+    LoadEstimator estimator = getEstimator(topic);
+    long nowNanos = services.getElapsedNanos();
+    List<RangeLoad> ranges = new ArrayList<>(topic.getRangeCount());
+    for (IntervalMap.Entry<Long> run : topic.getActiveRuns()) {
+      OpenStream owner = topic.getOwner(run.interval().first());
+      if (assignments.isAvailable(owner)) {
+        List<Range> runRanges = topic.getRanges(run.interval());
+        if (topic.hasPendingOperation(run.interval())) {
+          runRanges =
+              runRanges.stream()
+                  .filter(each -> !topic.hasPendingOperation(each.interval()))
+                  .toList();
+        }
+        estimator.addLoads(runRanges, owner, nowNanos, ranges);
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns whether a plan for the topic is not yet in the metadata. */
+  public boolean hasUnappliedPlan(Topic topic) {
+    return proposalCountsByTopicId.containsKey(topic.getTopicId());
+  }
+
+  /**
+   * Returns whether no operation is about to change the topic's layout. Operations that are stuck
+   * do not count, so that one unavailable range does not freeze the others.
+   */
+  boolean isSettled(Topic topic) {
+    long minStartNanos =
+        services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
+    return !hasUnappliedPlan(topic)
+        && topic.getOpenStreams().stream()
+            .noneMatch(
+                stream ->
+                    stream.getOperations().stream()
+                            .anyMatch(operation -> operation.getStartElapsedNanos() > minStartNanos)
+                        && assignments.isAvailable(stream));
+  }
+
+  /** {@code forcedKey} is the idempotency key of the forced request that it serves, or 0. */
+  void submitPlan(Topic topic, Plan plan, long forcedKey) {
+    if (!plan.moves().isEmpty()) {
+      submitMoves(topic, plan, forcedKey);
+    }
+    for (Repartition repartition : plan.repartitions()) {
+      propose(
+          topic,
+          Change.newBuilder()
+              .setStartRepartition(
+                  Change.StartRepartition.newBuilder()
+                      .setTopicId(topic.getTopicId())
+                      .setInterval(repartition.interval().toProto())
+                      .addAllRangeFirsts(repartition.rangeFirsts())
+                      .setForcedKey(forcedKey)));
+    }
+  }
+
+  private void submitMoves(Topic topic, Plan plan, long forcedKey) {
+    Map<Move.Target, List<Move>> movesByTarget = new LinkedHashMap<>();
+    for (Move move : plan.moves()) {
+      movesByTarget.computeIfAbsent(move.target(), target -> new ArrayList<>()).add(move);
+    }
+    ReplicaSelector selector = services.brokers().createSelector(topic);
+    movesByTarget.forEach(
+        (target, moves) -> {
+          if (plan.deferrable() && !window.tryAddHandoff(topic, moves)) {
+            return;
+          }
+          List<Interval> intervals = moves.stream().map(move -> move.interval().toProto()).toList();
+          Change.StartHandoff.Builder handoff =
+              Change.StartHandoff.newBuilder()
+                  .setTopicId(topic.getTopicId())
+                  .addAllIntervals(intervals)
+                  .setForcedKey(forcedKey);
+          switch (target) {
+            case Move.ToStream(long streamId) -> handoff.setTargetStreamId(streamId);
+            case Move.ToBrokers(List<Integer> requiredIds) -> {
+              List<Integer> brokerIds = selector.selectReplicas(requiredIds, List.of(), List.of());
+              if (!services.brokers().areRegistered(brokerIds)) {
+                return;
+              }
+              selector.addMemberships(brokerIds, 1);
+              handoff.setNewStream(services.brokers().createMembers(brokerIds));
+            }
+          }
+          propose(topic, Change.newBuilder().setStartHandoff(handoff));
+        });
+  }
+
+  private void propose(Topic topic, Change.Builder change) {
+    long topicId = topic.getTopicId();
+    proposalCountsByTopicId.merge(topicId, 1, Integer::sum);
+    services
+        .proposer()
+        .propose(
+            change,
+            () ->
+                proposalCountsByTopicId.computeIfPresent(
+                    topicId, (id, count) -> count == 1 ? null : count - 1));
+  }
+
+  private LoadEstimator getEstimator(Topic topic) {
+    return estimatorsByTopicId.computeIfAbsent(
+        topic.getTopicId(), id -> new LoadEstimator(services.config().scaling()));
+  }
+}

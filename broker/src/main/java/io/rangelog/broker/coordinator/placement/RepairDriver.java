@@ -1,0 +1,293 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.MaintenanceConfig;
+import io.rangelog.broker.coordinator.PollTimer;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.proto.DiskSpace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Restores the replication factor and the rack spread of closed streams, a few at a time and the
+ * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
+ * since it may return with the only copy. So does the replica of a broker that is being
+ * decommissioned.
+ */
+public final class RepairDriver {
+  private record Candidate(int survivingCount, long streamId) {}
+
+  private record BrokerCondition(
+      ReplicaId replica,
+      boolean alive,
+      boolean usable,
+      boolean marksCurrent,
+      boolean hasSpace,
+      boolean replaced) {}
+
+  /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
+  private static final int MAX_STREAMS_PER_TASK = 2048;
+
+  private static final long TASK_INTERVAL_NANOS = 5_000_000;
+
+  private final Services services;
+  private final MaintenanceConfig config;
+  private final TreeSet<Candidate> candidates =
+      new TreeSet<>(
+          Comparator.comparingInt(Candidate::survivingCount)
+              .thenComparingLong(Candidate::streamId));
+  private final Map<Long, Long> startNanosByStreamId = new LinkedHashMap<>();
+  private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
+  private final PollTimer pollTimer;
+
+  /** The history is scanned only when these change. */
+  private List<BrokerCondition> scannedConditions = List.of();
+
+  public RepairDriver(Services services) {
+    this.services = services;
+    this.config = services.config().maintenance();
+    this.pollTimer = new PollTimer(services.loop(), TASK_INTERVAL_NANOS, this::advanceRepairs);
+  }
+
+  public void onStreamChanged(ClosedStream stream) {
+    boolean isCopying =
+        stream.replicas().stream()
+            .anyMatch(replica -> isAlive(replica) && !stream.completeReplicas().contains(replica));
+    if (!isCopying) {
+      startNanosByStreamId.remove(stream.streamId());
+    }
+    addIfDegraded(stream);
+    if (unscannedStreams.isEmpty()) {
+      startRepairs();
+    }
+  }
+
+  public void onInterval() {
+    List<BrokerCondition> conditions = getConditions();
+    if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
+      scannedConditions = conditions;
+      candidates.clear();
+      for (Topic topic : services.metadata().getTopics()) {
+        unscannedStreams.addAll(topic.getClosedStreams());
+      }
+    }
+    // A copy that is stuck or was deleted must not hold its slot.
+    long minStartNanos = services.getElapsedNanos() - config.repairDelayNanos();
+    startNanosByStreamId
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue() < minStartNanos
+                    || services.metadata().findClosedStream(entry.getKey()) == null);
+    startRepairs();
+  }
+
+  private List<BrokerCondition> getConditions() {
+    BrokerTracker brokers = services.brokers();
+    ClusterView cluster = brokers.getView();
+    return cluster.getBrokerIds().stream()
+        .map(
+            id ->
+                new BrokerCondition(
+                    brokers.getReplicaId(id),
+                    cluster.isAlive(id),
+                    cluster.isUsable(id),
+                    LineageCheckDriver.areMarksCurrent(services, brokers.getReplicaId(id)),
+                    hasSpace(id),
+                    needsReplacement(id)))
+        .toList();
+  }
+
+  private void addIfDegraded(ClosedStream stream) {
+    boolean isDegraded =
+        stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
+    for (ReplicaId replica : stream.replicas()) {
+      isDegraded |=
+          needsReplacement(replica.brokerId())
+              || (!hasSpace(replica.brokerId()) && !stream.completeReplicas().contains(replica))
+              || !services.brokers().getCurrentReplica(replica).equals(replica);
+    }
+    if (isDegraded) {
+      candidates.add(new Candidate(getSurvivors(stream).size(), stream.streamId()));
+    }
+  }
+
+  private void startRepairs() {
+    if (advanceRepairs()) {
+      pollTimer.ensureScheduled();
+    }
+  }
+
+  /** Does a bounded part of the scan, then of the planning. Returns whether more can be done. */
+  private boolean advanceRepairs() {
+    // A candidate may be missed or dropped for a condition that is over by the next scan, which
+    // must then run.
+    if (!(unscannedStreams.isEmpty() && candidates.isEmpty())
+        && !getConditions().equals(scannedConditions)) {
+      scannedConditions = List.of();
+    }
+    int remainingCount = MAX_STREAMS_PER_TASK;
+    // A stream that has changed since the start of the scan was added at that change.
+    for (; remainingCount > 0 && !unscannedStreams.isEmpty(); remainingCount--) {
+      addIfDegraded(unscannedStreams.remove());
+    }
+    while (startNanosByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
+      if (remainingCount-- == 0) {
+        return true;
+      }
+      ClosedStream stream = services.metadata().findClosedStream(candidates.removeFirst().streamId);
+      if (stream == null) {
+        continue;
+      }
+      // A stream that cannot be improved now becomes a candidate again when it or a broker changes.
+      List<ReplicaId> replicas = planReplicas(stream);
+      if (!replicas.equals(stream.replicas())) {
+        startNanosByStreamId.put(stream.streamId(), services.getElapsedNanos());
+        services
+            .proposer()
+            .propose(
+                Change.newBuilder()
+                    .setReplaceReplicas(
+                        Change.ReplaceReplicas.newBuilder()
+                            .setStreamId(stream.streamId())
+                            .addAllExpectedReplicas(ReplicaId.toProtos(stream.replicas()))
+                            .addAllReplicas(ReplicaId.toProtos(replicas))));
+      }
+    }
+    return !unscannedStreams.isEmpty();
+  }
+
+  private List<ReplicaId> planReplicas(ClosedStream stream) {
+    BrokerTracker brokers = services.brokers();
+    int expectedCount = getExpectedCount(stream);
+    List<ReplicaId> survivors = getSurvivors(stream);
+    if (survivors.isEmpty()) {
+      // A replaced disk may return with the only copy, or be declared lost, so it stays listed.
+      return stream.replicas();
+    }
+    List<ReplicaId> stayingSurvivors =
+        survivors.stream()
+            .filter(replica -> !needsReplacement(replica.brokerId()))
+            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
+            .toList();
+    if (stayingSurvivors.size() >= expectedCount) {
+      return planRackSpread(stream, stayingSurvivors, expectedCount);
+    }
+    List<ReplicaId> replicas =
+        new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
+    List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
+    // A copy that has stopped for lack of space stays listed, but another broker may replace it.
+    List<Integer> retainedIds =
+        replicas.stream()
+            .filter(
+                replica ->
+                    hasSpace(replica.brokerId()) || stream.completeReplicas().contains(replica))
+            .map(ReplicaId::brokerId)
+            .filter(id -> !needsReplacement(id))
+            .toList();
+    if (retainedIds.size() < expectedCount) {
+      brokers
+          .createSelector()
+          .selectUsableBroker(
+              retainedIds.isEmpty() ? listedIds : retainedIds,
+              List.of(),
+              addBrokersWithoutSpace(listedIds))
+          .ifPresent(
+              brokerId -> {
+                // Marks lag, so an unmarked replica may be one of the majority that holds the end.
+                if (stream.completeReplicas().size() > expectedCount / 2) {
+                  replicas.removeIf(
+                      replica ->
+                          brokers.isLost(replica.brokerId())
+                              && !stream.completeReplicas().contains(replica));
+                }
+                replicas.add(brokers.getReplicaId(brokerId));
+              });
+    }
+    return replicas;
+  }
+
+  /** Drops surplus copies, and adds one in an unused rack. It replaces another once complete. */
+  private List<ReplicaId> planRackSpread(
+      ClosedStream stream, List<ReplicaId> survivors, int expectedCount) {
+    ClusterView cluster = services.brokers().getView();
+    List<ReplicaId> replicas = new ArrayList<>(survivors);
+    while (replicas.size() > expectedCount) {
+      List<String> racks =
+          replicas.stream().map(replica -> cluster.getRack(replica.brokerId())).toList();
+      String crowdedRack =
+          Collections.max(
+              racks.reversed(),
+              Comparator.comparingInt(rack -> Collections.frequency(racks, rack)));
+      replicas.remove(racks.lastIndexOf(crowdedRack));
+    }
+    if (hasUnusedRack(replicas)) {
+      services
+          .brokers()
+          .createSelector()
+          .selectUsableBroker(
+              ReplicaId.getBrokerIds(replicas),
+              ReplicaId.getBrokerIds(stream.replicas()),
+              addBrokersWithoutSpace(List.of()))
+          .filter(
+              brokerId ->
+                  replicas.stream()
+                      .noneMatch(
+                          replica ->
+                              cluster
+                                  .getRack(replica.brokerId())
+                                  .equals(cluster.getRack(brokerId))))
+          .ifPresent(brokerId -> replicas.add(services.brokers().getReplicaId(brokerId)));
+    }
+    return replicas;
+  }
+
+  /** Returns whether two of the replicas share a rack, while a usable rack has none of them. */
+  private boolean hasUnusedRack(List<ReplicaId> replicas) {
+    ClusterView cluster = services.brokers().getView();
+    return cluster.countRacks(ReplicaId.getBrokerIds(replicas))
+        < Math.min(replicas.size(), cluster.getUsableRacks().size());
+  }
+
+  /** A lagging copy of the registry must not lower the replica count. */
+  private int getExpectedCount(ClosedStream stream) {
+    return Math.max(
+        services.brokers().getView().getReplicationFactor(),
+        Math.min(ClusterView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+  }
+
+  private boolean hasSpace(int brokerId) {
+    return services.brokers().getView().getLoad(brokerId).diskSpace() == DiskSpace.SUFFICIENT;
+  }
+
+  private List<Integer> addBrokersWithoutSpace(List<Integer> brokerIds) {
+    return services.brokers().getView().getBrokerIds().stream()
+        .filter(id -> brokerIds.contains(id) || !hasSpace(id))
+        .toList();
+  }
+
+  private boolean needsReplacement(int brokerId) {
+    return services.brokers().isLost(brokerId) || services.brokers().getView().isLeaving(brokerId);
+  }
+
+  private List<ReplicaId> getSurvivors(ClosedStream stream) {
+    return stream.completeReplicas().stream().filter(this::isAlive).toList();
+  }
+
+  private boolean isAlive(ReplicaId replica) {
+    return services.brokers().getView().isAlive(replica.brokerId())
+        && services.brokers().getCurrentReplica(replica).equals(replica);
+  }
+}

@@ -1,0 +1,323 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.MaintenanceConfig;
+import io.rangelog.broker.coordinator.PollTimer;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.HealingPolicy;
+import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Replaces whole streams by handoffs: to improve a replica set, or at the size or age limit. */
+public final class StreamReplacer {
+  private static final int ROLLS_PER_RETENTION = 4;
+  private static final int MAX_ROLLS_PER_INTERVAL = 64;
+
+  /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
+  private static final int MIN_AGE_INTERVALS = 2;
+
+  /**
+   * A roll holds a stream's records for several commits. A stream that reaches the size limit in
+   * less than this fraction of the age limit may therefore grow further (journal/throughput.md).
+   */
+  private static final int YOUNG_AGE_DIVISOR = 60;
+
+  private static final int YOUNG_SIZE_FACTOR = 16;
+
+  /** A follower that failed on a live broker is tried again after this many replacement delays. */
+  private static final int RETRY_DELAY_FACTOR = 3;
+
+  /** Rack spread waits this many replacement delays for the rest of a returning rack. */
+  private static final int RACK_RETURN_DELAY_FACTOR = 6;
+
+  private final Services services;
+  private final MaintenanceConfig config;
+  private final AssignmentDriver assignments;
+  private final RecoveryDriver recoveries;
+  private final FailureDetector detector;
+  private final Planner planner;
+  private final RollSteps rollSteps;
+
+  /** Since when each stream has had a better replica set. */
+  private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
+
+  /** Since when each stream's leader has been draining. */
+  private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
+
+  /** When each broker may next join a replacement stream. */
+  private final Map<Integer, Long> nextReplacementNanosByBrokerId = new HashMap<>();
+
+  /** The topics with a replacement that is due, but waits for the pacing or for an operation. */
+  private final Set<Long> deferredTopicIds = new LinkedHashSet<>();
+
+  private final long replacementIntervalNanos;
+  private final PollTimer pollTimer;
+  private int remainingRollCount;
+  private FollowerBalance balance;
+
+  public StreamReplacer(
+      Services services,
+      AssignmentDriver assignments,
+      RecoveryDriver recoveries,
+      FailureDetector detector,
+      Planner planner) {
+    this.services = services;
+    this.config = services.config().maintenance();
+    this.assignments = assignments;
+    this.recoveries = recoveries;
+    this.detector = detector;
+    this.planner = planner;
+    this.rollSteps = new RollSteps(planner, assignments);
+    this.replacementIntervalNanos = config.intervalNanos() / config.maxReplacementsPerInterval();
+    this.pollTimer = new PollTimer(services.loop(), replacementIntervalNanos, this::poll);
+    this.balance = new FollowerBalance(services.brokers().getView(), List.of());
+  }
+
+  public void resetBudgets() {
+    remainingRollCount = MAX_ROLLS_PER_INTERVAL;
+    balance = new FollowerBalance(services.brokers().getView(), services.metadata().getTopics());
+  }
+
+  public void onStreamEnded(long streamId) {
+    improvableNanosByStreamId.remove(streamId);
+    drainNanosByStreamId.remove(streamId);
+    rollSteps.onStreamEnded(streamId);
+  }
+
+  /** Moves the topic's streams off draining brokers, without delay or pacing. */
+  public void drainStreams(Topic topic) {
+    ClusterView cluster = services.brokers().getView();
+    for (OpenStream stream : topic.getOpenStreams()) {
+      if (stream.getBrokerIds().stream().noneMatch(cluster::isDraining)) {
+        continue;
+      }
+      if (isDrainOverdue(stream)) {
+        recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
+      } else if (isReplaceable(stream)) {
+        findBetterReplicas(stream, services.brokers().createSelector(topic))
+            .ifPresent(brokerIds -> replaceStream(stream, brokerIds, /* deferrable= */ false));
+      }
+    }
+  }
+
+  /** Starts the topic's paced replacements and its rolls. */
+  public void replaceStreams(Topic topic) {
+    ReplicaSelector selector = services.brokers().createSelector(topic);
+    for (OpenStream stream : topic.getOpenStreams()) {
+      selector.addMemberships(stream.getBrokerIds(), -1);
+      Optional<List<Integer>> brokerIds =
+          planHealing(stream, selector).or(() -> planRelief(stream, selector));
+      brokerIds.ifPresent(ids -> replaceStream(stream, ids, /* deferrable= */ true));
+      if (brokerIds.isEmpty()) {
+        brokerIds = planRoll(stream, selector);
+        brokerIds.ifPresent(
+            ids ->
+                submitPlan(stream, ids, Plan.ofDeferrableMoves(rollSteps.planStep(stream, ids))));
+      }
+      selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
+    }
+  }
+
+  private boolean poll() {
+    List<Long> topicIds = List.copyOf(deferredTopicIds);
+    deferredTopicIds.clear();
+    for (long topicId : topicIds) {
+      Topic topic = services.metadata().findTopic(topicId);
+      if (topic != null
+          && (planner.hasUnappliedPlan(topic) || planner.getFreeHandoffCount() == 0)) {
+        deferredTopicIds.add(topicId);
+      } else if (topic != null) {
+        replaceStreams(topic);
+      }
+    }
+    return !deferredTopicIds.isEmpty();
+  }
+
+  private Optional<List<Integer>> planHealing(OpenStream stream, ReplicaSelector selector) {
+    Optional<List<Integer>> better = findBetterReplicas(stream, selector);
+    if (better.isEmpty()) {
+      improvableNanosByStreamId.remove(stream.getStreamId());
+      return better;
+    }
+    long nowNanos = services.getElapsedNanos();
+    long sinceNanos =
+        improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
+    if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
+        || !assignments.isAvailable(stream)
+        || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
+      return Optional.empty();
+    }
+    if (isReplaceable(stream) && tryReserveBrokers(stream, better.get())) {
+      return better;
+    }
+    deferredTopicIds.add(stream.getTopic().getTopicId());
+    pollTimer.ensureScheduled();
+    return Optional.empty();
+  }
+
+  private boolean isAwaitingRack(OpenStream stream, List<Integer> brokerIds, long waitedNanos) {
+    return waitedNanos < RACK_RETURN_DELAY_FACTOR * config.replacementDelayNanos()
+        && areAllReplicasWorking(stream)
+        && brokerIds.stream()
+            .anyMatch(id -> !stream.getBrokerIds().contains(id) && balance.isAheadOfItsRack(id));
+  }
+
+  private Optional<List<Integer>> planRelief(OpenStream stream, ReplicaSelector selector) {
+    return balance
+        .findRelievingReplicas(stream.getBrokerIds(), selector)
+        .filter(_ -> !keepsFollowers(stream.getTopic()))
+        .filter(_ -> areAllReplicasWorking(stream) && isReplaceable(stream))
+        .filter(brokerIds -> tryReserveBrokers(stream, brokerIds));
+  }
+
+  private boolean areAllReplicasWorking(OpenStream stream) {
+    return stream.getBrokerIds().stream().allMatch(services.brokers().getView()::isUsable)
+        && detector.getFailedFollowerIds(stream).isEmpty();
+  }
+
+  /**
+   * Paces the brokers that join the replica set, since they copy the producer state. The time to
+   * restore a rack's share of the streams then does not grow with the cluster.
+   */
+  private boolean tryReserveBrokers(OpenStream stream, List<Integer> brokerIds) {
+    List<Integer> joiningIds =
+        brokerIds.stream().filter(id -> !stream.getBrokerIds().contains(id)).toList();
+    List<Integer> pacedIds = joiningIds.isEmpty() ? brokerIds.subList(0, 1) : joiningIds;
+    long nowNanos = services.getElapsedNanos();
+    if (planner.getFreeHandoffCount() == 0
+        || pacedIds.stream()
+            .anyMatch(id -> nextReplacementNanosByBrokerId.getOrDefault(id, nowNanos) > nowNanos)) {
+      return false;
+    }
+    pacedIds.forEach(
+        id -> nextReplacementNanosByBrokerId.put(id, nowNanos + replacementIntervalNanos));
+    return true;
+  }
+
+  /**
+   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
+   * replaced as soon as a second evaluation confirms it. If all replicas work, waiting gains
+   * nothing, and leaves the quorum in one rack.
+   */
+  private long getReplacementDelayNanos(OpenStream stream) {
+    ClusterView cluster = services.brokers().getView();
+    if (areAllReplicasWorking(stream)) {
+      return 0;
+    }
+    return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
+        ? config.intervalNanos() / 2
+        : config.replacementDelayNanos();
+  }
+
+  private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
+    long maxAgeNanos =
+        Math.min(
+            config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
+    long ageNanos = getAgeNanos(stream);
+    int sizeFactor = ageNanos < config.rollAgeNanos() / YOUNG_AGE_DIVISOR ? YOUNG_SIZE_FACTOR : 1;
+    LeaderStatus status = assignments.getStatus(stream);
+    if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
+        || (ageNanos < maxAgeNanos
+            && status.getSizeBytes() / sizeFactor < config.rollSizeBytes()
+            && status.getSizeBytes() < getRetentionRollSizeBytes(stream.getTopic()))) {
+      return Optional.empty();
+    }
+    if (status.getLastRecordPosition() == 0) {
+      // The only report of a short burst may have been lost.
+      assignments.refreshStatus(stream, maxAgeNanos);
+      return Optional.empty();
+    }
+    if (remainingRollCount == 0 || planner.getFreeHandoffCount() == 0 || !isReplaceable(stream)) {
+      return Optional.empty();
+    }
+    remainingRollCount--;
+    // Choosing the followers anew lets brokers that have joined take their share.
+    return Optional.of(
+        selector.selectReplicas(
+            List.of(stream.getLeaderId()),
+            keepsFollowers(stream.getTopic()) ? stream.getBrokerIds() : List.of(),
+            detector.getFailedFollowerIds(stream)));
+  }
+
+  /** Only closed streams are deleted, so the open ones hold a fraction of the retention size. */
+  private static long getRetentionRollSizeBytes(Topic topic) {
+    long retentionBytes = topic.getSettings().getRetentionBytes();
+    return retentionBytes == 0
+        ? Long.MAX_VALUE
+        : retentionBytes / ROLLS_PER_RETENTION / topic.getOpenStreams().size();
+  }
+
+  private Optional<List<Integer>> findBetterReplicas(OpenStream stream, ReplicaSelector selector) {
+    ClusterView cluster = services.brokers().getView();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    // An operator may have chosen a set with a poor rack spread.
+    if (failedIds.isEmpty()
+        && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
+        && ForcedRequestDriver.isChosenByOperator(services, stream)) {
+      return Optional.empty();
+    }
+    boolean mayRetryFailed =
+        getAgeNanos(stream) >= RETRY_DELAY_FACTOR * config.replacementDelayNanos();
+    return new HealingPolicy(cluster, selector, services.loop().getRandom())
+        .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed)
+        // A set that needs brokers which are declared lost would be created without them.
+        .filter(ids -> services.brokers().createMembers(ids).getReplicasCount() == ids.size());
+  }
+
+  /**
+   * A handoff pauses nothing, but a broker that is about to stop cannot wait long for one. A broker
+   * that an operator drains keeps running, so it can.
+   */
+  private boolean isDrainOverdue(OpenStream stream) {
+    ClusterView cluster = services.brokers().getView();
+    if (!cluster.getLoad(stream.getLeaderId()).draining()
+        || stream.getBrokerIds().stream().noneMatch(cluster::isLeaderCandidate)) {
+      return false;
+    }
+    long nowNanos = services.getElapsedNanos();
+    return nowNanos - drainNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos)
+        >= services.config().seal().quorumTimeoutNanos();
+  }
+
+  private boolean isReplaceable(OpenStream stream) {
+    return stream.getOperations().isEmpty()
+        && stream.getOwnedIntervals().stream().noneMatch(stream.getTopic()::hasPendingOperation)
+        && assignments.isAvailable(stream);
+  }
+
+  private boolean keepsFollowers(Topic topic) {
+    return !topic.getSettings().getAutoscale()
+        || ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+  }
+
+  private long getAgeNanos(OpenStream stream) {
+    return services.getElapsedNanos() - stream.getOpenElapsedNanos();
+  }
+
+  private void replaceStream(OpenStream stream, List<Integer> brokerIds, boolean deferrable) {
+    Move.Target target = new Move.ToBrokers(brokerIds);
+    List<Move> moves =
+        stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();
+    submitPlan(stream, brokerIds, new Plan(moves, List.of(), deferrable));
+  }
+
+  private void submitPlan(OpenStream stream, List<Integer> brokerIds, Plan plan) {
+    balance.addReplicas(stream.getBrokerIds(), -1);
+    balance.addReplicas(brokerIds, 1);
+    planner.submitPlan(stream.getTopic(), plan, 0);
+  }
+}

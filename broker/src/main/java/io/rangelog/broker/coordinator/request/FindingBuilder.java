@@ -1,0 +1,82 @@
+package io.rangelog.broker.coordinator.request;
+
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Sums up the streams of one topic that have the same fault, in bounded size. */
+final class FindingBuilder {
+  private static final int MAX_INTERVAL_COUNT = 256;
+
+  /** Bounds the time for a long history. The finding then covers all keys. */
+  private static final int MAX_ADDED_INTERVAL_COUNT = 1 << 14;
+
+  private final SortedSet<Integer> missingBrokerIds = new TreeSet<>();
+  private final IntervalMap<Boolean> keys = new IntervalMap<>();
+  private final SortedSet<Integer> awaitedBrokerIds = new TreeSet<>();
+  private boolean needsDataLoss;
+  private int addedIntervalCount;
+  private int streamCount;
+  private long startPosition = Long.MAX_VALUE;
+  private long endPosition;
+
+  FindingBuilder addStream(List<Integer> missingIds) {
+    streamCount++;
+    missingBrokerIds.addAll(missingIds);
+    return this;
+  }
+
+  FindingBuilder addWait(@Nullable DiskWait wait) {
+    if (wait != null) {
+      awaitedBrokerIds.addAll(wait.getBrokerIdsList());
+      needsDataLoss |= wait.getNeedsDataLoss();
+    }
+    return this;
+  }
+
+  void addIntervals(List<HashInterval> intervals) {
+    intervals.forEach(this::addInterval);
+  }
+
+  void addRun(Run run) {
+    addInterval(run.interval());
+    startPosition = Math.min(startPosition, run.startPosition());
+    endPosition = Math.max(endPosition, run.endPosition());
+  }
+
+  Finding.Builder createFinding() {
+    IntervalSet intervals =
+        addedIntervalCount > MAX_ADDED_INTERVAL_COUNT
+            ? IntervalSet.ALL
+            : keys.findIntervals(_ -> true);
+    List<HashInterval> sorted = intervals.getIntervals();
+    if (sorted.size() > MAX_INTERVAL_COUNT) {
+      intervals =
+          intervals.union(
+              IntervalSet.of(
+                  new HashInterval(
+                      sorted.get(MAX_INTERVAL_COUNT - 1).first(), sorted.getLast().last())));
+    }
+    return Finding.newBuilder()
+        .setWait(
+            DiskWait.newBuilder().addAllBrokerIds(awaitedBrokerIds).setNeedsDataLoss(needsDataLoss))
+        .setStreamCount(streamCount)
+        .addAllIntervals(intervals.toProto())
+        .setStartPosition(Math.min(startPosition, endPosition))
+        .setEndPosition(endPosition)
+        .addAllMissingBrokerIds(missingBrokerIds);
+  }
+
+  private void addInterval(HashInterval interval) {
+    if (++addedIntervalCount <= MAX_ADDED_INTERVAL_COUNT) {
+      keys.put(interval, true);
+    }
+  }
+}

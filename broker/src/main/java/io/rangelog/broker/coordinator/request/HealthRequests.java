@@ -1,0 +1,96 @@
+package io.rangelog.broker.coordinator.request;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.coordinator.sealing.ClosureDriver;
+import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers GetHealth for the topics of one shard. */
+public final class HealthRequests {
+  /** Any client may ask for the general report, and each one scans the whole history. */
+  private static final long CACHE_LIFETIME_NANOS = 500_000_000;
+
+  private static final long TASK_INTERVAL_NANOS = 2_000_000;
+
+  private final Services services;
+  private final AssignmentDriver assignments;
+  private final FailureDetector detector;
+  private final ClosureDriver closures;
+  private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
+  private @Nullable Health cachedHealth;
+  private long cachedNanos;
+
+  public HealthRequests(
+      Services services,
+      AssignmentDriver assignments,
+      FailureDetector detector,
+      ClosureDriver closures) {
+    this.services = services;
+    this.assignments = assignments;
+    this.detector = detector;
+    this.closures = closures;
+  }
+
+  public void onRequest(GetHealth request, Consumer<ControlResponse> responder) {
+    Consumer<Health> onScanned =
+        health -> responder.accept(ControlResponse.newBuilder().setHealth(health).build());
+    List<Integer> brokerIds = request.getBrokerIdsList();
+    BrokerMode mode = BrokerModes.getLowestMode(brokerIds, services.brokers().getView()::getMode);
+    Runnable start =
+        brokerIds.isEmpty()
+            ? () -> readGeneralHealth(onScanned)
+            : () -> startScan(brokerIds, mode, onScanned);
+    if (mode == BrokerMode.DECOMMISSIONED) {
+      // A change that was proposed before the mode was known may list the broker. It applies first.
+      services
+          .proposer()
+          .propose(
+              Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()), start);
+    } else {
+      services.proposer().confirmLeadership(start);
+    }
+  }
+
+  private void readGeneralHealth(Consumer<Health> callback) {
+    if (cachedHealth != null && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS) {
+      callback.accept(cachedHealth);
+      return;
+    }
+    generalCallbacks.add(callback);
+    if (generalCallbacks.size() == 1) {
+      startScan(
+          List.of(),
+          BrokerMode.ACTIVE,
+          health -> {
+            cachedHealth = health;
+            cachedNanos = services.getElapsedNanos();
+            generalCallbacks.forEach(waiting -> waiting.accept(health));
+            generalCallbacks.clear();
+          });
+    }
+  }
+
+  private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
+    HealthScan scan = new HealthScan(services, assignments, detector, closures, stoppedIds);
+    services.metadata().getTopics().forEach(scan::addTopic);
+    continueScan(scan, () -> callback.accept(scan.createHealth(mode)));
+  }
+
+  private void continueScan(HealthScan scan, Runnable onFinished) {
+    if (scan.advanceScan()) {
+      onFinished.run();
+    } else {
+      services.loop().schedule(TASK_INTERVAL_NANOS, () -> continueScan(scan, onFinished));
+    }
+  }
+}

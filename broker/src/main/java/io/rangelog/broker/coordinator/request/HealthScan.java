@@ -1,0 +1,320 @@
+package io.rangelog.broker.coordinator.request;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.coordinator.sealing.ClosureDriver;
+import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.SealLog;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.DiskSpaces;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.DiskSpace;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a shard's streams, which assumes that the given brokers are stopped. It covers the
+ * streams that existed when their topic was added, so one that closes meanwhile is not missed.
+ */
+final class HealthScan {
+  /** The copies of a stream report that they are complete within this time of its closure. */
+  private static final long COMPLETION_GRACE_NANOS = 2_000_000_000;
+
+  /** A week of history takes 50 ms to scan, which must not be one task of the control loop. */
+  private static final int MAX_STREAMS_PER_TASK = 8192;
+
+  /**
+   * The state of a closed stream's copies.
+   *
+   * @param kind null if there is nothing to report
+   */
+  private record Verdict(
+      Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker) {}
+
+  private record TopicScan(
+      String name,
+      Map<Finding.Kind, FindingBuilder> findings,
+      Iterator<ClosedStream> closedStreams) {
+    FindingBuilder getFinding(Finding.Kind kind) {
+      return findings.computeIfAbsent(kind, _ -> new FindingBuilder());
+    }
+  }
+
+  private final Services services;
+  private final AssignmentDriver assignments;
+  private final FailureDetector detector;
+  private final ClosureDriver closures;
+  private final ClusterView cluster;
+  private final List<Integer> stoppedIds;
+  private final Health.Builder health = Health.newBuilder();
+  private final Health.Shard.Builder totals = Health.Shard.newBuilder();
+  private final Health.Roles.Builder roles = Health.Roles.newBuilder();
+
+  /** Most of a long history is complete, on few distinct replica lists. */
+  private final Map<List<ReplicaId>, Verdict> completeVerdicts = new HashMap<>();
+
+  private final ArrayDeque<TopicScan> unfinishedTopics = new ArrayDeque<>();
+
+  HealthScan(
+      Services services,
+      AssignmentDriver assignments,
+      FailureDetector detector,
+      ClosureDriver closures,
+      List<Integer> stoppedIds) {
+    this.services = services;
+    this.assignments = assignments;
+    this.detector = detector;
+    this.closures = closures;
+    this.cluster = services.brokers().getView();
+    this.stoppedIds = stoppedIds;
+  }
+
+  void addTopic(Topic topic) {
+    TopicScan scan =
+        new TopicScan(
+            topic.getName(),
+            new EnumMap<>(Finding.Kind.class),
+            new ArrayList<>(topic.getClosedStreams()).iterator());
+    unfinishedTopics.add(scan);
+    topic.getOpenStreams().forEach(stream -> addOpenStream(scan, stream));
+    SealLog seals = topic.getSealLog();
+    totals
+        .setTopicCount(totals.getTopicCount() + 1)
+        .setRangeCount(totals.getRangeCount() + topic.getRangeCount())
+        .setOpenStreamCount(totals.getOpenStreamCount() + topic.getOpenStreams().size())
+        .setClosedStreamCount(totals.getClosedStreamCount() + topic.getClosedStreams().size())
+        .setPendingOperationCount(
+            totals.getPendingOperationCount() + topic.getPendingOperations().size())
+        .setSplitCount(totals.getSplitCount() + seals.getSplitCount())
+        .setMergeCount(totals.getMergeCount() + seals.getMergeCount())
+        .setHandoffCount(totals.getHandoffCount() + seals.getHandoffCount())
+        .setRecoveryCount(totals.getRecoveryCount() + seals.getRecoveryCount());
+  }
+
+  /**
+   * Scans a bounded part of the added topics' history, and returns whether the scan is finished.
+   */
+  boolean advanceScan() {
+    int remainingCount = MAX_STREAMS_PER_TASK;
+    while (!unfinishedTopics.isEmpty()) {
+      TopicScan scan = unfinishedTopics.getFirst();
+      while (scan.closedStreams().hasNext()) {
+        if (remainingCount-- == 0) {
+          return false;
+        }
+        ClosedStream stream = scan.closedStreams().next();
+        // The marks of an incomplete stream may have been committed since the start.
+        ClosedStream current =
+            stream.isComplete() ? stream : services.metadata().findClosedStream(stream.streamId());
+        if (current != null) {
+          addClosedStream(scan, current);
+        }
+      }
+      scan.findings()
+          .forEach(
+              (kind, finding) ->
+                  health.addFindings(
+                      finding
+                          .createFinding()
+                          .setKind(kind)
+                          .setShard(services.metadata().getShard())
+                          .setTopicName(scan.name())));
+      unfinishedTopics.removeFirst();
+    }
+    return true;
+  }
+
+  Health createHealth(BrokerMode mode) {
+    // One shard reports what concerns the whole cluster.
+    if (stoppedIds.isEmpty() && services.metadata().getShard() == 0) {
+      addLowDisks();
+    }
+    return health
+        .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
+        .build();
+  }
+
+  private void addOpenStream(TopicScan scan, OpenStream stream) {
+    stream.getOperations().forEach(operation -> addProducerStateSources(scan, operation));
+    if (!isSelected(stream.getBrokerIds())) {
+      return;
+    }
+    countRoles(stream);
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    List<Integer> missingIds =
+        stream.getReplicas().stream()
+            .filter(replica -> !isRunning(replica) || failedIds.contains(replica.brokerId()))
+            .map(ReplicaId::brokerId)
+            .toList();
+    addFullDisks(scan, stream);
+    if (stoppedIds.isEmpty() && assignments.getStatus(stream).getRefusesProducerIds()) {
+      scan.getFinding(Finding.Kind.PRODUCER_IDS_EXHAUSTED)
+          .addStream(List.of())
+          .addIntervals(stream.getOwnedIntervals());
+    }
+    int workingCount = stream.getReplicas().size() - missingIds.size();
+    if (workingCount < stream.getMajorityCount() || !assignments.isAvailable(stream)) {
+      scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addWait(findWait(stream))
+          .addStream(missingIds)
+          .addIntervals(stream.getOwnedIntervals());
+    } else if (workingCount < cluster.getReplicationFactor()) {
+      scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
+          .addStream(missingIds)
+          .addIntervals(stream.getOwnedIntervals());
+    }
+  }
+
+  /**
+   * No recovery starts while too few replicas run, but the keys wait for the others all the same.
+   */
+  private @Nullable DiskWait findWait(OpenStream stream) {
+    DiskWait wait = assignments.findWait(stream);
+    List<ReplicaId> absent =
+        stream.getReplicas().stream().filter(replica -> !isRunning(replica)).toList();
+    if (wait != null || !stoppedIds.isEmpty() || absent.size() < stream.getMajorityCount()) {
+      return wait;
+    }
+    return DiskWait.newBuilder()
+        .addAllBrokerIds(
+            absent.stream()
+                .filter(replica -> !services.brokers().isDeclaredLost(replica))
+                .map(ReplicaId::brokerId)
+                .toList())
+        .build();
+  }
+
+  private void addLowDisks() {
+    List<Integer> lowIds =
+        cluster.getBrokerIds().stream()
+            .filter(
+                id ->
+                    cluster.isAlive(id) && cluster.getLoad(id).diskSpace() != DiskSpace.SUFFICIENT)
+            .toList();
+    if (!lowIds.isEmpty()) {
+      health
+          .addFindingsBuilder()
+          .setKind(Finding.Kind.DISK_LOW)
+          .addAllMissingBrokerIds(lowIds)
+          .setError("low disk space: repair onto these brokers is paused");
+    }
+  }
+
+  private void addFullDisks(TopicScan scan, OpenStream stream) {
+    List<Integer> runningIds =
+        stream.getReplicas().stream().filter(this::isRunning).map(ReplicaId::brokerId).toList();
+    List<Integer> fullIds =
+        runningIds.stream()
+            .filter(id -> DiskSpaces.isFull(cluster.getLoad(id).diskSpace()))
+            .toList();
+    if (!fullIds.isEmpty() && runningIds.size() - fullIds.size() < stream.getMajorityCount()) {
+      scan.getFinding(Finding.Kind.DISK_FULL)
+          .addStream(fullIds)
+          .addIntervals(stream.getOwnedIntervals());
+    }
+  }
+
+  private void countRoles(OpenStream stream) {
+    if (stoppedIds.contains(stream.getLeaderId())) {
+      roles.setLedStreamCount(roles.getLedStreamCount() + 1);
+    }
+    if (stream.getBrokerIds().stream().skip(1).anyMatch(stoppedIds::contains)) {
+      roles.setFollowedStreamCount(roles.getFollowedStreamCount() + 1);
+      if (cluster.getBrokerIds().stream()
+          .anyMatch(id -> cluster.isUsable(id) && !stream.getBrokerIds().contains(id))) {
+        roles.setMovableFollowerCount(roles.getMovableFollowerCount() + 1);
+      }
+    }
+  }
+
+  /** Once an Open is complete, a majority of its own stream has the producer state durably. */
+  private void addProducerStateSources(TopicScan scan, PendingOperation operation) {
+    List<Integer> sourceIds = operation.getOpen().getSourceBrokerIdsList();
+    if (sourceIds.stream().anyMatch(stoppedIds::contains)) {
+      roles.setProducerStateSourceCount(roles.getProducerStateSourceCount() + 1);
+    }
+    if (!sourceIds.isEmpty()
+        && isSelected(sourceIds)
+        && sourceIds.stream().noneMatch(id -> cluster.isAlive(id) && !stoppedIds.contains(id))) {
+      scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addStream(sourceIds)
+          .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
+    }
+  }
+
+  private void addClosedStream(TopicScan scan, ClosedStream stream) {
+    Verdict verdict =
+        stream.isComplete()
+            ? completeVerdicts.computeIfAbsent(
+                stream.replicas(), _ -> evaluateCopies(stream, List.of()))
+            : evaluateCopies(stream, closures.getIncompleteReplicas(stream));
+    if (verdict.listsStoppedBroker()) {
+      roles.setClosedStreamCount(roles.getClosedStreamCount() + 1);
+    }
+    if (verdict.kind() != null && !stream.runs().isEmpty()) {
+      FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
+      if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
+        finding.addWait(
+            DiskWait.newBuilder()
+                .addAllBrokerIds(verdict.missingIds())
+                .setNeedsDataLoss(true)
+                .build());
+      }
+      for (Run run : stream.runs()) {
+        finding.addRun(run);
+      }
+    }
+  }
+
+  private Verdict evaluateCopies(ClosedStream stream, List<ReplicaId> incompleteReplicas) {
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(stream.replicas());
+    List<ReplicaId> running = stream.replicas().stream().filter(this::isRunning).toList();
+    List<ReplicaId> complete =
+        running.stream().filter(replica -> !incompleteReplicas.contains(replica)).toList();
+    boolean isCompleting =
+        !incompleteReplicas.isEmpty()
+            && stream.replicaListVersion() == 0
+            && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
+    List<ReplicaId> counted = isCompleting ? running : complete;
+    Finding.Kind kind = null;
+    // A majority held the end at the closure, so any majority includes a whole copy.
+    if (complete.isEmpty() && 2 * counted.size() <= brokerIds.size()) {
+      kind = Finding.Kind.HISTORY_UNAVAILABLE;
+    } else if (counted.size() < cluster.getReplicationFactor()) {
+      kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
+    }
+    return new Verdict(
+        isSelected(brokerIds) ? kind : null,
+        stream.replicas().stream()
+            .filter(replica -> !counted.contains(replica))
+            .map(ReplicaId::brokerId)
+            .toList(),
+        brokerIds.stream().anyMatch(stoppedIds::contains));
+  }
+
+  private boolean isSelected(List<Integer> brokerIds) {
+    return stoppedIds.isEmpty() || brokerIds.stream().anyMatch(stoppedIds::contains);
+  }
+
+  private boolean isRunning(ReplicaId replica) {
+    return cluster.isAlive(replica.brokerId())
+        && !stoppedIds.contains(replica.brokerId())
+        && services.brokers().getCurrentReplica(replica).equals(replica);
+  }
+}

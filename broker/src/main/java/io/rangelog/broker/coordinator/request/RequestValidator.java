@@ -1,0 +1,173 @@
+package io.rangelog.broker.coordinator.request;
+
+import io.rangelog.broker.metadata.Location;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/**
+ * Checks client requests. Each method returns the message for INVALID_ARGUMENT, if there is one.
+ */
+public final class RequestValidator {
+  private static final int MAX_NAME_LENGTH = 249;
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
+  private static final long MAX_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(36_500);
+  private static final int MAX_LOCATE_POSITION_COUNT = 1 << 16;
+
+  private RequestValidator() {}
+
+  /** Checks everything that does not depend on the metadata. */
+  public static Optional<String> findError(ControlRequest request, int maxRangeCount) {
+    if (request.getTopicName().length() > MAX_NAME_LENGTH) {
+      return Optional.of(
+          "topic name has %d characters; the limit is %d"
+              .formatted(request.getTopicName().length(), MAX_NAME_LENGTH));
+    }
+    if (!request.hasListTopics() && !request.hasTopicName() && !request.hasTopicId()) {
+      return Optional.of("request has neither topic_name nor topic_id");
+    }
+    return switch (request.getBodyCase()) {
+      case CREATE_TOPIC -> findCreateError(request, maxRangeCount);
+      case ALTER_TOPIC -> findSettingsError(request.getAlterTopic().getSettings());
+      case LOCATE -> findLocateError(request.getLocate());
+      case FORCE_OPERATIONS -> findForceError(request);
+      case LIST_TOPICS, DELETE_TOPIC, DESCRIBE_TOPIC, GET_ROUTES, LIST_SEALS -> Optional.empty();
+      case GET_CLUSTER_STATUS,
+          GET_HEALTH,
+          SET_BROKER_MODE,
+          DECLARE_BROKER_LOST,
+          INIT_CLUSTER,
+          GROUP_REQUEST,
+          BODY_NOT_SET ->
+          Optional.of("a coordinator does not answer request body " + request.getBodyCase());
+    };
+  }
+
+  /** Checks that the operations are possible once the topic's earlier requests are done. */
+  static Optional<String> findForceConflict(
+      ForceOperations operations, Topic topic, ClusterView cluster, int maxRangeCount) {
+    long rangeCount = topic.getRangeCount();
+    for (ForcedRequest earlier : topic.getUnfinishedForcedRequests()) {
+      rangeCount += getRangeCountChange(earlier.getOperations(), earlier.getRemainingCount());
+    }
+    long resultCount = rangeCount + getRangeCountChange(operations, operations.getCount());
+    if (resultCount < 1) {
+      return Optional.of(
+          "count %d is impossible: topic '%s' has %d ranges, which allow at most %d merges"
+              .formatted(operations.getCount(), topic.getName(), rangeCount, rangeCount - 1));
+    }
+    if (resultCount > Math.max(rangeCount, maxRangeCount)) {
+      return Optional.of(
+          "count %d is impossible: topic '%s' has %d ranges, and the limit is %d"
+              .formatted(operations.getCount(), topic.getName(), rangeCount, maxRangeCount));
+    }
+    return operations.getTargetBrokerIdsList().stream()
+        .filter(id -> !cluster.getBrokerIds().contains(id) || cluster.isLeaving(id))
+        .findFirst()
+        .map(
+            id ->
+                "target broker %d is %s"
+                    .formatted(id, cluster.isLeaving(id) ? cluster.getMode(id) : "not registered"));
+  }
+
+  private static long getRangeCountChange(ForceOperations operations, int count) {
+    return switch (operations.getKind()) {
+      case SPLIT -> count;
+      case MERGE -> -count;
+      case HANDOFF, KIND_UNSPECIFIED, UNRECOGNIZED -> 0;
+    };
+  }
+
+  private static Optional<String> findCreateError(ControlRequest request, int maxRangeCount) {
+    if (!NAME_PATTERN.matcher(request.getTopicName()).matches()) {
+      return Optional.of(
+          "topic name '%s' must consist of ASCII letters, digits, '.', '_' and '-', and must not be empty or start with '.' or '-'"
+              .formatted(request.getTopicName()));
+    }
+    int rangeCount = request.getCreateTopic().getRangeCount();
+    if (rangeCount < 0 || rangeCount > maxRangeCount) {
+      return Optional.of(
+          "range count %d is not between 1 and %d".formatted(rangeCount, maxRangeCount));
+    }
+    return findSettingsError(request.getCreateTopic().getSettings());
+  }
+
+  private static Optional<String> findSettingsError(TopicSettings settings) {
+    long retentionMillis = settings.getRetentionMillis();
+    if (settings.hasRetentionMillis()
+        && (retentionMillis < 1 || retentionMillis > MAX_RETENTION_MILLIS)) {
+      return Optional.of(
+          "retention of %d ms is not between 1 ms and %d ms"
+              .formatted(retentionMillis, MAX_RETENTION_MILLIS));
+    }
+    if (settings.getRetentionBytes() < 0) {
+      return Optional.of(
+          "retention of %d bytes is negative".formatted(settings.getRetentionBytes()));
+    }
+    double splitRate = settings.getSplitRecordsPerSecond();
+    if (settings.hasSplitRecordsPerSecond() && !(Double.isFinite(splitRate) && splitRate > 0)) {
+      return Optional.of("split rate of " + splitRate + " records/s is not positive and finite");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findLocateError(Locate locate) {
+    if (locate.getPositionsCount() > MAX_LOCATE_POSITION_COUNT) {
+      return Optional.of(
+          "Locate has %d positions; the limit is %d"
+              .formatted(locate.getPositionsCount(), MAX_LOCATE_POSITION_COUNT));
+    }
+    for (IntervalPosition position : locate.getPositionsList()) {
+      Interval interval = position.getInterval();
+      if (Long.compareUnsigned(interval.getFirst(), interval.getLast()) > 0) {
+        return Optional.of(
+            "interval first %016x is above last %016x"
+                .formatted(interval.getFirst(), interval.getLast()));
+      }
+      if (position.getPosition() < Location.EARLIEST_POSITION) {
+        return Optional.of("position %d is below -1".formatted(position.getPosition()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findForceError(ControlRequest request) {
+    ForceOperations operations = request.getForceOperations();
+    ForceOperations.Kind kind = operations.getKind();
+    List<Integer> targetIds = operations.getTargetBrokerIdsList();
+    if (request.getIdempotencyKey() == 0) {
+      return Optional.of("ForceOperations needs an idempotency_key other than 0");
+    }
+    if (kind == ForceOperations.Kind.KIND_UNSPECIFIED
+        || kind == ForceOperations.Kind.UNRECOGNIZED) {
+      return Optional.of("operation kind %d is unknown".formatted(operations.getKindValue()));
+    }
+    if (operations.getCount() < 1) {
+      return Optional.of("count %d is not positive".formatted(operations.getCount()));
+    }
+    if (kind != ForceOperations.Kind.HANDOFF && (operations.hasKeyHash() || !targetIds.isEmpty())) {
+      return Optional.of("key_hash and target_broker_ids apply only to HANDOFF, not to " + kind);
+    }
+    if (operations.hasKeyHash() && operations.getCount() != 1) {
+      return Optional.of(
+          "count is %d, but key_hash selects 1 range".formatted(operations.getCount()));
+    }
+    if (targetIds.size() > ClusterView.MAX_REPLICATION_FACTOR
+        || targetIds.stream().distinct().count() < targetIds.size()) {
+      return Optional.of(
+          "target_broker_ids must be at most %d distinct brokers"
+              .formatted(ClusterView.MAX_REPLICATION_FACTOR));
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,169 @@
+package io.rangelog.broker.coordinator.request;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.coordinator.Responses;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Location;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.Locations;
+import io.rangelog.protocol.proto.Routes;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.StreamRoute;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Answers GetRoutes and Locate. Their answers are hints that replicas verify, so they are sent at
+ * once. Only the final ones, a missing topic and an expired position, wait for the leadership to be
+ * confirmed.
+ */
+public final class RouteRequests {
+  /** Keeps a response below the frame limit. */
+  private static final int MAX_LOCATION_COUNT = 1 << 18;
+
+  private record CachedRoutes(
+      long topicChangeCount, long endpointChangeCount, ControlResponse response) {}
+
+  private final Services services;
+  private final Map<Long, CachedRoutes> routesByTopicId = new HashMap<>();
+
+  public RouteRequests(Services services) {
+    this.services = services;
+  }
+
+  public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    ControlResponse response = createResponse(request);
+    if (response.getFailure().getCode() == StatusCode.TOPIC_NOT_FOUND
+        || response.getLocations().getLocationsList().stream()
+            .anyMatch(Locations.Location::getExpired)) {
+      services.proposer().confirmLeadership(() -> responder.accept(createResponse(request)));
+    } else {
+      responder.accept(response);
+    }
+  }
+
+  public void onTopicDeleted(long topicId) {
+    routesByTopicId.remove(topicId);
+  }
+
+  private ControlResponse createResponse(ControlRequest request) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    if (topic == null) {
+      return Responses.createTopicNotFound(request);
+    }
+    return request.hasLocate() ? locate(topic, request.getLocate()) : getRoutes(topic);
+  }
+
+  private ControlResponse getRoutes(Topic topic) {
+    long endpointChangeCount = services.brokers().getEndpointChangeCount();
+    CachedRoutes cached = routesByTopicId.get(topic.getTopicId());
+    if (cached == null
+        || cached.topicChangeCount != topic.getChangeCount()
+        || cached.endpointChangeCount != endpointChangeCount) {
+      cached = new CachedRoutes(topic.getChangeCount(), endpointChangeCount, computeRoutes(topic));
+      routesByTopicId.put(topic.getTopicId(), cached);
+    }
+    return cached.response;
+  }
+
+  private ControlResponse computeRoutes(Topic topic) {
+    IntervalMap<String> addresses = new IntervalMap<>();
+    for (IntervalMap.Entry<Long> run : topic.getActiveRuns()) {
+      int leaderId = topic.getOwner(run.interval().first()).getLeaderId();
+      List<BrokerEndpoint> endpoints = services.brokers().getEndpoints(List.of(leaderId));
+      if (endpoints.isEmpty()) {
+        return Responses.createFailure(
+            StatusCode.UNAVAILABLE, "the address of broker " + leaderId + " is not known yet");
+      }
+      addresses.put(run.interval(), endpoints.getFirst().getAddress());
+    }
+    Routes.Builder routes =
+        Routes.newBuilder()
+            .setTopicId(topic.getTopicId())
+            .setLossEpoch(topic.getLossEpoch())
+            .setWallClockNanos(services.loop().getWallClockNanos());
+    for (IntervalMap.Entry<String> run : addresses.getEntries()) {
+      routes.addRuns(
+          Routes.Run.newBuilder()
+              .setInterval(run.interval().toProto())
+              .setLeaderAddress(run.value()));
+    }
+    return ControlResponse.newBuilder().setRoutes(routes).build();
+  }
+
+  private ControlResponse locate(Topic topic, Locate request) {
+    Locations.Builder response = Locations.newBuilder();
+    Map<Long, Integer> streamIndexes = new HashMap<>();
+    for (IntervalPosition requested : request.getPositionsList()) {
+      HashInterval interval = HashInterval.fromProto(requested.getInterval());
+      for (IntervalMap.Entry<Location> entry : topic.locate(interval, requested.getPosition())) {
+        Location location = entry.value();
+        if (!location.expired()
+            && !location.lost()
+            && streamIndexes.putIfAbsent(location.streamId(), streamIndexes.size()) == null) {
+          response.addStreams(createRoute(location.streamId()));
+        }
+        response.addLocations(
+            Locations.Location.newBuilder()
+                .setInterval(entry.interval().toProto())
+                .setPosition(location.position())
+                .setStreamIndex(streamIndexes.getOrDefault(location.streamId(), 0))
+                .setExpired(location.expired())
+                .setLost(location.lost()));
+      }
+      if (response.getLocationsCount() > MAX_LOCATION_COUNT) {
+        return Responses.createFailure(
+            StatusCode.INVALID_ARGUMENT,
+            "Locate yields more than "
+                + MAX_LOCATION_COUNT
+                + " locations; request fewer intervals");
+      }
+    }
+    if (response.getStreamsList().stream().anyMatch(route -> route.getReplicasCount() == 0)) {
+      return Responses.createFailure(
+          StatusCode.UNAVAILABLE, "the addresses of a stream's replicas are not known yet");
+    }
+    if (response.getLocationsList().stream().anyMatch(Locations.Location::getLost)) {
+      topic.getLostRuns().forEach(run -> response.addLostRuns(TopicDescriber.describeRun(run)));
+    }
+    return ControlResponse.newBuilder().setLocations(response).build();
+  }
+
+  private StreamRoute createRoute(long streamId) {
+    OpenStream openStream = services.metadata().findOpenStream(streamId);
+    if (openStream != null) {
+      return services.brokers().createRoute(openStream);
+    }
+    List<Integer> brokerIds =
+        rankReplicas(requireNonNull(services.metadata().findClosedStream(streamId)));
+    return StreamRoute.newBuilder()
+        .setStreamId(streamId)
+        .addAllReplicas(services.brokers().getEndpoints(brokerIds))
+        .build();
+  }
+
+  /** Returns the brokers that are most likely to serve the stream first. */
+  private List<Integer> rankReplicas(ClosedStream stream) {
+    return stream.replicas().stream()
+        .sorted(
+            Comparator.<ReplicaId, Boolean>comparing(
+                    replica -> !services.brokers().getView().isAlive(replica.brokerId()))
+                .thenComparing(replica -> !stream.completeReplicas().contains(replica)))
+        .map(ReplicaId::brokerId)
+        .toList();
+  }
+}

@@ -1,0 +1,228 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Effects.DeletedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.proto.ReplicaStatus;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+
+/**
+ * Tells replicas that their streams are closed or deleted. Close is repeated until the replica is
+ * complete; after that the stream costs no message and no work.
+ */
+public final class ClosureDriver {
+  private static final int MAX_RESENDS_PER_BROKER = 256;
+  private static final int MAX_DELETIONS_PER_PASS = 1024;
+
+  /** An idle open stream sends nothing that a repeated Delete could answer. */
+  private static final int OPEN_STREAM_DELETE_COUNT = 4;
+
+  private record Copy(long streamId, ReplicaId replica) {}
+
+  private record Deletion(DeletedStream stream, int remainingSendCount) {}
+
+  private final Services services;
+
+  /** The streams that each broker has not reported complete, the least recently sent first. */
+  private final Map<Integer, SequencedSet<Long>> incompleteIdsByBroker = new TreeMap<>();
+
+  /** Committed once per interval, so that they do not delay the commands of seals. */
+  private final Map<Copy, Boolean> uncommittedMarks = new LinkedHashMap<>();
+
+  private final Map<Long, Long> uncommittedSizesByStreamId = new LinkedHashMap<>();
+  private final ArrayDeque<Deletion> deletions = new ArrayDeque<>();
+
+  public ClosureDriver(Services services) {
+    this.services = services;
+  }
+
+  /** Finds the closures that the previous coordinator left unfinished. */
+  public void start() {
+    for (Topic topic : services.metadata().getTopics()) {
+      for (ClosedStream stream : topic.getClosedStreams().reversed()) {
+        if (!stream.isComplete()) {
+          getIncompleteReplicas(stream)
+              .forEach(replica -> getIncompleteIds(replica.brokerId()).add(stream.streamId()));
+        }
+      }
+    }
+  }
+
+  public void onStreamChanged(ClosedStream stream) {
+    for (ReplicaId replica : getIncompleteReplicas(stream)) {
+      if (getIncompleteIds(replica.brokerId()).add(stream.streamId())) {
+        services.sender().sendClose(replica.brokerId(), stream);
+      }
+    }
+  }
+
+  /** Takes a lower bound of the stream's size, from its last leader or a complete copy. */
+  public void recordSize(ClosedStream stream, long sizeBytes) {
+    if (sizeBytes > stream.sizeBytes()) {
+      uncommittedSizesByStreamId.merge(stream.streamId(), sizeBytes, Math::max);
+    }
+  }
+
+  /** Returns the known bytes of the topic's closed streams that the metadata does not count yet. */
+  public long getUncommittedSizeBytes(Topic topic) {
+    long sizeBytes = 0;
+    for (Map.Entry<Long, Long> entry : uncommittedSizesByStreamId.entrySet()) {
+      ClosedStream stream = services.metadata().findClosedStream(entry.getKey());
+      if (stream != null && stream.topicId() == topic.getTopicId()) {
+        sizeBytes += entry.getValue() - stream.sizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+
+  public void onStreamsDeleted(List<DeletedStream> streams) {
+    for (DeletedStream stream : streams) {
+      stream
+          .replicas()
+          .forEach(copy -> getIncompleteIds(copy.brokerId()).remove(stream.streamId()));
+      if (stream.wasOpen()) {
+        deletions.addFirst(new Deletion(stream, OPEN_STREAM_DELETE_COUNT));
+      } else {
+        deletions.addLast(new Deletion(stream, 1));
+      }
+    }
+    if (!streams.isEmpty()) {
+      sendDeletes();
+    }
+  }
+
+  public void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
+    boolean isComplete = status.getState() == ReplicaStatus.State.COMPLETE;
+    // Until a copy knows that it is listed, a Delete from the time when it was not can remove it.
+    boolean isDeletable =
+        status.getReplicaListVersion() < stream.replicaListVersion()
+            && getIncompleteReplicas(stream).contains(sender);
+    if (isComplete ? isDeletable : status.getState() != ReplicaStatus.State.INCOMPLETE) {
+      services.sender().sendClose(sender.brokerId(), stream);
+    } else if (stream.replicas().contains(sender)) {
+      if (isComplete) {
+        getIncompleteIds(sender.brokerId()).remove(stream.streamId());
+      } else {
+        getIncompleteIds(sender.brokerId()).add(stream.streamId());
+      }
+      if (isComplete) {
+        recordSize(stream, status.getSizeBytes());
+      }
+      Copy copy = new Copy(stream.streamId(), sender);
+      if (isComplete == stream.completeReplicas().contains(sender)) {
+        uncommittedMarks.remove(copy);
+      } else {
+        uncommittedMarks.put(copy, isComplete);
+      }
+    } else if (isRedundant(stream.streamId(), sender.brokerId())) {
+      // A deposed coordinator may not know that the broker has become a replica.
+      services.proposer().confirmLeadership(() -> deleteIfRedundant(stream.streamId(), sender));
+    }
+  }
+
+  public void onInterval() {
+    uncommittedMarks.forEach(
+        (copy, isComplete) ->
+            services
+                .proposer()
+                .propose(
+                    Change.newBuilder()
+                        .setMarkReplica(
+                            Change.MarkReplica.newBuilder()
+                                .setStreamId(copy.streamId)
+                                .setReplica(copy.replica.toProto())
+                                .setComplete(isComplete))));
+    uncommittedMarks.clear();
+    uncommittedSizesByStreamId.forEach(
+        (streamId, sizeBytes) ->
+            services
+                .proposer()
+                .propose(
+                    Change.newBuilder()
+                        .setSetStreamSize(
+                            Change.SetStreamSize.newBuilder()
+                                .setStreamId(streamId)
+                                .setSizeBytes(sizeBytes)),
+                    () -> uncommittedSizesByStreamId.remove(streamId, sizeBytes)));
+    incompleteIdsByBroker.forEach(this::resendCloses);
+    sendDeletes();
+  }
+
+  private SequencedSet<Long> getIncompleteIds(int brokerId) {
+    return incompleteIdsByBroker.computeIfAbsent(brokerId, id -> new LinkedHashSet<>());
+  }
+
+  /** Also considers the reports whose marks are not committed yet. */
+  public List<ReplicaId> getIncompleteReplicas(ClosedStream stream) {
+    return stream.replicas().stream()
+        .filter(
+            replica ->
+                !uncommittedMarks.getOrDefault(
+                    new Copy(stream.streamId(), replica),
+                    stream.completeReplicas().contains(replica)))
+        .toList();
+  }
+
+  private void resendCloses(int brokerId, SequencedSet<Long> streamIds) {
+    if (!services.brokers().getView().isAlive(brokerId)) {
+      return;
+    }
+    for (int i = Math.min(streamIds.size(), MAX_RESENDS_PER_BROKER); i > 0; i--) {
+      ClosedStream stream = services.metadata().findClosedStream(streamIds.removeFirst());
+      if (stream != null
+          && ReplicaId.getBrokerIds(getIncompleteReplicas(stream)).contains(brokerId)) {
+        services.sender().sendClose(brokerId, stream);
+        streamIds.add(stream.streamId());
+      }
+    }
+  }
+
+  private void sendDeletes() {
+    ArrayDeque<Deletion> repeats = new ArrayDeque<>();
+    for (int i = Math.min(deletions.size(), MAX_DELETIONS_PER_PASS); i > 0; i--) {
+      Deletion deletion = deletions.removeFirst();
+      DeletedStream stream = deletion.stream;
+      for (ReplicaId replica : stream.replicas()) {
+        services.sender().sendDelete(replica.brokerId(), stream.streamId());
+      }
+      if (deletion.remainingSendCount > 1) {
+        repeats.add(new Deletion(stream, deletion.remainingSendCount - 1));
+      }
+    }
+    repeats.forEach(deletions::addFirst);
+  }
+
+  private void deleteIfRedundant(long streamId, ReplicaId replica) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    if (stream != null && isRedundant(streamId, replica.brokerId())) {
+      // A mark from an earlier listing must not count for the next one.
+      uncommittedMarks.remove(new Copy(streamId, replica));
+      services.sender().sendRedundantCopyDelete(replica.brokerId(), stream);
+    }
+  }
+
+  /** Returns whether the broker is not a replica, and all replicas are complete and reachable. */
+  private boolean isRedundant(long streamId, int brokerId) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    BrokerTracker brokers = services.brokers();
+    return stream != null
+        && stream.isComplete()
+        && stream.replicas().stream()
+            .allMatch(
+                replica ->
+                    replica.brokerId() != brokerId
+                        && brokers.getView().isAlive(replica.brokerId())
+                        && brokers.getCurrentReplica(replica).equals(replica)
+                        && LineageCheckDriver.areMarksCurrent(services, replica));
+  }
+}

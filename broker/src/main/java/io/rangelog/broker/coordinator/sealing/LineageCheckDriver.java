@@ -1,0 +1,131 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.CheckedLineage;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.storage.Lineage;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Asks a broker with a new lineage about each closed copy that is marked complete on its disk. A
+ * restored disk cannot report the streams that it has never heard of, so nothing else would repair
+ * them. Until the check is committed, its copies justify the deletion of no other copy.
+ */
+public final class LineageCheckDriver {
+  private static final int MAX_REQUESTS_PER_BROKER = 256;
+
+  private record Check(long incarnation, SequencedSet<Long> unansweredStreamIds) {}
+
+  private final Services services;
+  private final Map<ReplicaId, Check> checksByReplica = new LinkedHashMap<>();
+
+  private boolean starting;
+
+  public LineageCheckDriver(Services services) {
+    this.services = services;
+  }
+
+  /** Returns whether the marks of {@code replica} describe the last known lineage of its broker. */
+  public static boolean areMarksCurrent(Services services, ReplicaId replica) {
+    return Lineage.isSameLineage(
+        services.metadata().getCheckedIncarnation(replica.diskId()),
+        services.brokers().getIncarnation(replica.brokerId()));
+  }
+
+  public void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
+    Check check = checksByReplica.get(ReplicaId.fromIdentity(sender));
+    boolean isClosed =
+        status.getState() == ReplicaStatus.State.COMPLETE
+            || status.getState() == ReplicaStatus.State.INCOMPLETE;
+    if (check != null
+        && isClosed
+        && Lineage.isSameLineage(check.incarnation(), sender.getIncarnation())) {
+      check.unansweredStreamIds().remove(status.getStreamId());
+    }
+  }
+
+  /** Must follow {@link ClosureDriver#onInterval}, which proposes the marks of the answers. */
+  public void onInterval() {
+    BrokerTracker brokers = services.brokers();
+    checksByReplica
+        .entrySet()
+        .removeIf(
+            entry ->
+                areMarksCurrent(services, entry.getKey())
+                    || !Lineage.isSameLineage(
+                        entry.getValue().incarnation(),
+                        brokers.getIncarnation(entry.getKey().brokerId())));
+    checksByReplica.forEach(this::continueCheck);
+    Map<ReplicaId, Check> started = createDueChecks();
+    if (!starting
+        && !started.isEmpty()
+        && services.metadata().getTopics().stream()
+            .anyMatch(topic -> !topic.getClosedStreams().isEmpty())) {
+      starting = true;
+      // The last marks of the previous lineage may not have applied yet.
+      services
+          .proposer()
+          .propose(
+              Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()),
+              () -> startChecks(started));
+    }
+  }
+
+  private Map<ReplicaId, Check> createDueChecks() {
+    BrokerTracker brokers = services.brokers();
+    Map<ReplicaId, Check> started = new LinkedHashMap<>();
+    for (int brokerId : brokers.getView().getBrokerIds()) {
+      ReplicaId replica = brokers.getReplicaId(brokerId);
+      if (brokers.getView().isAlive(brokerId)
+          && !checksByReplica.containsKey(replica)
+          && !areMarksCurrent(services, replica)) {
+        started.put(replica, new Check(brokers.getIncarnation(brokerId), new LinkedHashSet<>()));
+      }
+    }
+    return started;
+  }
+
+  private void startChecks(Map<ReplicaId, Check> started) {
+    starting = false;
+    for (Topic topic : services.metadata().getTopics()) {
+      // A backup lacks the newest streams.
+      for (ClosedStream stream : topic.getClosedStreams().reversed()) {
+        for (ReplicaId replica : stream.completeReplicas()) {
+          Check check = started.get(replica);
+          if (check != null) {
+            check.unansweredStreamIds().add(stream.streamId());
+          }
+        }
+      }
+    }
+    checksByReplica.putAll(started);
+  }
+
+  private void continueCheck(ReplicaId replica, Check check) {
+    SequencedSet<Long> streamIds = check.unansweredStreamIds();
+    if (streamIds.isEmpty()) {
+      CheckedLineage.Builder lineage =
+          CheckedLineage.newBuilder()
+              .setDiskId(replica.diskId())
+              .setIncarnation(check.incarnation());
+      services.proposer().propose(Change.newBuilder().setCheckedLineage(lineage));
+    } else if (services.brokers().getView().isAlive(replica.brokerId())) {
+      for (int i = Math.min(streamIds.size(), MAX_REQUESTS_PER_BROKER); i > 0; i--) {
+        ClosedStream stream = services.metadata().findClosedStream(streamIds.removeFirst());
+        if (stream != null && stream.completeReplicas().contains(replica)) {
+          services.sender().sendClose(replica.brokerId(), stream);
+          streamIds.add(stream.streamId());
+        }
+      }
+    }
+  }
+}

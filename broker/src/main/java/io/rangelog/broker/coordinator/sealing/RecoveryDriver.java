@@ -1,0 +1,342 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.PollTimer;
+import io.rangelog.broker.coordinator.SealConfig;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.RecoveryRule.End;
+import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
+import io.rangelog.broker.coordinator.sealing.RecoveryRule.Undecided;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.DiskWait;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a stream, has the log that {@link RecoveryRule} selects copied to a majority, and proposes
+ * the closure. A recovery ends only when its stream is closed, since a fence cannot be undone.
+ */
+public final class RecoveryDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryDriver.class);
+
+  /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
+  private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
+
+  private static final long FIRST_WARNING_DELAY_NANOS = 5_000_000_000L;
+
+  /** Why a recovery started. */
+  public enum Cause {
+    REPLICA_STOPPED,
+    PRODUCER_SCOPE_CHANGED,
+    LEADER_DRAINING,
+    LEADER_DEAD,
+    LEADER_SILENT,
+    LEADER_ISOLATED
+  }
+
+  private static final class Recovery {
+    final OpenStream stream;
+    final long startNanos;
+    final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
+    long warningDelayNanos = FIRST_WARNING_DELAY_NANOS;
+    long sentNanos;
+    long copyPosition;
+    boolean leadershipConfirmed;
+    boolean proposed;
+
+    Recovery(OpenStream stream, long startNanos) {
+      this.stream = stream;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Services services;
+  private final SealConfig config;
+  private final PollTimer pollTimer;
+  private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
+
+  public RecoveryDriver(Services services) {
+    this.services = services;
+    this.config = services.config().seal();
+    this.pollTimer = new PollTimer(services.loop(), config.resendIntervalNanos() / 2, this::poll);
+  }
+
+  boolean isRecovering(OpenStream stream) {
+    return recoveries.containsKey(stream.getStreamId());
+  }
+
+  public void startRecovery(OpenStream stream, Cause cause) {
+    if (isRecovering(stream)) {
+      return;
+    }
+    LOG.info(
+        "Recovering stream {} of topic {} on brokers {}: {}",
+        Long.toHexString(stream.getStreamId()),
+        stream.getTopic().getName(),
+        stream.getBrokerIds(),
+        cause);
+    if (cause == Cause.LEADER_SILENT || cause == Cause.LEADER_ISOLATED) {
+      services.brokers().suspect(stream.getLeaderId(), cause == Cause.LEADER_SILENT);
+    }
+    Recovery recovery = new Recovery(stream, services.getElapsedNanos());
+    recoveries.put(stream.getStreamId(), recovery);
+    // A coordinator that is cut off sees every leader as dead. Its fences would stop healthy
+    // streams that it cannot close.
+    services.proposer().confirmLeadership(() -> onLeadershipConfirmed(recovery));
+    pollTimer.ensureScheduled();
+    // Their ranges are healthy, and must not wait for a recovery that may lack a majority.
+    for (PendingOperation operation : stream.getOperations()) {
+      if (operation.hasPrepare()) {
+        services.proposer().propose(Changes.createDropHandoff(stream, operation));
+      }
+    }
+  }
+
+  /** Recovers the streams whose producer rows may list records that are now lost. */
+  public void startScopeChanges(Topic topic) {
+    topic.getProducerScopes().listPendingIntervals().stream()
+        .flatMap(interval -> topic.getRanges(interval).stream())
+        .forEach(
+            range ->
+                startRecovery(
+                    topic.getOwner(range.interval().first()), Cause.PRODUCER_SCOPE_CHANGED));
+  }
+
+  /** Takes the FENCED or UNKNOWN status of a replica of a stream that is being recovered. */
+  public void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
+    Recovery recovery = recoveries.get(status.getStreamId());
+    if (recovery == null || recovery.proposed) {
+      return;
+    }
+    // Replies may be reordered. Only a restart or damage shortens a log.
+    recovery.repliesByBrokerId.merge(
+        sender.getBrokerId(),
+        new Reply(sender, status),
+        (old, next) ->
+            old.sender().equals(sender)
+                    && old.isIntact()
+                    && next.isIntact()
+                    && old.getLastPosition() > next.getLastPosition()
+                ? old
+                : next);
+    advanceRecovery(recovery);
+  }
+
+  /** Returns the disks for which the stream's recovery has waited longer than a reply takes. */
+  public @Nullable DiskWait findWait(OpenStream stream) {
+    Recovery recovery = recoveries.get(stream.getStreamId());
+    if (recovery == null
+        || recovery.proposed
+        || services.getElapsedNanos() - recovery.startNanos < config.responseTimeoutNanos()) {
+      return null;
+    }
+    DiskWait wait =
+        switch (decideEnd(recovery)) {
+          case Undecided undecided -> undecided.diskWait();
+          case End _ ->
+              DiskWait.newBuilder().addAllBrokerIds(listAbsentBrokerIds(recovery)).build();
+        };
+    return wait.getBrokerIdsCount() > 0 ? wait : null;
+  }
+
+  public void onStreamEnded(long streamId) {
+    Recovery recovery = recoveries.remove(streamId);
+    if (recovery != null) {
+      long durationMillis = (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
+      LOG.info(
+          "Recovery of stream {} ended after {} ms", Long.toHexString(streamId), durationMillis);
+    }
+  }
+
+  private void onLeadershipConfirmed(Recovery recovery) {
+    recovery.leadershipConfirmed = true;
+    if (isRecovering(recovery.stream) && !recovery.proposed) {
+      sendCommands(recovery);
+    }
+  }
+
+  private RecoveryRule.Decision decideEnd(Recovery recovery) {
+    return RecoveryRule.decideEnd(
+        recovery.stream, recovery.repliesByBrokerId.values(), services.brokers().getLosses());
+  }
+
+  private void advanceRecovery(Recovery recovery) {
+    recovery
+        .repliesByBrokerId
+        .values()
+        .removeIf(
+            reply -> services.brokers().isDeclaredLost(ReplicaId.fromIdentity(reply.sender())));
+    if (!(decideEnd(recovery) instanceof End(ReplicaStatus longest, boolean possibleLoss))) {
+      return;
+    }
+    long endPosition = longest.getLastPosition();
+    long holderCount =
+        recovery.repliesByBrokerId.values().stream()
+            .filter(reply -> reply.getLastPosition() >= endPosition)
+            .count();
+    int remainingCount = recovery.repliesByBrokerId.size() + listSilentBrokerIds(recovery).size();
+    if (holderCount >= Math.min(recovery.stream.getMajorityCount(), remainingCount)) {
+      Optional<NewStream> successor =
+          recovery.repliesByBrokerId.isEmpty()
+              ? new SurvivingCopies(services.brokers(), recovery.stream.getReplicas())
+                  .selectMembers(services.loop().getRandom())
+              : Optional.of(selectSuccessor(recovery, endPosition));
+      if (successor.isEmpty()) {
+        return;
+      }
+      recovery.proposed = true;
+      services
+          .proposer()
+          .propose(
+              Change.newBuilder()
+                  .setRecoverStream(
+                      Change.RecoverStream.newBuilder()
+                          .setStreamId(recovery.stream.getStreamId())
+                          .setEndPosition(endPosition)
+                          .setLastRecordPosition(longest.getLastRecordPosition())
+                          .setPossibleLoss(possibleLoss)
+                          .setSuccessor(successor.get())));
+    } else if (recovery.copyPosition != endPosition
+        && holderCount < recovery.repliesByBrokerId.size()) {
+      recovery.copyPosition = endPosition;
+      sendCommands(recovery);
+    }
+  }
+
+  /** Lists the brokers that have not replied, and still can. */
+  private List<Integer> listSilentBrokerIds(Recovery recovery) {
+    BrokerTracker brokers = services.brokers();
+    return recovery.stream.getReplicas().stream()
+        .filter(replica -> !recovery.repliesByBrokerId.containsKey(replica.brokerId()))
+        .filter(replica -> !brokers.isDeclaredLost(brokers.getCurrentReplica(replica)))
+        .map(ReplicaId::brokerId)
+        .toList();
+  }
+
+  /** The source or the target of a copy may have failed after its reply. */
+  private List<Integer> listAbsentBrokerIds(Recovery recovery) {
+    ClusterView cluster = services.brokers().getView();
+    return Stream.concat(
+            listSilentBrokerIds(recovery).stream(),
+            recovery.repliesByBrokerId.keySet().stream().filter(id -> !cluster.isAlive(id)))
+        .sorted()
+        .toList();
+  }
+
+  private void logWait(Recovery recovery) {
+    recovery.warningDelayNanos *= 2;
+    DiskWait wait = findWait(recovery.stream);
+    if (wait != null) {
+      LOG.warn(
+          "The keys of stream {} of topic {} {}",
+          Long.toHexString(recovery.stream.getStreamId()),
+          recovery.stream.getTopic().getName(),
+          Findings.describeWait(wait));
+    }
+  }
+
+  /** A majority of the successor has just replied, whatever the gossip says about it. */
+  private NewStream selectSuccessor(Recovery recovery, long endPosition) {
+    OpenStream stream = recovery.stream;
+    List<Reply> survivors = rankSurvivors(recovery, endPosition);
+    List<Integer> survivorIds = survivors.stream().map(reply -> reply.getBrokerId()).toList();
+    // A missing reply may only be slower than the majority's.
+    boolean timedOut =
+        services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
+    List<Integer> failedIds =
+        stream.getBrokerIds().stream()
+            .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
+            .toList();
+    ReplicaSelector selector = services.brokers().createSelector(stream.getTopic());
+    List<Integer> brokerIds =
+        selector.selectReplicas(
+            survivorIds.stream().limit(stream.getMajorityCount()).toList(),
+            stream.getBrokerIds(),
+            failedIds);
+    return services.brokers().createMembers(brokerIds).toBuilder()
+        .setLeaderIncarnation(survivors.getFirst().sender().getIncarnation())
+        .build();
+  }
+
+  /** Returns the replies, the best leader first. */
+  private List<Reply> rankSurvivors(Recovery recovery, long endPosition) {
+    ClusterView cluster = services.brokers().getView();
+    List<Integer> otherLeaderIds =
+        recovery.stream.getTopic().getOpenStreams().stream()
+            .filter(other -> !isRecovering(other))
+            .map(OpenStream::getLeaderId)
+            .toList();
+    List<Reply> survivors = new ArrayList<>(recovery.repliesByBrokerId.values());
+    // Ties are broken at random, so that the streams of one failed leader spread.
+    Collections.shuffle(survivors, services.loop().getRandom());
+    survivors.sort(
+        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSuspected(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isShortOfSpace(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
+            .thenComparing(reply -> reply.getLastPosition() < endPosition)
+            .thenComparing(reply -> reply.getBrokerId() != recovery.stream.getLeaderId())
+            .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
+    return survivors;
+  }
+
+  private boolean poll() {
+    long nowNanos = services.getElapsedNanos();
+    for (Recovery recovery : recoveries.values()) {
+      // A disk may have been declared lost.
+      if (!recovery.proposed) {
+        advanceRecovery(recovery);
+      }
+      if (nowNanos - recovery.startNanos >= recovery.warningDelayNanos) {
+        logWait(recovery);
+      }
+      long intervalNanos =
+          Math.clamp(
+              (nowNanos - recovery.startNanos) / MAX_RESEND_BACKOFF_FACTOR,
+              config.resendIntervalNanos(),
+              config.resendIntervalNanos() * MAX_RESEND_BACKOFF_FACTOR);
+      if (!recovery.proposed && nowNanos - recovery.sentNanos >= intervalNanos) {
+        sendCommands(recovery);
+      }
+    }
+    return !recoveries.isEmpty();
+  }
+
+  private void sendCommands(Recovery recovery) {
+    if (!recovery.leadershipConfirmed) {
+      return;
+    }
+    recovery.sentNanos = services.getElapsedNanos();
+    for (int brokerId : recovery.stream.getBrokerIds()) {
+      Reply reply = recovery.repliesByBrokerId.get(brokerId);
+      // A later process may have less than the one that replied.
+      if (reply == null
+          || reply.sender().getIncarnation() != services.brokers().getIncarnation(brokerId)) {
+        services.sender().sendFence(brokerId, recovery.stream);
+      }
+      if (reply != null && reply.getLastPosition() < recovery.copyPosition) {
+        services.sender().sendCopy(brokerId, recovery.stream, recovery.copyPosition);
+      }
+    }
+  }
+}

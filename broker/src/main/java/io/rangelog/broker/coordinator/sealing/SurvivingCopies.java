@@ -1,0 +1,113 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.proto.ReplicaStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** The latest status of each copy of one stream that continues from whatever has survived. */
+public final class SurvivingCopies {
+  private final BrokerTracker brokers;
+  private final List<ReplicaId> replicas;
+  private final Map<ReplicaId, ReplicaStatus> statusesByReplica = new HashMap<>();
+
+  public SurvivingCopies(BrokerTracker brokers, List<ReplicaId> replicas) {
+    this.brokers = brokers;
+    this.replicas = replicas;
+  }
+
+  public void putStatus(ReplicaId replica, ReplicaStatus status) {
+    statusesByReplica.put(replica, status);
+  }
+
+  /** Returns the brokers whose listed disks have neither replied nor been declared lost. */
+  public List<Integer> getAwaitedBrokerIds() {
+    return replicas.stream()
+        .filter(
+            replica -> !statusesByReplica.containsKey(replica) && !brokers.isDeclaredLost(replica))
+        .map(ReplicaId::brokerId)
+        .toList();
+  }
+
+  /** Returns the end of a complete copy, above which nothing was committed, or of the longest. */
+  public long getEndPosition() {
+    return listSurvivors().stream()
+        .mapToLong(replica -> getStatus(replica).getLastPosition())
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the listed brokers that lack blocks through the end, or none if a majority holds them.
+   * A broker counts with its present disk, and not at all if that is declared lost.
+   */
+  public List<Integer> getLaggingBrokerIds() {
+    long endPosition = getEndPosition();
+    List<ReplicaId> remaining =
+        replicas.stream()
+            .map(brokers::getCurrentReplica)
+            .filter(replica -> !brokers.isDeclaredLost(replica))
+            .toList();
+    List<Integer> laggingIds =
+        remaining.stream()
+            .filter(
+                replica ->
+                    statusesByReplica
+                            .getOrDefault(replica, ReplicaStatus.getDefaultInstance())
+                            .getLastPosition()
+                        < endPosition)
+            .map(ReplicaId::brokerId)
+            .toList();
+    return 2 * (remaining.size() - laggingIds.size()) > replicas.size() ? List.of() : laggingIds;
+  }
+
+  /** Returns the listed brokers that are down, and not declared lost. */
+  public List<Integer> getDeadBrokerIds() {
+    return replicas.stream()
+        .filter(
+            replica ->
+                !brokers.getView().isAlive(replica.brokerId()) && !brokers.isDeclaredLost(replica))
+        .map(ReplicaId::brokerId)
+        .toList();
+  }
+
+  /** Returns a replica set that starts with the survivors, or nothing if no broker is alive. */
+  public Optional<NewStream> selectMembers(RandomGenerator random) {
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(listSurvivors());
+    if (brokerIds.isEmpty()) {
+      brokerIds = brokers.getView().selectLeaders(1, List.of(), random);
+    }
+    return brokerIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            brokers.createMembers(
+                brokers
+                    .createSelector()
+                    .selectReplicas(brokerIds, ReplicaId.getBrokerIds(replicas), List.of())));
+  }
+
+  /** Lists the copies that have replied, the one that decides the end first. */
+  private List<ReplicaId> listSurvivors() {
+    Comparator<ReplicaStatus> order =
+        Comparator.<ReplicaStatus, Boolean>comparing(
+                status -> status.getState() == ReplicaStatus.State.COMPLETE)
+            .thenComparingLong(ReplicaStatus::getLastPosition);
+    return replicas.stream()
+        .filter(
+            replica -> statusesByReplica.containsKey(replica) && !brokers.isDeclaredLost(replica))
+        .sorted(Comparator.comparing(this::getStatus, order.reversed()))
+        .toList();
+  }
+
+  private ReplicaStatus getStatus(ReplicaId replica) {
+    return requireNonNull(statusesByReplica.get(replica));
+  }
+}

@@ -1,0 +1,143 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shortens a closed stream to its longest surviving copy, once no copy is complete and an operator
+ * has accepted the loss. The stream then stops blocking consumers and producer state. Every listed
+ * disk must have replied or be declared lost, so a broker that is only down loses nothing.
+ */
+public final class TruncationDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
+
+  private final Services services;
+  private final Map<Long, SurvivingCopies> copiesByStreamId = new HashMap<>();
+
+  /** The streams of which no listed disk is left to send a report. */
+  private final Set<Long> destroyedStreamIds = new LinkedHashSet<>();
+
+  private DeclaredLosses scannedLosses = DeclaredLosses.NONE;
+
+  public TruncationDriver(Services services) {
+    this.services = services;
+  }
+
+  public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
+    scanIfLossesChanged();
+    if (status.getState() == ReplicaStatus.State.COMPLETE) {
+      copiesByStreamId.remove(stream.streamId());
+    } else if (status.getState() == ReplicaStatus.State.INCOMPLETE
+        && status.getReplicaListVersion() == stream.replicaListVersion()
+        && isLossAccepted(stream)) {
+      getCopies(stream)
+          .putStatus(
+              ReplicaId.fromIdentity(sender),
+              status.toBuilder().setLastPosition(getRetainedPosition(sender, status)).build());
+      truncateIfDecided(stream);
+    }
+  }
+
+  /** Takes a stream that was closed or deleted, or whose replicas have changed. */
+  public void onStreamChanged(long streamId) {
+    copiesByStreamId.remove(streamId);
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    if (stream != null && stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)) {
+      destroyedStreamIds.add(streamId);
+    } else {
+      destroyedStreamIds.remove(streamId);
+    }
+  }
+
+  public void onInterval() {
+    scanIfLossesChanged();
+    destroyedStreamIds.stream()
+        .map(services.metadata()::findClosedStream)
+        .filter(Objects::nonNull)
+        .forEach(this::truncateIfDecided);
+  }
+
+  private void scanIfLossesChanged() {
+    if (!scannedLosses.equals(services.brokers().getLosses())) {
+      scannedLosses = services.brokers().getLosses();
+      // This also discards the earlier reports: their senders may have fetched from a lost disk
+      // since.
+      for (Topic topic : services.metadata().getTopics()) {
+        topic.getClosedStreams().forEach(stream -> onStreamChanged(stream.streamId()));
+      }
+    }
+  }
+
+  /**
+   * An end at a damaged block also gives up the blocks after it, so it needs its own acceptance.
+   */
+  private long getRetainedPosition(BrokerIdentity sender, ReplicaStatus status) {
+    return services.brokers().getLosses().isDamageAccepted(sender.getIncarnation())
+        ? status.getLastPosition()
+        : Math.max(status.getLastPosition(), status.getUnreadablePosition());
+  }
+
+  private SurvivingCopies getCopies(ClosedStream stream) {
+    return copiesByStreamId.computeIfAbsent(
+        stream.streamId(), _ -> new SurvivingCopies(services.brokers(), stream.replicas()));
+  }
+
+  private boolean isLossAccepted(ClosedStream stream) {
+    BrokerTracker brokers = services.brokers();
+    List<ReplicaId> lost = stream.replicas().stream().filter(brokers::isDeclaredLost).toList();
+    if (!lost.isEmpty()) {
+      return lost.stream().allMatch(brokers::isLossAccepted);
+    }
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(stream.replicas());
+    // Log entries whose loss was accepted may have deleted the stream.
+    return stream.streamId() < services.metadata().getLossFloorId()
+        || (brokers.areRegistered(brokerIds)
+            && brokerIds.stream()
+                .map(brokers::getIncarnation)
+                .anyMatch(brokers.getLosses()::isDamageAccepted));
+  }
+
+  private void truncateIfDecided(ClosedStream stream) {
+    SurvivingCopies copies = getCopies(stream);
+    long endPosition = copies.getEndPosition();
+    if (!copies.getAwaitedBrokerIds().isEmpty()
+        || (endPosition > 0 && endPosition >= stream.endPosition())) {
+      return;
+    }
+    copies
+        .selectMembers(services.loop().getRandom())
+        .ifPresent(
+            members -> {
+              LOG.warn(
+                  "Giving up the blocks of stream {} in ({}, {}], of which no copy survives",
+                  Long.toHexString(stream.streamId()),
+                  endPosition,
+                  stream.endPosition());
+              services
+                  .proposer()
+                  .propose(
+                      Change.newBuilder()
+                          .setTruncateStream(
+                              Change.TruncateStream.newBuilder()
+                                  .setStreamId(stream.streamId())
+                                  .setExpectedReplicaListVersion(stream.replicaListVersion())
+                                  .setEndPosition(endPosition)
+                                  .addAllReplicas(members.getReplicasList())));
+            });
+  }
+}
