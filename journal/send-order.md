@@ -24,7 +24,16 @@ This came from reasoning, not from a failing run; `successorOfALostStreamEndsIts
 without it.
 
 **A refusal that the client never received.** Seed 9646231 refused record n for lack of disk space, and a partition
-dropped that answer. Space returned, record n+1 was stored, and the client then sent n again. A connection now remembers
-the intervals with such refusals, and ends their attempt before it stores another record. Rejecting at every refusal
-would make each later record a retransmission, whose outcome is unknown. By reading, `TOO_MANY_PRODUCERS` has the same
-race; that is neither reproduced nor fixed.
+dropped that answer. Space returned, record n+1 was stored, and the client then sent n again. The first fix covered only
+`DISK_FULL`. `RefusalOrderTest` then showed the same reordering with `TOO_MANY_PRODUCERS`, and `STALE_SEQUENCE` is not final
+either, because it depends on the other records of a request. The options for one rule were:
+
+1. End the attempt at every refusal. Each later record would be a retransmission, whose outcome is unknown.
+2. Repeat the refusal for the later records. A producer that replays stale sequences would lose its valid ones.
+3. Remember the refused intervals, as the first fix did. Refused producer IDs would then keep interrupting the admitted
+   ones on the same connection.
+4. Remember the refusals per producer and interval, until the client has provably received them.
+
+Option 4 was built. A rejection without intervals follows the refusals, so the attempt number is the proof, and no frame or
+field is new. The broker ends the attempt only if it would store a record behind an unconfirmed refusal. Beyond 4,096
+producers with such refusals on one connection, it falls back to option 1.

@@ -189,6 +189,7 @@ class DeduplicationTest extends DataPlaneFixture {
     TestClient other = TestClient.createProducer(this, d);
     assertThat(other.sendAndWait(UPPER_KEY, 1)).isEqualTo(TOO_MANY_PRODUCERS);
     other.acknowledgedSequences.add(0);
+    other.attempt = 1;
     assertThat(other.sendAndWait(UPPER_KEY, 1)).isEqualTo(APPENDED);
   }
 

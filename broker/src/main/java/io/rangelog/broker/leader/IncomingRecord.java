@@ -1,5 +1,6 @@
 package io.rangelog.broker.leader;
 
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
 import java.util.Arrays;
@@ -42,6 +43,10 @@ public final class IncomingRecord {
     copy.keyHash = keyHash;
     copy.length = length;
     return copy;
+  }
+
+  public ProducerId getProducerId() {
+    return producer.producerId();
   }
 
   public long getKeyHash() {

@@ -16,7 +16,6 @@ import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
-import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.runtime.CoalescedTask;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's records and markers into blocks, and commits them. */
 public final class StreamLeader implements ReplicaRole {
@@ -139,11 +139,6 @@ public final class StreamLeader implements ReplicaRole {
     return stalled;
   }
 
-  /** Returns whether new records fail, because no majority of the replicas has disk space. */
-  public boolean isRefusingRecords() {
-    return diskAdmission == DiskAdmission.REFUSE;
-  }
-
   public boolean isStopped() {
     return stopped;
   }
@@ -164,24 +159,29 @@ public final class StreamLeader implements ReplicaRole {
     }
   }
 
-  /** Appends a record of an open interval unless it is a duplicate, and answers {@code sender}. */
-  public void appendRecord(RecordSender sender, IncomingRecord record) {
+  /** Returns whether {@link #appendRecord} would refuse {@code record}. */
+  public boolean refusesRecord(IncomingRecord record) {
     ProducerSummary section = operations.getScopes().getSection(record);
-    ProducerId producerId = section.producerId();
-    SequenceStatus status = producerTable.getStatus(producerId, record.sequence);
+    SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
+    return findRefusal(section, record.sequence, status) != null;
+  }
+
+  /**
+   * Appends a record of an open interval unless it is a duplicate, and answers {@code sender}.
+   * Returns false if that answer is a refusal.
+   */
+  public boolean appendRecord(RecordSender sender, IncomingRecord record) {
+    ProducerSummary section = operations.getScopes().getSection(record);
+    SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
+    ProduceOutcome refusal = findRefusal(section, record.sequence, status);
+    if (refusal != null) {
+      sender.acknowledge(refusal, record.serial);
+      return false;
+    }
     if (status == SequenceStatus.STORED) {
       // Only a commit proves that the topic has not been deleted, and the record with it.
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
       requestFlush();
-    } else if (status == SequenceStatus.STALE || producerTable.isExpired(section)) {
-      sender.acknowledge(ProduceOutcome.STALE_SEQUENCE, record.serial);
-    } else if (diskAdmission == DiskAdmission.REFUSE
-        && !pendingSequences.contains(producerId, record.sequence)) {
-      sender.acknowledge(ProduceOutcome.DISK_FULL, record.serial);
-    } else if (status == SequenceStatus.UNKNOWN_PRODUCER
-        && !canAdmitProducer(/* established= */ !section.sequences().isEmpty())
-        && !pendingSequences.containsProducer(producerId)) {
-      sender.acknowledge(ProduceOutcome.TOO_MANY_PRODUCERS, record.serial);
     } else if (pendingSequences.add(section, record.sequence)) {
       if (blockBuilder.getRecordCount() == 0) {
         nextBlockStartNanos = context.loop().getMonotonicNanos();
@@ -200,6 +200,7 @@ public final class StreamLeader implements ReplicaRole {
               : uncommittedBlocks.getLast().actions();
       actions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
     }
+    return true;
   }
 
   /** Commits a barrier, then passes the intervals that were open at it, and its position. */
@@ -350,6 +351,31 @@ public final class StreamLeader implements ReplicaRole {
     if (memberCount < getMajoritySize()) {
       stop();
     }
+  }
+
+  /** Returns the outcome that refuses {@code sequence}, or null if it is accepted. */
+  private @Nullable ProduceOutcome findRefusal(
+      ProducerSummary section, long sequence, SequenceStatus status) {
+    if (status == SequenceStatus.STORED) {
+      return null;
+    }
+    if (status == SequenceStatus.STALE || producerTable.isExpired(section)) {
+      return ProduceOutcome.STALE_SEQUENCE;
+    }
+    if (isRefusingRecords() && !pendingSequences.contains(section.producerId(), sequence)) {
+      return ProduceOutcome.DISK_FULL;
+    }
+    if (status == SequenceStatus.UNKNOWN_PRODUCER
+        && !canAdmitProducer(/* established= */ !section.sequences().isEmpty())
+        && !pendingSequences.containsProducer(section.producerId())) {
+      return ProduceOutcome.TOO_MANY_PRODUCERS;
+    }
+    return null;
+  }
+
+  /** Returns whether new records fail, because no majority of the replicas has disk space. */
+  private boolean isRefusingRecords() {
+    return diskAdmission == DiskAdmission.REFUSE;
   }
 
   /** Returns whether all replicas have room for the unknown producer of {@code section}. */

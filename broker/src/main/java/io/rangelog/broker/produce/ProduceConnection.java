@@ -49,9 +49,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // Per topic and interval, the attempt that its latest rejection started. The topic need not be
   // known here: it may open between two records of one attempt.
   private final Map<Long, IntervalMap<Long>> minAttemptsByTopicId = new HashMap<>();
-
-  // Per topic, the intervals whose current attempt may contain records refused for disk space.
-  private final Map<Long, IntervalMap<Boolean>> refusalsByTopicId = new HashMap<>();
+  private final UnconfirmedRefusals refusals = new UnconfirmedRefusals();
+  private boolean hasUnsentRefusal;
   private long rejectionCount;
   private long lastAttempt;
   private long nextSerial;
@@ -118,27 +117,21 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return minAttempt != null && lastAttempt < minAttempt;
   }
 
-  void addRefusal(long topicId, HashInterval interval) {
-    refusalsByTopicId.computeIfAbsent(topicId, _ -> new IntervalMap<>()).put(interval, true);
+  /** Tracks the refusal of {@code record}, or returns false if too many are unconfirmed. */
+  boolean addRefusal(long topicId, IncomingRecord record, HashInterval interval) {
+    hasUnsentRefusal = true;
+    return refusals.addRefusal(topicId, record.getProducerId(), interval, rejectionCount + 1);
   }
 
-  boolean hasRefusal(long topicId, long keyHash) {
-    IntervalMap<Boolean> refusals =
-        refusalsByTopicId.isEmpty() ? null : refusalsByTopicId.get(topicId);
-    return refusals != null && refusals.get(keyHash) != null;
+  /** Returns whether the client may still resend a refused record that precedes {@code record}. */
+  boolean followsUnconfirmedRefusal(long topicId, IncomingRecord record) {
+    return refusals.hasRefusal(topicId, record.getProducerId(), record.getKeyHash());
   }
 
   /** Ends the current attempt for {@code intervals}. An empty address names no new leader. */
   void reject(long topicId, IntervalSet intervals, String leaderAddress) {
     // The client would otherwise resend records that are about to be acknowledged.
     sendAcknowledgements();
-    IntervalMap<Boolean> refusals = refusalsByTopicId.get(topicId);
-    if (refusals != null) {
-      intervals.forEach(interval -> refusals.put(interval, null));
-      if (refusals.isEmpty()) {
-        refusalsByTopicId.remove(topicId);
-      }
-    }
     minAttemptsByTopicId
         .computeIfAbsent(topicId, _ -> new IntervalMap<>())
         .put(intervals, ++rejectionCount);
@@ -197,6 +190,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
           "attempt %d is not between %d and %d".formatted(attempt, lastAttempt, rejectionCount));
     }
     lastAttempt = attempt;
+    refusals.confirmRefusals(attempt);
     if (attempt == rejectionCount) {
       minAttemptsByTopicId.clear();
     } else if (minAttemptsByTopicId.size() > MAX_REJECTED_TOPIC_COUNT) {
@@ -242,5 +236,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
             connection.send(FrameType.PRODUCE_ACKNOWLEDGEMENT, payload);
           }
         });
+    if (hasUnsentRefusal) {
+      // This rejection has no intervals. The client counts it, which confirms the refusals.
+      hasUnsentRefusal = false;
+      rejectionCount++;
+      connection.send(FrameType.PRODUCE_REJECTION, ProduceRejection.getDefaultInstance());
+    }
   }
 }

@@ -146,14 +146,14 @@ final class TopicRouter implements LeaderListener {
 
   private void appendRecord(
       StreamLeader leader, ProduceConnection connection, IncomingRecord record) {
-    if (leader.isRefusingRecords()) {
-      connection.addRefusal(topicId, routes.getIntervalAt(record.getKeyHash()));
-    } else if (connection.hasRefusal(topicId, record.getKeyHash())) {
-      // A client that misses a refusal resends that record, so no later one may be stored first.
-      rejectRoute(connection, record.getKeyHash(), "");
-      return;
+    long keyHash = record.getKeyHash();
+    if (connection.followsUnconfirmedRefusal(topicId, record) && !leader.refusesRecord(record)) {
+      rejectRoute(connection, keyHash, "");
+    } else if (!leader.appendRecord(connection, record)
+        && !connection.addRefusal(topicId, record, routes.getIntervalAt(keyHash))) {
+      // The end of the attempt keeps later records behind a refusal that cannot be tracked.
+      rejectRoute(connection, keyHash, "");
     }
-    leader.appendRecord(connection, record);
   }
 
   private void rebuildRoutes() {

@@ -227,16 +227,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       case HEARTBEAT -> {}
       case CREDIT -> flushTask.request();
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
-      case PRODUCE_REJECTION -> {
-        ProduceRejection rejection = Messages.parse(ProduceRejection.parser(), payload);
-        IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
-        attempt++;
-        long inFlightBytes = window.getSizeBytes();
-        listener.onRejection(this, rejection.getTopicId(), intervals, rejection.getLeaderAddress());
-        if (rejection.getLeaderAddress().isEmpty()) {
-          congestionWindow.onDropped(inFlightBytes - window.getSizeBytes());
-        }
-      }
+      case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
       case BARRIER_RESPONSE ->
           listener.onBarrierResponse(Messages.parse(BarrierResponse.parser(), payload));
       default ->
@@ -301,6 +292,19 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void changePath() {
     close();
     listener.onPathChange(this);
+  }
+
+  private void handleRejection(ProduceRejection rejection) {
+    IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
+    attempt++;
+    if (intervals.isEmpty()) {
+      return;
+    }
+    long inFlightBytes = window.getSizeBytes();
+    listener.onRejection(this, rejection.getTopicId(), intervals, rejection.getLeaderAddress());
+    if (rejection.getLeaderAddress().isEmpty()) {
+      congestionWindow.onDropped(inFlightBytes - window.getSizeBytes());
+    }
   }
 
   private void handleAcknowledgement(WireReader reader) {
