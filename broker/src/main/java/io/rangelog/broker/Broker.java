@@ -18,6 +18,7 @@ import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -51,6 +52,8 @@ public final class Broker {
 
   // Null until the control plane has registered the disk.
   private volatile @Nullable DataNode dataNode;
+
+  private volatile BrokerDelays delays = BrokerDelays.getDefaultInstance();
 
   private Broker(
       BrokerConfig config,
@@ -157,6 +160,16 @@ public final class Broker {
    */
   public @Nullable MemberStatus getMemberStatus() {
     return clusterNode.getMemberStatus();
+  }
+
+  /** Returns the age of the oldest write that is not durable yet. Any thread may call this. */
+  public long getWriteDelayNanos() {
+    return storage.getWriteDelayNanos();
+  }
+
+  /** Publishes {@code newDelays} in the cluster status. Any thread may call this. */
+  public void publishDelays(BrokerDelays newDelays) {
+    delays = newDelays;
   }
 
   public BrokerProbe createProbe() {
@@ -274,7 +287,7 @@ public final class Broker {
     @Override
     public BrokerLoad getLoad() {
       DataNode node = dataNode;
-      return node == null ? BrokerLoad.NONE : node.getLoad();
+      return node == null ? BrokerLoad.NONE : node.getLoad().withDelays(delays);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.producerstate.ProducerBudget;
 import io.rangelog.broker.replica.ReplicaStore;
+import io.rangelog.protocol.proto.BrokerDelays;
 
 /** Turns the data plane's counters into the load that the broker gossips. */
 final class LoadSampler {
@@ -75,7 +76,8 @@ final class LoadSampler {
             /* draining= */ false,
             producerBudget.encodeSketch(),
             context.storage().getDiskSpace(),
-            context.network().isShortOfDescriptors());
+            context.network().isShortOfDescriptors(),
+            BrokerDelays.getDefaultInstance());
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param writeDelayNanos the recent time for a write to become durable
  * @param draining whether the broker is about to stop, and should lead and follow nothing
  * @param producerIdSketch summarizes the producer IDs that the broker holds; empty if they are few
+ * @param delays only shown to operators; no decision depends on them
  */
 public record BrokerLoad(
     long ledRecordsPerSecond,
@@ -20,7 +22,8 @@ public record BrokerLoad(
     boolean draining,
     ByteString producerIdSketch,
     DiskSpace diskSpace,
-    boolean shortOfDescriptors) {
+    boolean shortOfDescriptors,
+    BrokerDelays delays) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -46,7 +49,8 @@ public record BrokerLoad(
         draining,
         producerIdSketch,
         DiskSpace.SUFFICIENT,
-        /* shortOfDescriptors= */ false);
+        /* shortOfDescriptors= */ false,
+        BrokerDelays.getDefaultInstance());
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -63,15 +67,24 @@ public record BrokerLoad(
   }
 
   public BrokerLoad withDraining() {
+    return copyLoad(/* isDraining= */ true, delays);
+  }
+
+  public BrokerLoad withDelays(BrokerDelays newDelays) {
+    return copyLoad(draining, newDelays);
+  }
+
+  private BrokerLoad copyLoad(boolean isDraining, BrokerDelays newDelays) {
     return new BrokerLoad(
         ledRecordsPerSecond,
         replicatedBytesPerSecond,
         deliveredBytesPerSecond,
         ledStreamCount,
         writeDelayNanos,
-        true,
+        isDraining,
         producerIdSketch,
         diskSpace,
-        shortOfDescriptors);
+        shortOfDescriptors,
+        newDelays);
   }
 }

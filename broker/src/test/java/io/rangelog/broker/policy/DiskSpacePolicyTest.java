@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +39,17 @@ class DiskSpacePolicyTest {
                         "rack-" + id % 3,
                         true,
                         false,
-                        new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY, spaces[id], false)))
+                        new BrokerLoad(
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            false,
+                            ByteString.EMPTY,
+                            spaces[id],
+                            false,
+                            BrokerDelays.getDefaultInstance())))
             .toList();
     ClusterView cluster = new ClusterView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();

@@ -109,12 +109,14 @@ public final class SwimDriver implements SwimHost {
             load.getDraining(),
             load.getProducerIdSketch(),
             load.getDiskSpace(),
-            load.getShortOfDescriptors()));
+            load.getShortOfDescriptors(),
+            load.getDelays()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
   private BrokerGossip createGossip(BrokerLoad load, List<GroupLeader> ledGroups) {
-    return BrokerGossip.newBuilder()
+    BrokerGossip.Builder gossip = BrokerGossip.newBuilder();
+    gossip
         .setIdentity(local.getIdentity())
         .setServing(local.getSender().getServing())
         .setLoad(
@@ -128,7 +130,10 @@ public final class SwimDriver implements SwimHost {
                 .setDiskSpace(load.diskSpace())
                 .setShortOfDescriptors(load.shortOfDescriptors())
                 .setProducerIdSketch(load.producerIdSketch()))
-        .addAllLedGroups(ledGroups)
-        .build();
+        .addAllLedGroups(ledGroups);
+    if (load.delays().getSerializedSize() > 0) {
+      gossip.getLoadBuilder().setDelays(load.delays());
+    }
+    return gossip.build();
   }
 }
