@@ -11,16 +11,13 @@ import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.policy.BrokerState;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.ReplicaSelector;
-import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +126,8 @@ public final class BrokerTracker {
                 entry.gossip.alive() && entry.incarnation != 0 && !(suspected && entry.silent),
                 suspected,
                 entry.gossip.load(),
-                entry.gossip.mode()));
+                entry.gossip.mode(),
+                getDownNanos(entry)));
       }
       view = new ClusterView(states, config.placement());
     }
@@ -165,12 +163,11 @@ public final class BrokerTracker {
         && loop.getMonotonicNanos() - entry.deadSinceNanos >= durationNanos;
   }
 
-  /** Returns the broker that went down last, which is the most likely to return with its disk. */
-  public Optional<Integer> findLastFailedBrokerId() {
-    return entries.values().stream()
-        .filter(entry -> !entry.gossip.alive() && !BrokerModes.isLeaving(entry.gossip.mode()))
-        .max(Comparator.comparingLong(entry -> entry.deadSinceNanos))
-        .map(entry -> entry.gossip.getBrokerId());
+  private long getDownNanos(Entry entry) {
+    if (getLosses().isLost(entry.diskId)) {
+      return Long.MAX_VALUE;
+    }
+    return entry.gossip.alive() ? 0 : loop.getMonotonicNanos() - entry.deadSinceNanos;
   }
 
   /** Returns {@code replica} with its broker's present disk, if the broker is alive. */
@@ -243,8 +240,14 @@ public final class BrokerTracker {
     return NewStream.newBuilder()
         .addAllReplicas(ReplicaId.toProtos(brokerIds.stream().map(this::getReplicaId).toList()))
         .setLeaderIncarnation(getIncarnation(brokerIds.getFirst()))
-        .addAllFollowerIncarnations(brokerIds.stream().skip(1).map(this::getIncarnation).toList())
+        .addAllFollowerIncarnations(
+            brokerIds.stream().skip(1).map(this::getFollowerIncarnation).toList())
         .build();
+  }
+
+  /** A broker that is not expected back must not become one that a recovery has to wait for. */
+  private long getFollowerIncarnation(int brokerId) {
+    return isLost(brokerId) ? OpenStream.NO_INCARNATION : getIncarnation(brokerId);
   }
 
   public long getIncarnation(int brokerId) {

@@ -59,6 +59,10 @@ public final class ClusterView {
     return getBroker(brokerId).alive();
   }
 
+  long getDownNanos(int brokerId) {
+    return getBroker(brokerId).downNanos();
+  }
+
   public int countAlive(Collection<Integer> brokerIds) {
     return (int) brokerIds.stream().filter(this::isAlive).count();
   }

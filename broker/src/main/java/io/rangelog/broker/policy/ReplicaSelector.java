@@ -133,7 +133,8 @@ public final class ReplicaSelector {
             Comparator.<Integer, Boolean>comparing(
                     id -> cluster.getMode(id) == BrokerMode.DECOMMISSIONED)
                 .thenComparing(id -> !cluster.isAlive(id))
-                // A broker that has drained and stopped is likelier to return than one that failed.
+                // The broker that went down last is the most likely to return with its disk.
+                .thenComparingLong(cluster::getDownNanos)
                 .thenComparing(id -> cluster.isAlive(id) && cluster.isDraining(id))
                 .thenComparing(id -> !preferredIds.contains(id))
                 .thenComparing(id -> selectedRacks.contains(cluster.getRack(id))))

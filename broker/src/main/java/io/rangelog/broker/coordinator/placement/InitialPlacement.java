@@ -41,11 +41,9 @@ public final class InitialPlacement {
             services.metadata().getShard());
     ReplicaSelector selector = services.brokers().createSelector(topicId);
     selector.addMemberships(leaderIds, 1);
-    // A dead broker is selected only if too few are alive.
-    List<Integer> fallbackIds = services.brokers().findLastFailedBrokerId().stream().toList();
     List<NewStream> streams = new ArrayList<>();
     for (int leaderId : leaderIds) {
-      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), fallbackIds, List.of());
+      List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
       // Dead brokers may never return with their disks, and only a majority can close a stream.
       if (cluster.countAlive(brokerIds) > brokerIds.size() / 2) {
         selector.addMemberships(brokerIds.subList(1, brokerIds.size()), 1);
