@@ -79,7 +79,7 @@ public final class Simulation {
     lossBudget =
         new LossBudget(
             scheduler, cluster, model, redundancy, scenario.faults().maxDamagedBrokerCount());
-    lossOperator = new LossOperator(workload.getProbeSession(), cluster, lossBudget, history);
+    lossOperator = new LossOperator(workload.getProbeSession(), cluster, lossBudget, model);
     Faults faults =
         new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);
     faultSchedule =

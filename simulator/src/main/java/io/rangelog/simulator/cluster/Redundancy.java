@@ -27,7 +27,7 @@ public final class Redundancy {
     this.shardCount = shardCount;
   }
 
-  /** Describes each broker that does not serve, and each stream or group that lacks a copy. */
+  /** Describes each broker that does not serve, and each missing copy of a stream or group. */
   public List<String> findMissingCopies() {
     List<String> deficits = new ArrayList<>();
     Map<ReplicaId, MemberStatus> members = findServingMembers(deficits);
@@ -43,10 +43,20 @@ public final class Redundancy {
     }
     for (StreamModel stream : listRetainedStreams()) {
       List<ReplicaId> replicas = stream.getMetadata().replicas();
-      if (replicas.size() != expectedCount
-          || !members.keySet().containsAll(replicas)
-          || (stream.isClosed() && stream.countCompleteReplicas() < expectedCount)) {
-        deficits.add(stream + (stream.isClosed() ? " (closed)" : " (open)") + " lacks a copy");
+      long copyCount =
+          replicas.stream()
+              .filter(members::containsKey)
+              .filter(
+                  replica ->
+                      !stream.isClosed()
+                          || stream.getDurablePosition(replica.brokerId())
+                              >= stream.getEndPosition())
+              .count();
+      if (replicas.size() != expectedCount || copyCount != expectedCount) {
+        deficits.add(stream + (stream.isClosed() ? " (closed)" : " (open)") + " needs repair");
+      }
+      for (long number = copyCount + 1; number <= expectedCount; number++) {
+        deficits.add(stream + " lacks copy " + number);
       }
     }
     return deficits;

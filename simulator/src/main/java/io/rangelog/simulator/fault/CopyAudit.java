@@ -4,14 +4,15 @@ import io.rangelog.simulator.cluster.RunningBroker;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.Verification;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads every block that metadata lists on one broker process, to see whether damage remains. */
 final class CopyAudit {
   private final int brokerId;
   private final RunningBroker broker;
+  private final List<StreamModel> damagedStreams = new ArrayList<>();
   private int remainingStreamCount;
-  private boolean damageFound;
 
   CopyAudit(int brokerId, RunningBroker broker, List<StreamModel> streams) {
     this.brokerId = brokerId;
@@ -27,7 +28,18 @@ final class CopyAudit {
   }
 
   boolean isClean() {
-    return remainingStreamCount == 0 && !damageFound;
+    return remainingStreamCount == 0 && damagedStreams.isEmpty();
+  }
+
+  List<StreamModel> getDamagedStreams() {
+    return damagedStreams;
+  }
+
+  private void finishStream(StreamModel stream, boolean damaged) {
+    remainingStreamCount--;
+    if (damaged) {
+      damagedStreams.add(stream);
+    }
   }
 
   /** Metadata does not show that the copy of an open stream is lost until the stream is closed. */
@@ -37,8 +49,7 @@ final class CopyAudit {
 
   private void verifyStream(StreamModel stream, BlockBoundary start) {
     if (stream.getDurablePosition(brokerId) == 0) {
-      damageFound |= isOpenWithCommittedBlocks(stream);
-      remainingStreamCount--;
+      finishStream(stream, isOpenWithCommittedBlocks(stream));
       return;
     }
     broker
@@ -50,11 +61,10 @@ final class CopyAudit {
               // Blocks above a closed end are never read, and never repaired.
               if (result.next() == Verification.Next.NOTHING
                   || result.end().position() >= stream.getEndPosition()) {
-                damageFound |= result.end().position() == 0 && isOpenWithCommittedBlocks(stream);
-                remainingStreamCount--;
+                finishStream(
+                    stream, result.end().position() == 0 && isOpenWithCommittedBlocks(stream));
               } else if (result.next() == Verification.Next.DAMAGED_BLOCK) {
-                damageFound = true;
-                remainingStreamCount--;
+                finishStream(stream, /* damaged= */ true);
               } else {
                 verifyStream(stream, result.end());
               }

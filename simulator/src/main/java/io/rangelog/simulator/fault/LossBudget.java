@@ -7,10 +7,13 @@ import io.rangelog.simulator.cluster.RunningBroker;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,7 +39,8 @@ public final class LossBudget {
   private final int maxDamagedBrokerCount;
   private final SortedMap<Integer, Loss> lossesByBrokerId = new TreeMap<>();
 
-  private final Set<BrokerHost> everDamagedBrokers = new HashSet<>();
+  /** The end of the latest fault, by which it has stopped the process that knew the old disk. */
+  private final Map<Integer, Long> lossEndNanosByBrokerId = new HashMap<>();
 
   /** A loss before each founder has its Raft logs could take the only copy of the cluster. */
   private boolean formed;
@@ -48,8 +52,8 @@ public final class LossBudget {
     Impairment impairment;
     @Nullable CopyAudit audit;
 
-    /** The end of the latest fault, by which it has stopped the process that knew the old disk. */
-    long endNanos;
+    /** The result of the last audit that finished. */
+    List<StreamModel> damagedStreams = List.of();
 
     Loss(BrokerHost broker, Impairment impairment) {
       this.broker = broker;
@@ -84,6 +88,8 @@ public final class LossBudget {
     for (Loss loss : lossesByBrokerId.values()) {
       deficits.add(
           loss.impairment.description() + " of " + loss.broker.getHost() + " is unrepaired");
+      loss.damagedStreams.forEach(
+          stream -> deficits.add(stream + " is damaged on " + loss.broker.getHost()));
     }
     return deficits;
   }
@@ -114,7 +120,17 @@ public final class LossBudget {
   }
 
   boolean hasEverLostData(BrokerHost broker) {
-    return everDamagedBrokers.contains(broker);
+    return lossEndNanosByBrokerId.containsKey(broker.getBrokerId());
+  }
+
+  /** Returns when the broker's latest data loss ended, or 0. */
+  long getLastLossEndNanos(int brokerId) {
+    return lossEndNanosByBrokerId.getOrDefault(brokerId, 0L);
+  }
+
+  /** Returns whether the broker has an unrepaired loss. */
+  boolean isDamaged(int brokerId) {
+    return lossesByBrokerId.containsKey(brokerId);
   }
 
   /** Returns how many brokers have an unrepaired loss. */
@@ -128,9 +144,8 @@ public final class LossBudget {
   void addLoss(BrokerHost broker, Impairment impairment) {
     Loss loss =
         lossesByBrokerId.computeIfAbsent(broker.getBrokerId(), _ -> new Loss(broker, impairment));
-    everDamagedBrokers.add(broker);
     loss.audit = null;
-    loss.endNanos = Math.max(loss.endNanos, impairment.endNanos());
+    lossEndNanosByBrokerId.merge(broker.getBrokerId(), impairment.endNanos(), Math::max);
     model.setDiskDamaged(broker.getBrokerId(), true);
   }
 
@@ -143,10 +158,10 @@ public final class LossBudget {
     formed |= isReplicated && !model.getTopics().isEmpty();
     long nowNanos = scheduler.getNowNanos();
     for (Loss loss : List.copyOf(lossesByBrokerId.values())) {
-      if (nowNanos <= loss.endNanos) {
+      int brokerId = loss.broker.getBrokerId();
+      if (nowNanos <= getLastLossEndNanos(brokerId)) {
         continue;
       }
-      int brokerId = loss.broker.getBrokerId();
       loss.impairment = model.getHistory().extendImpairment(loss.impairment, nowNanos);
       if (isReplicated && !hasDamagedOpenStream(brokerId) && auditCopies(loss)) {
         model.setDiskDamaged(brokerId, false);
@@ -172,6 +187,9 @@ public final class LossBudget {
       return true;
     }
     if (current.audit == null || !current.audit.isRunningOn(running)) {
+      if (current.audit != null) {
+        current.damagedStreams = current.audit.getDamagedStreams();
+      }
       int brokerId = current.broker.getBrokerId();
       current.audit = new CopyAudit(brokerId, running, redundancy.findStreams(brokerId));
     }

@@ -5,8 +5,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
-import io.rangelog.simulator.history.Property;
-import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Runs {@code broker declare-lost} for the destroyed disks that the cluster's health names. It
- * accepts a data loss only after a refusal, which needs two or more damaged disks.
+ * accepts a data loss only after a refusal, which {@link LossDemandChecker} judges.
  */
 public final class LossOperator {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -28,6 +27,7 @@ public final class LossOperator {
   private final ClientSession session;
   private final SimulatedCluster cluster;
   private final LossBudget budget;
+  private final LossDemandChecker demandChecker;
   private final History history;
   private final RandomGenerator random;
 
@@ -39,11 +39,12 @@ public final class LossOperator {
   private int acceptanceCount;
 
   public LossOperator(
-      ClientSession session, SimulatedCluster cluster, LossBudget budget, History history) {
+      ClientSession session, SimulatedCluster cluster, LossBudget budget, ClusterModel model) {
     this.session = session;
     this.cluster = cluster;
     this.budget = budget;
-    this.history = history;
+    this.demandChecker = new LossDemandChecker(cluster, model, budget);
+    this.history = model.getHistory();
     this.random = session.scheduler().splitRandom();
     this.eager = Draws.drawChance(random, 0.3);
   }
@@ -119,6 +120,7 @@ public final class LossOperator {
 
   private void declareLost(BrokerHost broker, boolean acceptDataLoss) {
     history.addDeclarationRequest(broker.getHost(), acceptDataLoss);
+    List<String> justifiedSubjects = demandChecker.listJustifiedSubjects();
     boolean settled = isSettled();
     session.handleResult(
         session.client().getAdmin().declareBrokerLostAsync(broker.getBrokerId(), acceptDataLoss),
@@ -135,20 +137,12 @@ public final class LossOperator {
               ErrorCode.INVALID_ARGUMENT,
               ErrorCode.DATA_LOSS_NOT_ACCEPTED);
           if (settled && ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED)) {
-            acceptLoss(broker, failure);
+            demandChecker.checkRefusal(failure, justifiedSubjects);
+            acceptanceCount++;
+            declareLost(broker, true);
           } else {
             schedulePoll();
           }
         });
-  }
-
-  private void acceptLoss(BrokerHost broker, Throwable refusal) {
-    // A shard that has lost entries demands the acceptance for every further disk.
-    if (budget.getDamagedBrokerCount() < 2 && !history.isLossAccepted()) {
-      throw new Violation(
-          Property.P5, "%d disks are damaged, but %s", budget.getDamagedBrokerCount(), refusal);
-    }
-    acceptanceCount++;
-    declareLost(broker, true);
   }
 }

@@ -10,6 +10,7 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
+import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,9 @@ public final class ClusterModel {
   private final Map<Long, TopicView> deletedTopics = new HashMap<>();
   private final Set<Integer> damagedBrokerIds = new HashSet<>();
   private final Map<Integer, Long> diskIdsByBrokerId = new HashMap<>();
+  private final Map<Integer, Lineage> lineagesByBrokerId = new HashMap<>();
+  private final Map<Long, Long> startNanosByIncarnation = new HashMap<>();
+  private final Map<Integer, Boolean> reconcilingByShard = new HashMap<>();
   private final RaftLogs raftLogs = new RaftLogs();
 
   public ClusterModel(History history, LongSupplier clock) {
@@ -178,6 +182,7 @@ public final class ClusterModel {
     if (isUnobservedStream(command.getStream().getStreamId())) {
       return;
     }
+    getStream(command.getStream().getStreamId()).addIncarnations(command.getStream());
     if (command.hasFence()) {
       getStream(command.getStream().getStreamId()).markFenced(getNowNanos());
     }
@@ -237,8 +242,32 @@ public final class ClusterModel {
     }
   }
 
-  void recordDiskId(int brokerId, long diskId) {
+  void recordProcess(int brokerId, long diskId, Lineage lineage) {
     diskIdsByBrokerId.put(brokerId, diskId);
+    lineagesByBrokerId.put(brokerId, lineage);
+    startNanosByIncarnation.put(lineage.getIncarnation(), getNowNanos());
+  }
+
+  /**
+   * Returns whether the broker's latest process provably has every write of {@code incarnation}.
+   */
+  public boolean isInCurrentLineage(int brokerId, long incarnation) {
+    Lineage lineage = lineagesByBrokerId.get(brokerId);
+    return lineage != null && lineage.containsIncarnation(incarnation);
+  }
+
+  /** Returns when the process {@code incarnation} opened its storage, or 0 if it never did. */
+  public long getStartNanos(long incarnation) {
+    return startNanosByIncarnation.getOrDefault(incarnation, 0L);
+  }
+
+  /** Returns whether {@code shard} has lost log entries, and has not yet recovered its streams. */
+  public boolean isReconciling(int shard) {
+    return reconcilingByShard.getOrDefault(shard, false);
+  }
+
+  void setReconciling(int shard, boolean reconciling) {
+    reconcilingByShard.put(shard, reconciling);
   }
 
   /** Returns the disk ID of the broker's latest process, or 0. */

@@ -2,12 +2,11 @@ package io.rangelog.simulator.observation;
 
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.Messages;
-import io.rangelog.simulator.observation.RaftLogs.EntryId;
 import io.rangelog.storage.StateLog;
 import java.util.Iterator;
 import java.util.List;
 
-/** Forwards to the state log of a Raft member, and reports its last durable entry. */
+/** Forwards to the state log of a Raft member, and reports its durable records. */
 record ObservedRaftLog(StateLog delegate, int brokerId, String groupName, RaftLogs logs)
     implements StateLog {
   /** Returns {@code log} itself unless {@code name} has the form raft-GROUP-DISK_ID. */
@@ -51,26 +50,14 @@ record ObservedRaftLog(StateLog delegate, int brokerId, String groupName, RaftLo
 
   @Override
   public void delete() {
-    logs.recordDurable(brokerId, groupName, EntryId.NONE);
+    logs.recordDeletion(brokerId, groupName);
     delegate.delete();
   }
 
   private void reportDurable(List<byte[]> entries) {
     for (Iterator<byte[]> iterator = entries.iterator(); iterator.hasNext(); ) {
       StoredRecord record = Messages.parse(StoredRecord.parser(), iterator.next());
-      if (record.getEntriesCount() > 0) {
-        logs.recordDurable(
-            brokerId,
-            groupName,
-            new EntryId(
-                record.getEntriesList().getLast().getTerm(),
-                record.getFirstIndex() + record.getEntriesCount() - 1));
-      } else if (record.hasSnapshot()) {
-        logs.recordDurable(
-            brokerId,
-            groupName,
-            new EntryId(record.getSnapshot().getTerm(), record.getSnapshot().getIndex()));
-      }
+      logs.recordDurable(brokerId, groupName, record);
       if (record.hasSnapshot()) {
         // The next entry is the raw snapshot.
         iterator.next();

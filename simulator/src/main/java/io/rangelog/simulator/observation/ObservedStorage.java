@@ -28,7 +28,7 @@ public final class ObservedStorage implements Storage {
     this.delegate = delegate;
     this.brokerId = brokerId;
     this.model = model;
-    model.recordDiskId(brokerId, delegate.getDiskId());
+    model.recordProcess(brokerId, delegate.getDiskId(), delegate.getLineage());
     model.recordRecovery(brokerId, delegate.getRecoveredStreams());
   }
 

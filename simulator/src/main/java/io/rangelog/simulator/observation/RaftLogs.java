@@ -1,15 +1,21 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.consensus.proto.LogEntry;
+import io.rangelog.consensus.proto.RaftMembership;
+import io.rangelog.consensus.proto.StoredRecord;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
-/** The last durable entry of each broker's log of each Raft group. */
+/** The last durable entry and the memberships in each broker's log of each Raft group. */
 public final class RaftLogs {
   /** A log that ends at or above a committed entry, in this order, holds that entry. */
-  record EntryId(long term, long index) implements Comparable<EntryId> {
+  private record EntryId(long term, long index) implements Comparable<EntryId> {
     static final EntryId NONE = new EntryId(0, 0);
 
     @Override
@@ -18,14 +24,55 @@ public final class RaftLogs {
     }
   }
 
-  private record Group(Map<Integer, EntryId> lastByBrokerId, Map<Integer, EntryId> maxByBrokerId) {
-    /** An entry of a group with several voters is committed only once two brokers have held it. */
+  private static final BinaryOperator<EntryId> MAX_ENTRY = BinaryOperator.maxBy(EntryId::compareTo);
+
+  private static final class Log {
+    /** The membership at the stored commit index, and all later ones. */
+    final NavigableMap<Long, RaftMembership> membershipsByIndex = new TreeMap<>();
+
+    EntryId lastEntry = EntryId.NONE;
+
+    void addRecord(StoredRecord record) {
+      if (record.hasSnapshot()) {
+        lastEntry = new EntryId(record.getSnapshot().getTerm(), record.getSnapshot().getIndex());
+        membershipsByIndex.clear();
+        membershipsByIndex.put(lastEntry.index(), record.getSnapshot().getMembership());
+      }
+      long index = record.getFirstIndex();
+      for (LogEntry entry : record.getEntriesList()) {
+        membershipsByIndex.tailMap(index).clear();
+        if (entry.hasMembership()) {
+          membershipsByIndex.put(index, entry.getMembership());
+        }
+        lastEntry = new EntryId(entry.getTerm(), index++);
+      }
+      Long committedIndex = membershipsByIndex.floorKey(record.getCommitIndex());
+      if (committedIndex != null) {
+        membershipsByIndex.headMap(committedIndex).clear();
+      }
+    }
+
+    boolean hasSoleVoter(int brokerId) {
+      return membershipsByIndex.values().stream()
+          .anyMatch(
+              each -> each.getVotersCount() == 1 && each.getVoters(0).getBrokerId() == brokerId);
+    }
+  }
+
+  private static final class Group {
+    final Map<Integer, Log> logsByBrokerId = new TreeMap<>();
+    final Map<Integer, EntryId> maxByBrokerId = new HashMap<>();
+    EntryId maxOfSoleVoters = EntryId.NONE;
+
+    /** An entry is committed only once two brokers have held it, or the group's only voter. */
     EntryId computeCommitUpperBound() {
-      return maxByBrokerId.values().stream()
-          .sorted(Comparator.reverseOrder())
-          .limit(2)
-          .min(Comparator.naturalOrder())
-          .orElse(EntryId.NONE);
+      return MAX_ENTRY.apply(
+          maxOfSoleVoters,
+          maxByBrokerId.values().stream()
+              .sorted(Comparator.reverseOrder())
+              .limit(2)
+              .min(Comparator.naturalOrder())
+              .orElse(EntryId.NONE));
     }
   }
 
@@ -36,21 +83,45 @@ public final class RaftLogs {
     return groupsByName.values().stream()
         .allMatch(
             group ->
-                group.lastByBrokerId().entrySet().stream()
+                group.logsByBrokerId.entrySet().stream()
                     .anyMatch(
                         log ->
                             !brokerIds.contains(log.getKey())
-                                && log.getValue().compareTo(group.computeCommitUpperBound()) >= 0));
+                                && log.getValue()
+                                        .lastEntry
+                                        .compareTo(group.computeCommitUpperBound())
+                                    >= 0));
   }
 
-  void recordDurable(int brokerId, String groupName, EntryId lastEntry) {
-    Group group =
-        groupsByName.computeIfAbsent(groupName, _ -> new Group(new HashMap<>(), new HashMap<>()));
-    group.lastByBrokerId().put(brokerId, lastEntry);
-    group.maxByBrokerId().merge(brokerId, lastEntry, BinaryOperator.maxBy(EntryId::compareTo));
+  /** Returns the memberships that some log of {@code shard}, or -1 for the root, may still use. */
+  public List<RaftMembership> listMemberships(int shard) {
+    return getGroup(shard < 0 ? "raft-root" : "raft-shard-" + shard)
+        .logsByBrokerId
+        .values()
+        .stream()
+        .flatMap(log -> log.membershipsByIndex.values().stream())
+        .toList();
+  }
+
+  void recordDurable(int brokerId, String groupName, StoredRecord record) {
+    Group group = getGroup(groupName);
+    Log log = group.logsByBrokerId.computeIfAbsent(brokerId, _ -> new Log());
+    log.addRecord(record);
+    group.maxByBrokerId.merge(brokerId, log.lastEntry, MAX_ENTRY);
+    if (log.hasSoleVoter(brokerId)) {
+      group.maxOfSoleVoters = MAX_ENTRY.apply(group.maxOfSoleVoters, log.lastEntry);
+    }
+  }
+
+  void recordDeletion(int brokerId, String groupName) {
+    getGroup(groupName).logsByBrokerId.remove(brokerId);
   }
 
   void recordDiskLoss(int brokerId) {
-    groupsByName.values().forEach(group -> group.lastByBrokerId().remove(brokerId));
+    groupsByName.values().forEach(group -> group.logsByBrokerId.remove(brokerId));
+  }
+
+  private Group getGroup(String groupName) {
+    return groupsByName.computeIfAbsent(groupName, _ -> new Group());
   }
 }

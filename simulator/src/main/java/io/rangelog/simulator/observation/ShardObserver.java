@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -29,7 +30,12 @@ public final class ShardObserver {
   }
 
   public ShardStateMachine<?> observeShard(int brokerId, int shard, TopicShard topicShard) {
-    return new ObservedShard<>(brokerId, shard, topicShard, () -> views.copyTopics(topicShard));
+    return new ObservedShard<>(
+        brokerId,
+        shard,
+        topicShard,
+        () -> views.copyTopics(topicShard),
+        () -> topicShard.getMetadata().isReconciling());
   }
 
   /** Forwards to one member's state machine. Its snapshots carry the count of applied commands. */
@@ -38,15 +44,21 @@ public final class ShardObserver {
     private final int shard;
     private final ShardStateMachine<R> delegate;
     private final Supplier<List<TopicView>> topics;
+    private final BooleanSupplier reconciling;
     private final List<byte[]> committedCommands;
     private int appliedCount;
 
     ObservedShard(
-        int brokerId, int shard, ShardStateMachine<R> delegate, Supplier<List<TopicView>> topics) {
+        int brokerId,
+        int shard,
+        ShardStateMachine<R> delegate,
+        Supplier<List<TopicView>> topics,
+        BooleanSupplier reconciling) {
       this.brokerId = brokerId;
       this.shard = shard;
       this.delegate = delegate;
       this.topics = topics;
+      this.reconciling = reconciling;
       this.committedCommands = commandsByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
     }
 
@@ -60,6 +72,7 @@ public final class ShardObserver {
     private void recordCommand(byte[] command) {
       if (appliedCount == committedCommands.size()) {
         committedCommands.add(command.clone());
+        model.setReconciling(shard, reconciling.getAsBoolean());
         model.updateShard(shard, topics.get());
       } else if (!Arrays.equals(committedCommands.get(appliedCount), command)) {
         throw new Violation(

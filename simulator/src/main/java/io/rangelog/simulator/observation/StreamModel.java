@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -7,6 +8,7 @@ import io.rangelog.simulator.history.History;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ public final class StreamModel {
   private final NavigableMap<Long, BlockModel> blocksByLastPosition = new TreeMap<>();
   private final Map<Integer, Copy> copies = new TreeMap<>();
   private final Set<Integer> unlistedBrokerIds = new HashSet<>();
+  private final Map<Integer, Long> incarnationsByBrokerId = new HashMap<>();
   private TopicView.Stream metadata;
   private long firstFenceNanos = History.NEVER;
   private long minRecordPosition = Long.MAX_VALUE;
@@ -71,6 +74,20 @@ public final class StreamModel {
         .filter(brokerId -> !metadata.brokerIds().contains(brokerId))
         .forEach(unlistedBrokerIds::add);
     this.metadata = metadata;
+  }
+
+  /** Returns the process of the broker that the commands for the stream name, or 0. */
+  public long getIncarnation(int brokerId) {
+    return incarnationsByBrokerId.getOrDefault(brokerId, 0L);
+  }
+
+  void addIncarnations(StreamDescriptor descriptor) {
+    descriptor
+        .getReplicasList()
+        .forEach(
+            replica ->
+                incarnationsByBrokerId.putIfAbsent(
+                    replica.getEndpoint().getBrokerId(), replica.getIncarnation()));
   }
 
   /** Returns whether repair has ever removed the broker from the replica list. */
