@@ -1,6 +1,7 @@
 package io.rangelog.bench.measure;
 
 import io.rangelog.bench.scenario.LoadSpec;
+import io.rangelog.bench.scenario.NamedPeriod;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import java.util.ArrayList;
@@ -41,11 +42,20 @@ public final class StallMeter {
   public record Window(
       double startSeconds, double stalledFraction, LatencySummary all, LatencySummary otherKeys) {}
 
+  /** The windows that start in one {@link NamedPeriod}. */
+  public record PeriodSummary(
+      String name,
+      double stalledFraction,
+      double maxWindowP99Millis,
+      LatencySummary all,
+      LatencySummary otherKeys) {}
+
   /** The part of the report; {@code otherKeys} covers all windows. */
   public record Result(
       double thresholdMillis,
       LatencySummary otherKeys,
       List<Stall> periods,
+      List<PeriodSummary> namedPeriods,
       List<Window> windows) {}
 
   /** A {@link Stall} in microseconds of the run's clock. */
@@ -62,7 +72,23 @@ public final class StallMeter {
   }
 
   /** The latencies of one window, in microseconds. */
-  public record WindowHistograms(Histogram stalled, Histogram other) {}
+  public record WindowHistograms(Histogram stalled, Histogram other) {
+    static WindowHistograms createEmpty() {
+      return new WindowHistograms(
+          LatencySummary.createHistogram(), LatencySummary.createHistogram());
+    }
+
+    Window summarizeWindow(long startMicros) {
+      Histogram all = other.copy();
+      all.add(stalled);
+      double fraction = (double) stalled.getTotalCount() / Math.max(1, all.getTotalCount());
+      return new Window(
+          convertToSeconds(startMicros),
+          Math.round(fraction * 1e4) / 1e4,
+          LatencySummary.summarizeHistogram(all),
+          LatencySummary.summarizeHistogram(other));
+    }
+  }
 
   /** What one generator process measured. */
   public record Sample(List<Period> periods, List<WindowHistograms> windows) {}
@@ -91,6 +117,7 @@ public final class StallMeter {
   private final long thresholdMicros;
   private final long windowMicros;
   private final long warmUpMicros;
+  private final List<NamedPeriod> namedPeriods;
   private final List<TopicBuckets> bucketsByTopic;
   private final List<Period> periods = new ArrayList<>();
   private final List<WindowHistograms> windows = new ArrayList<>();
@@ -99,6 +126,7 @@ public final class StallMeter {
     thresholdMicros = scenario.stallThreshold().toNanos() / 1000;
     windowMicros = Math.max(1, scenario.window().toNanos() / 1000);
     warmUpMicros = scenario.warmUp().toNanos() / 1000;
+    namedPeriods = scenario.namedPeriods();
     double peakRate =
         scenario.load().ratePoints().stream()
             .mapToDouble(LoadSpec.RatePoint::recordsPerSecond)
@@ -154,24 +182,33 @@ public final class StallMeter {
     Histogram otherKeys = LatencySummary.createHistogram();
     List<Window> results = new ArrayList<>();
     for (int i = (int) (warmUpMicros / windowMicros); i < windows.size(); i++) {
-      WindowHistograms window = windows.get(i);
-      Histogram all = window.other().copy();
-      all.add(window.stalled());
-      otherKeys.add(window.other());
-      double fraction =
-          (double) window.stalled().getTotalCount() / Math.max(1, all.getTotalCount());
-      results.add(
-          new Window(
-              convertToSeconds(i * windowMicros),
-              Math.round(fraction * 1e4) / 1e4,
-              LatencySummary.summarizeHistogram(all),
-              LatencySummary.summarizeHistogram(window.other())));
+      otherKeys.add(windows.get(i).other());
+      results.add(windows.get(i).summarizeWindow(i * windowMicros));
     }
     return new Result(
         thresholdMicros / 1e3,
         LatencySummary.summarizeHistogram(otherKeys),
         periods.stream().map(StallMeter::describePeriod).toList(),
+        namedPeriods.stream().map(this::summarizePeriod).toList(),
         results);
+  }
+
+  private PeriodSummary summarizePeriod(NamedPeriod period) {
+    long startMicros = period.start().toNanos() / 1000;
+    long endIndex =
+        Math.min(windows.size(), Math.ceilDiv(period.end().toNanos() / 1000, windowMicros));
+    WindowHistograms total = WindowHistograms.createEmpty();
+    double maxP99Millis = 0;
+    for (int i = (int) Math.ceilDiv(startMicros, windowMicros); i < endIndex; i++) {
+      WindowHistograms window = windows.get(i);
+      total.stalled().add(window.stalled());
+      total.other().add(window.other());
+      maxP99Millis =
+          Math.max(maxP99Millis, window.summarizeWindow(i * windowMicros).all().p99Millis());
+    }
+    Window summary = total.summarizeWindow(startMicros);
+    return new PeriodSummary(
+        period.name(), summary.stalledFraction(), maxP99Millis, summary.all(), summary.otherKeys());
   }
 
   private synchronized void markBucket(
@@ -199,8 +236,7 @@ public final class StallMeter {
 
   private WindowHistograms getOrCreateWindow(int windowIndex) {
     while (windows.size() <= windowIndex) {
-      windows.add(
-          new WindowHistograms(LatencySummary.createHistogram(), LatencySummary.createHistogram()));
+      windows.add(WindowHistograms.createEmpty());
     }
     return windows.get(windowIndex);
   }

@@ -56,6 +56,9 @@ public final class ProgressPrinter {
     }
     printEventLatencies(report);
     printStalls(report);
+    if (report.stalls() != null) {
+      report.stalls().namedPeriods().forEach(this::printPeriod);
+    }
     if (report.generators().size() > 1) {
       stream.println(
           "Clocks:   "
@@ -154,6 +157,17 @@ public final class ProgressPrinter {
               stall.caughtUpAfterSeconds()));
     }
     stream.println("Other keys: " + formatLatency(stalls.otherKeys()));
+  }
+
+  private void printPeriod(StallMeter.PeriodSummary period) {
+    stream.println(
+        String.format(
+            Locale.ROOT,
+            "Period:   %s: %s; p99 of the worst window %.1f ms, and of other keys %.1f ms",
+            period.name(),
+            formatLatency(period.all()),
+            period.maxWindowP99Millis(),
+            period.otherKeys().p99Millis()));
   }
 
   private static String formatLatency(LatencySummary latency) {

@@ -28,6 +28,7 @@ public record Scenario(
     Duration drainTimeout,
     Duration p99Limit,
     Duration stallThreshold,
+    List<NamedPeriod> namedPeriods,
     boolean allowsFailedSends,
     ClusterSpec cluster,
     LoadSpec load,
@@ -84,6 +85,14 @@ public record Scenario(
         "topics",
         "names must be unique");
     EventSchedule schedule = EventSchedule.parse(fields, topics, cluster, duration);
+    Duration stallThreshold = fields.readDuration("stallThreshold", Duration.ZERO);
+    List<NamedPeriod> namedPeriods =
+        fields.readObjects(
+            "namedPeriods", List.of(), entry -> NamedPeriod.parse(entry, warmUp, duration));
+    fields.check(
+        namedPeriods.isEmpty() || stallThreshold.isPositive(),
+        "namedPeriods",
+        "requires stallThreshold");
     return new Scenario(
         fields.readString("name", null),
         fields.readString("description", ""),
@@ -93,7 +102,8 @@ public record Scenario(
         fields.readPositiveDuration("window", Duration.ofSeconds(1)),
         fields.readPositiveDuration("drainTimeout", Duration.ofSeconds(60)),
         fields.readDuration("p99Limit", Duration.ZERO),
-        fields.readDuration("stallThreshold", Duration.ZERO),
+        stallThreshold,
+        namedPeriods,
         fields.readBoolean("externalQuorumLoss", false) || schedule.injectsQuorumLoss(),
         cluster,
         fields.readObject("load", LoadSpec::parse),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.bench.scenario.Scenario;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,10 @@ class StallMeterTest {
           """
           {
             "name": "test", "duration": "10s", "warmUp": "1s", "stallThreshold": "400ms",
+            "namedPeriods": [
+              {"name": "before", "at": "1s", "duration": "2s"},
+              {"name": "fault", "at": "3s", "duration": "4s"}
+            ],
             "load": {"rate": [{"recordsPerSecond": 400}]},
             "topics": [{"name": "parcels"}], "consumers": {"classes": [{"name": "live"}]}
           }
@@ -40,6 +45,18 @@ class StallMeterTest {
         .map(StallMeter.Window::stalledFraction)
         .containsExactly(0.0, 0.0833, 0.1667, 0.1667, 0.0833, 0.0, 0.0, 0.0833, 0.0);
     assertThat(result.windows().get(2).all().maxMillis()).isBetween(2200.0, 2222.0);
+  }
+
+  @Test
+  void namedPeriodCoversOnlyTheRecordsScheduledInIt() {
+    List<StallMeter.PeriodSummary> periods =
+        measureStall(3000, 5200).summarizeStalls().namedPeriods();
+
+    assertThat(periods).map(period -> period.all().count()).containsExactly(800L, 1600L);
+    assertThat(periods.get(0).all().maxMillis()).isBetween(5.0, 5.05);
+    assertThat(periods.get(1).all().maxMillis()).isBetween(2200.0, 2222.0);
+    assertThat(periods.get(1).maxWindowP99Millis()).isGreaterThan(periods.get(1).all().p99Millis());
+    assertThat(periods.get(1).otherKeys().maxMillis()).isBetween(5.0, 5.05);
   }
 
   /** Sends to each of four buckets every 10 ms, and stalls the last one for the given time. */

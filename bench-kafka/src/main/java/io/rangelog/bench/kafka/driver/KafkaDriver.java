@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
@@ -64,9 +64,12 @@ public final class KafkaDriver implements SharedClusterDriver {
 
   @Override
   public Topic createTopic(TopicSpec spec) {
+    int partitionCount = settings.partitionCount();
     NewTopic request =
         new NewTopic(
-            spec.name() + topicSuffix, Optional.of(settings.partitionCount()), Optional.empty());
+            spec.name() + topicSuffix,
+            ReplicaAssignment.assignReplicas(
+                listBrokerIds(), partitionCount, createdTopicNames.size() * partitionCount));
     if (spec.retention() != null) {
       request.configs(Map.of("retention.ms", Long.toString(spec.retention().toMillis())));
     }
@@ -102,7 +105,14 @@ public final class KafkaDriver implements SharedClusterDriver {
 
   @Override
   public int getBrokerCount() {
-    return admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size();
+    return listBrokerIds().size();
+  }
+
+  private List<Integer> listBrokerIds() {
+    return admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().stream()
+        .map(Node::id)
+        .sorted()
+        .toList();
   }
 
   @Override
