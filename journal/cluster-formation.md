@@ -58,6 +58,35 @@ The first version made a client forget any address that another cluster had refu
 address reuse then failed 2 of 400 seeds: each bootstrap address had been foreign at a different time,
 and none was left. Bootstrap addresses now stay, and a call fails only if all refuse it in a row.
 
+### Which cluster an empty broker joins
+
+Without `cluster-id`, a broker joined the first cluster that any seed offered. The simulator hid that by configuring the
+ID in every run with a second cluster. Without this restriction,
+`AddressReuseTest#wipedBrokerIgnoresAnotherClusterAtItsOnlyReachableSeed` failed on 3 of 3 seeds.
+
+| Option, compared on paper | Outcome |
+|---|---|
+| A majority of the seeds must offer the cluster | A wiped founder of three cannot rejoin while another is down. |
+| Every join needs `cluster-id` | Exact, but it stops each 0.1.0 procedure that adds a broker or replaces a disk. |
+| Seeds that have no cluster count as agreeing | Two wiped founders would both join a second cluster at the third address. |
+| **The offered registry must list every seed** | Chosen. It needs one answer and no timeout. |
+
+The broker's own address counts too, since otherwise a wiped founder of two would follow the other address. A new broker
+that lists itself therefore needs the ID, and says so. If every seed has passed to one other cluster, the configuration
+equals that of a broker that is meant to join it, and it does.
+
+A broker that has the ID also asks any member of that cluster that connects to it. In two simulator seeds all founders had
+lost their disks, and only later joiners held the cluster.
+
+### A status that named no awaited broker
+
+The audit's finding F5 had two causes, which `WaitReportTest` reproduces by pausing the coordinator while keys wait.
+A health request failed like a write when its coordinator changed, but the failure became a finding, so no client repeated
+it. It is now sent to the next coordinator, for which it waits until the group has been leaderless for 2 s. That fixed the
+case of replaced disks. In the case of a reboot, the new coordinator then answered before its own fences had found the
+wait. In its first second, a coordinator now holds back a report that has findings. What made the audit's brokers
+change coordinators in that second is unknown.
+
 ## The root group
 
 Each command of the root group is the whole next state, with one proposal in flight. Deltas would be

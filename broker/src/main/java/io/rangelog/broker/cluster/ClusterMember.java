@@ -181,7 +181,7 @@ final class ClusterMember implements ControlPlane {
     }
     registrar.tick();
     reports.resendReports();
-    requests.advance();
+    requests.advanceCalls();
     if (swim != null) {
       swim.tick();
       checkDisk();
@@ -219,7 +219,7 @@ final class ClusterMember implements ControlPlane {
     publishState();
     registrar.requestRegistration();
     reports.resendReports();
-    requests.advance();
+    requests.advanceCalls();
   }
 
   private void publishState() {

@@ -100,6 +100,7 @@ final class ControlLoopState implements PeerLinks.Listener {
   public void onFrame(Sender sender, PeerFrame frame) {
     if (sender.getClusterId() != 0 && !sender.getIdentity().equals(local.getIdentity())) {
       seedCheck = null;
+      discovery.observeMember(sender);
       lossTable.observeSender(sender);
       if (isLost(sender)) {
         return;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -12,11 +13,14 @@ import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FormationTest {
@@ -79,6 +83,27 @@ class FormationTest {
   }
 
   @Test
+  void wipedSoleSeedJoinsThroughAConnectingMemberOnceItHasTheClusterId() {
+    TestCluster cluster = createCluster(1, 1);
+    cluster.addBroker(1);
+    cluster.addBroker(2);
+    cluster.startAll().runFor(5_000);
+    TestBroker seed = cluster.getBroker(0);
+    seed.crash();
+    seed.disk.wipe();
+    seed.startProcess();
+    cluster.runFor(120_000);
+    assertThat(cluster.callBroker(seed, TestCluster.createWrite("a")).getFailure().getMessage())
+        .contains("cluster-id = " + ClusterIds.formatId(seed.clusterId))
+        .doesNotContain("cluster init");
+
+    seed.config = seed.config.withClusterId(seed.clusterId);
+    seed.restartProcess();
+
+    cluster.waitUntilHealthy(5_000);
+  }
+
+  @Test
   void configuredClusterIdExcludesOtherClustersAndInit() {
     TestCluster cluster = TestCluster.startFounders(3);
     long otherClusterId = cluster.getBroker(0).clusterId + 1;
@@ -124,12 +149,36 @@ class FormationTest {
     TestBroker second = cluster.getBroker(1);
     String address = TestCluster.getAddress(1);
     second.config = ClusterConfig.createDefault(1, "rack-1", address, List.of(address));
-    cluster.startAll();
+    cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.requestFormation();
+    cluster.runFor(20_000);
+
+    // The first broker looks like a wiped founder whose other seed has passed to another cluster.
+    TestBroker first = cluster.getBroker(0);
+    assertThat(first.node.getClusterId()).isZero();
+    assertThat(cluster.callBroker(first, TestCluster.createWrite("a")).getFailure().getMessage())
+        .contains("cluster-id = " + ClusterIds.formatId(second.clusterId));
+
+    first.config = first.config.withClusterId(second.clusterId);
+    first.restartProcess();
+    cluster.waitUntilHealthy(5_000);
     assertThat(cluster.getStatus(second).getShardsCount()).isEqualTo(16);
   }
 
   @Test
-  void crashesDuringFormationLeaveOneCluster() {
+  void newBrokerJoinsWhileOneOfItsSeedsIsDown() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.getBroker(0).losePower();
+
+    cluster.addBroker(3).startProcess();
+
+    cluster.waitUntilHealthy(5_000);
+  }
+
+  /** One wipe among kills, and any number of reboots without a wipe, need no operator. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void crashesDuringFormationLeaveOneCluster(boolean hasWipes, boolean hasReboots) {
     for (long seed = 0; seed < 60; seed++) {
       TestCluster cluster = createCluster(seed, seed % 2 == 0 ? 3 : 5);
       RandomGenerator random = cluster.scheduler.splitRandom();
@@ -137,21 +186,31 @@ class FormationTest {
       cluster.brokers.forEach(TestBroker::startProcess);
       cluster.requestFormation();
       int wipedIndex = random.nextInt(2);
+      boolean isWiped = false;
+      Set<Integer> unverifiedIds = new HashSet<>();
       for (int faultCount = 0; faultCount < 8; faultCount++) {
         cluster.runFor(random.nextInt(120));
         TestBroker broker = cluster.getBroker(random.nextInt(cluster.brokers.size()));
-        if (random.nextBoolean()) {
+        if (random.nextBoolean() || !hasReboots) {
           broker.crash();
         } else {
           broker.losePower();
+          unverifiedIds.add(broker.getBrokerId());
         }
-        if (broker.getBrokerId() == wipedIndex && random.nextBoolean()) {
+        if (broker.getBrokerId() == wipedIndex && random.nextBoolean() && hasWipes) {
           broker.disk.wipe();
+          isWiped = true;
+          unverifiedIds.add(wipedIndex);
         }
         broker.startProcess();
         cluster.requestFormation();
       }
-      cluster.waitUntilHealthyWithOperator(List.of(cluster.getBroker(wipedIndex)), 15_000);
+      // Without a verified majority, the wiped disk may hold the only copy of an entry (I8).
+      if (isWiped && 2 * unverifiedIds.size() > cluster.brokers.size()) {
+        cluster.waitUntilHealthyWithOperator(List.of(cluster.getBroker(wipedIndex)), 15_000);
+      } else {
+        cluster.waitUntilHealthy(15_000);
+      }
     }
   }
 

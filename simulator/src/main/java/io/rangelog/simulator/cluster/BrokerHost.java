@@ -22,7 +22,6 @@ public final class BrokerHost {
   private Runnable diskFailureListener = () -> {};
   private List<StreamModel> streamsBeforeLineage = List.of();
   private long lineageId;
-  private boolean startedWithClusterId;
   private boolean destroyed;
   private long clockStepNanos;
 
@@ -76,14 +75,6 @@ public final class BrokerHost {
     return !stream.isClosed() && streamsBeforeLineage.contains(stream);
   }
 
-  /**
-   * Returns whether the current process would join any cluster that one of its seeds belongs to.
-   */
-  public boolean acceptsAnyCluster() {
-    RunningBroker current = getRunningBroker();
-    return current != null && !startedWithClusterId && current.broker().getClusterId() == 0;
-  }
-
   public boolean isDestroyed() {
     return destroyed;
   }
@@ -95,7 +86,6 @@ public final class BrokerHost {
   public void start() {
     process = cluster.createProcess(getBrokerId(), clockSkewNanos + clockStepNanos);
     try {
-      startedWithClusterId = cluster.findClusterId() != 0;
       running = cluster.startBroker(config, process, disk, this::handleDiskFailure);
       if (lineageId != running.storage().getLineage().getId()) {
         lineageId = running.storage().getLineage().getId();

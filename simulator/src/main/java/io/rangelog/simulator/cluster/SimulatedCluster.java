@@ -16,7 +16,6 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
-import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
@@ -116,7 +115,7 @@ public final class SimulatedCluster {
     Storage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =
         Broker.start(
-            bindToCluster(config),
+            config,
             runtime,
             new ObservedStorage(storage, brokerId, model),
             shard ->
@@ -133,17 +132,6 @@ public final class SimulatedCluster {
       broker.requestFormation();
     }
     return new RunningBroker(broker, storage, runtime.dataLoop());
-  }
-
-  /** Without the ID, a broker with an empty disk cannot tell which of its seeds is foreign. */
-  private BrokerConfig bindToCluster(BrokerConfig config) {
-    return scenario.faults().kinds().contains(FaultKind.ADDRESS_REUSE)
-        ? new BrokerConfig(
-            config.cluster().withClusterId(findClusterId()),
-            config.coordinator(),
-            config.storage(),
-            config.dataPlane())
-        : config;
   }
 
   static boolean isInjected(Throwable failure) {

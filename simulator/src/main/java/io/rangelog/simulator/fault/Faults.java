@@ -86,7 +86,6 @@ public final class Faults {
         && (foreignCluster != null
             || cluster.getBrokers().size() == 1
             || cluster.findClusterId() == 0
-            || cluster.getBrokers().stream().anyMatch(BrokerHost::acceptsAnyCluster)
             || history.getRecords().isEmpty())) {
       return null;
     }

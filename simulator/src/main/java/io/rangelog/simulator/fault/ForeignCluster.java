@@ -5,12 +5,14 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.Disk;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.RunningBroker;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
@@ -27,7 +29,7 @@ import java.util.List;
 public final class ForeignCluster {
   private static final String OPERATOR_HOST = "foreign-operator";
 
-  private final long otherClusterId;
+  private final SimulatedCluster otherCluster;
   private final SimulatedProcess process;
   private final Broker broker;
   private final ClientHost operator;
@@ -40,7 +42,7 @@ public final class ForeignCluster {
       int brokerId) {
     Scenario scenario = cluster.getScenario();
     List<String> seeds = List.of(Hosts.formatBrokerAddress(stopped.getBrokerId()));
-    otherClusterId = cluster.findClusterId();
+    otherCluster = cluster;
     process = scheduler.createProcess(stopped.getHost());
     Disk disk =
         new SimulatedDisk(scheduler.splitRandom())
@@ -76,6 +78,15 @@ public final class ForeignCluster {
   }
 
   public void stopProcesses() {
+    long otherClusterId = otherCluster.findClusterId();
+    for (BrokerHost host : otherCluster.getBrokers()) {
+      RunningBroker running = host.getRunningBroker();
+      long clusterId = running == null ? ClusterIds.NONE : running.broker().getClusterId();
+      if (clusterId != ClusterIds.NONE && clusterId != otherClusterId) {
+        throw new Violation(
+            Property.P5, "%s joined the second cluster at %s", host.getHost(), process.getHost());
+      }
+    }
     if (broker.getClusterId() == otherClusterId) {
       throw new Violation(
           Property.P5,

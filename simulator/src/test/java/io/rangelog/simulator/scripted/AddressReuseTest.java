@@ -46,6 +46,24 @@ class AddressReuseTest {
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
   }
 
+  @SeededTest
+  void wipedBrokerIgnoresAnotherClusterAtItsOnlyReachableSeed(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    TestProducer producer = run.startProducer("producer");
+    producer.sendBacklog(1);
+    run.runFor(Duration.ofSeconds(1));
+
+    run.getBroker(0).crash();
+    run.getProcess(1).pause();
+    run.getBroker(2).wipeDisk();
+    run.getBroker(2).start();
+    runForeignCluster(run, run.getBroker(0));
+    run.getProcess(1).resume();
+    run.getBroker(0).start();
+
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
   private static void runForeignCluster(ScriptedRun run, BrokerHost stopped) {
     ForeignCluster foreignCluster = run.startForeignCluster(stopped);
     run.runFor(Duration.ofSeconds(3));

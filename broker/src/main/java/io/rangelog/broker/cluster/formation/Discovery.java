@@ -17,7 +17,10 @@ import io.rangelog.protocol.Hashes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +56,14 @@ public final class Discovery {
   /** Never stored, so that no restart and no copy of the disk repeats the operator's request. */
   private boolean formationRequested;
 
-  /** The latest seed that has offered another cluster than the configured one. */
-  private @Nullable String foreignSeed;
+  /** A seed may be an alias of the address that its broker advertises. */
+  private final Map<String, String> advertisedAddressesBySeed = new TreeMap<>();
+
+  /** The latest member of any cluster that has sent a frame to this address. */
+  private @Nullable Sender lastMember;
+
+  /** Why the latest offer of a cluster was refused. */
+  private @Nullable String refusalReason;
 
   /** The proposer process that was last told that this broker has no cluster, and when. */
   private long promisedIncarnation;
@@ -76,18 +85,26 @@ public final class Discovery {
     formationRequested = true;
   }
 
+  /** Notes the sender of a frame. It may be addressing an earlier owner of this address. */
+  public void observeMember(Sender member) {
+    lastMember = member;
+  }
+
   /** Returns why the broker has no cluster yet, and what the operator can do about it. */
   public String describeWait() {
     String prefix = "broker " + local.getBrokerId() + " belongs to no cluster yet: ";
-    if (foreignSeed != null) {
-      return prefix
-          + "the seed %s belongs to another cluster than the configured cluster-id %s"
-              .formatted(foreignSeed, ClusterIds.formatId(local.getConfig().clusterId()));
+    if (refusalReason != null) {
+      return prefix + refusalReason;
     }
     if (formationRequested) {
       return prefix
           + "it must be one of the seeds %s, and all of them must run with the same seeds and cluster-id"
               .formatted(seeds);
+    }
+    if (lastMember != null && local.getConfig().clusterId() == ClusterIds.NONE) {
+      return prefix
+          + "none of its seeds %s has offered one, but %s connects to it. %s"
+              .formatted(seeds, lastMember.getAddress(), describeJoin(lastMember.getClusterId()));
     }
     return prefix
         + "none of its seeds %s has offered one. To join a cluster, list a running member in seeds"
@@ -107,6 +124,9 @@ public final class Discovery {
       sendRequest(seeds.getFirst());
       nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
       sendRequest(seeds.get(nextSeedIndex));
+    }
+    if (lastMember != null && lastMember.getClusterId() == local.getConfig().clusterId()) {
+      sendRequest(lastMember.getAddress());
     }
     if (local.getUptimeNanos() % PROGRESS_LOG_INTERVAL_NANOS == FIRST_PROGRESS_LOG_NANOS) {
       logProgress();
@@ -142,13 +162,12 @@ public final class Discovery {
     if (store.hasCluster() || request.getRequesterIncarnation() != incarnation) {
       return;
     }
-    if (response.hasCluster()
-        && !local.getConfig().allowsCluster(response.getCluster().getState().getClusterId())) {
-      foreignSeed = request.getTargetAddress();
-    } else if (response.hasCluster()) {
+    advertisedAddressesBySeed.put(request.getTargetAddress(), sender.getAddress());
+    if (response.hasCluster()) {
+      refusalReason = findRefusalReason(request.getTargetAddress(), response.getCluster());
       // An answer from before the promise may come from a proposer that has since been wiped, and
       // whose successor is about to form another cluster with this broker in it.
-      if (request.getSentNanos() > promisedNanos) {
+      if (refusalReason == null && request.getSentNanos() > promisedNanos) {
         store.adoptCluster(response.getCluster());
         LOG.info("Found cluster {} through {}", formatClusterId(), sender.getAddress());
         listener.onClusterFound(false);
@@ -162,6 +181,40 @@ public final class Discovery {
       // Comparing processes and not address strings lets a seed be an alias, such as localhost.
       proposer = sender.getIdentity().getIncarnation() == incarnation;
     }
+  }
+
+  /**
+   * Returns null if the configuration names {@code cluster}: by its ID, or else because every seed
+   * is one of its brokers. A cluster that has taken over only some of the addresses is refused.
+   */
+  private @Nullable String findRefusalReason(String offeringSeed, FormedCluster cluster) {
+    long configuredId = local.getConfig().clusterId();
+    long offeredId = cluster.getState().getClusterId();
+    if (configuredId != ClusterIds.NONE) {
+      return configuredId == offeredId
+          ? null
+          : "the seed %s belongs to another cluster than the configured cluster-id %s"
+              .formatted(offeringSeed, ClusterIds.formatId(configuredId));
+    }
+    Set<String> memberAddresses =
+        Stream.of(cluster.getInitialState(), cluster.getState())
+            .flatMap(state -> state.getBrokersList().stream())
+            .map(broker -> broker.getEndpoint().getAddress())
+            .collect(Collectors.toSet());
+    List<String> unknownSeeds =
+        seeds.stream()
+            .filter(seed -> !memberAddresses.contains(seed))
+            .filter(seed -> !memberAddresses.contains(advertisedAddressesBySeed.get(seed)))
+            .toList();
+    return unknownSeeds.isEmpty()
+        ? null
+        : "the seed %s belongs to a cluster of which the seeds %s are not brokers. %s"
+            .formatted(offeringSeed, unknownSeeds, describeJoin(offeredId));
+  }
+
+  private static String describeJoin(long clusterId) {
+    return "To join that broker's cluster, restart with cluster-id = "
+        + ClusterIds.formatId(clusterId);
   }
 
   private void sendRequest(String address) {

@@ -91,6 +91,12 @@ public final class LeaderTable {
     return null;
   }
 
+  /** Returns how long {@link #findOrRequestLeader} has found no leader of the group. */
+  long getSearchNanos(int group) {
+    Search search = searchesByGroup.get(group);
+    return search == null ? 0 : local.getUptimeNanos() - search.startNanos;
+  }
+
   public void send(GroupLeader leader, LeaderMessage message) {
     directory.send(
         leader.getLeader().getBrokerId(), PeerFrame.newBuilder().setLeaderMessage(message));

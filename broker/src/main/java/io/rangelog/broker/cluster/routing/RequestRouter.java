@@ -22,10 +22,16 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Forwards each client request, at most once, to the coordinator of its target's shard. */
+/**
+ * Forwards each client request to the coordinator of its target's shard. Only a health request is
+ * forwarded more than once.
+ */
 public final class RequestRouter {
   /** Covers an election after a crash, so that most clients need not retry. */
   private static final long LEADER_TIMEOUT_NANOS = 300_000_000;
+
+  /** Covers an election after a pause. Only a coordinator knows for which disks keys wait. */
+  private static final long HEALTH_LEADER_TIMEOUT_NANOS = 2_000_000_000;
 
   private static final long RESPONSE_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_REQUEST_BYTES = 4 << 20;
@@ -106,7 +112,7 @@ public final class RequestRouter {
   }
 
   /** Called on each tick, and whenever a leader may have changed. */
-  public void advance() {
+  public void advanceCalls() {
     List.copyOf(callsById.values()).forEach(this::advanceCall);
   }
 
@@ -187,18 +193,28 @@ public final class RequestRouter {
   private void advanceCall(Call call) {
     GroupLeader leader = leaders.findOrRequestLeader(call.message.getGroup());
     long ageNanos = local.getUptimeNanos() - call.createdNanos;
-    if (call.sentTerm != 0) {
-      if (leader == null || leader.getTerm() != call.sentTerm) {
+    boolean isLeaderLost = leader == null || leader.getTerm() != call.sentTerm;
+    // No client repeats a health request, since a group's failure becomes a finding of its answer.
+    if (isLeaderLost && call.message.getRequest().hasGetHealth()) {
+      call.sentTerm = 0;
+    }
+    if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
+      failCall(call, "did not answer within " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
+    } else if (call.sentTerm != 0) {
+      if (isLeaderLost) {
         failCall(call, "lost its coordinator during the request");
-      } else if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
-        failCall(call, "did not answer within " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
       }
     } else if (leader != null) {
       call.sentTerm = leader.getTerm();
       leaders.send(leader, call.message);
-    } else if (ageNanos >= LEADER_TIMEOUT_NANOS) {
+    } else if (ageNanos >= LEADER_TIMEOUT_NANOS && !isAwaitingElection(call)) {
       failCall(call, "has no reachable coordinator");
     }
+  }
+
+  private boolean isAwaitingElection(Call call) {
+    return call.message.getRequest().hasGetHealth()
+        && leaders.getSearchNanos(call.message.getGroup()) < HEALTH_LEADER_TIMEOUT_NANOS;
   }
 
   private void failCall(Call call, String reason) {

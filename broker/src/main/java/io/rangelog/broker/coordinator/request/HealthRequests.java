@@ -27,6 +27,10 @@ public final class HealthRequests {
   private final FailureDetector detector;
   private final ClosureDriver closures;
   private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
+
+  /** Until then, a new coordinator may not have found the disks that its predecessor awaited. */
+  private final long waitsKnownNanos;
+
   private @Nullable Health cachedHealth;
   private long cachedNanos;
 
@@ -39,6 +43,9 @@ public final class HealthRequests {
     this.assignments = assignments;
     this.detector = detector;
     this.closures = closures;
+    // One timeout for the probe of each leader, and one for the fences that follow.
+    this.waitsKnownNanos =
+        services.getElapsedNanos() + 2 * services.config().seal().responseTimeoutNanos();
   }
 
   public void onRequest(GetHealth request, Consumer<ControlResponse> responder) {
@@ -68,16 +75,25 @@ public final class HealthRequests {
     }
     generalCallbacks.add(callback);
     if (generalCallbacks.size() == 1) {
-      startScan(
-          List.of(),
-          BrokerMode.ACTIVE,
-          health -> {
-            cachedHealth = health;
-            cachedNanos = services.getElapsedNanos();
-            generalCallbacks.forEach(waiting -> waiting.accept(health));
-            generalCallbacks.clear();
-          });
+      startGeneralScan();
     }
+  }
+
+  private void startGeneralScan() {
+    long unsettledNanos = waitsKnownNanos - services.getElapsedNanos();
+    startScan(
+        List.of(),
+        BrokerMode.ACTIVE,
+        health -> {
+          if (unsettledNanos > 0 && health.getFindingsCount() > 0) {
+            services.loop().schedule(unsettledNanos, this::startGeneralScan);
+            return;
+          }
+          cachedHealth = health;
+          cachedNanos = services.getElapsedNanos();
+          generalCallbacks.forEach(waiting -> waiting.accept(health));
+          generalCallbacks.clear();
+        });
   }
 
   private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
