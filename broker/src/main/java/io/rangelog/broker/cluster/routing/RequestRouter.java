@@ -245,6 +245,7 @@ public final class RequestRouter {
             .setEndpoint(broker.endpoint())
             .setAlive(broker.alive())
             .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
+            .setDelays(broker.load().delays())
             .setMode(broker.mode());
       }
     }
