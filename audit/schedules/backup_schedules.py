@@ -25,18 +25,7 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
             broker.reboot_machine()
     start_brokers(*founders)
     topic.probe_answers(LONG_OUTAGE_SECONDS)
-    # Until the partition heals, the founders are a restored cluster that never had the topic.
-    log_step(f"errors during the partition: {topic.errors_by_code}")
-    topic.errors_by_code.pop("TOPIC_NOT_FOUND", None)
     cluster.heal_network()
-    time.sleep(20)
-    for broker in founders:
-        broker.collect_exit()
-        broker.wipe_disk()
-        broker.seeds = joiners[0].address
-    start_brokers(*founders)
-    time.sleep(20)
-    cluster.accept_awaited_losses()
     cluster.wait_until_healthy()
 
 

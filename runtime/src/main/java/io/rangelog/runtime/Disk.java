@@ -66,8 +66,14 @@ public interface Disk {
   /** Sets what runs, on the same thread, each time that queued work has found the disk full. */
   void setSpaceReleaser(SpaceReleaser releaser);
 
-  /** Returns this machine's values for {@code diskId}. Called once, during start-up. */
-  BootMemory openBootMemory(long diskId);
+  /** Returns the values for {@code diskId} that a reboot clears. Called once, during start-up. */
+  MachineMemory openBootMemory(long diskId);
+
+  /**
+   * Returns the values for {@code diskId} that outlast a reboot. They must change rarely, and
+   * become durable in the background. Called once, during start-up.
+   */
+  MachineMemory openPersistentMemory(long diskId);
 
   /** Returns a time that never decreases. Any thread may call this. */
   long getMonotonicNanos();

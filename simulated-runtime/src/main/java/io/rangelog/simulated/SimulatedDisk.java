@@ -1,8 +1,8 @@
 package io.rangelog.simulated;
 
-import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MachineMemory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +30,7 @@ public final class SimulatedDisk {
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntryChanges = new ArrayList<>();
   private final ArrayDeque<List<String>> recentSyncs = new ArrayDeque<>();
   private final Map<Long, long[]> bootMemoryByDiskId = new TreeMap<>();
+  private final Map<Long, long[]> persistentMemoryByDiskId = new TreeMap<>();
   private @Nullable SimulatedMount mount;
   private long syncDelayNanos;
   private long capacityBytes = Long.MAX_VALUE;
@@ -191,7 +192,12 @@ public final class SimulatedDisk {
   }
 
   long[] getBootMemory(long diskId) {
-    return bootMemoryByDiskId.computeIfAbsent(diskId, id -> new long[BootMemory.SLOT_COUNT]);
+    return bootMemoryByDiskId.computeIfAbsent(diskId, id -> new long[MachineMemory.SLOT_COUNT]);
+  }
+
+  long[] getPersistentMemory(long diskId) {
+    return persistentMemoryByDiskId.computeIfAbsent(
+        diskId, id -> new long[MachineMemory.SLOT_COUNT]);
   }
 
   void recordSync(List<String> names) {

@@ -1,11 +1,11 @@
 package io.rangelog.simulated;
 
-import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MachineMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -160,9 +160,17 @@ final class SimulatedMount implements Disk {
   }
 
   @Override
-  public BootMemory openBootMemory(long diskId) {
-    long[] values = disk.getBootMemory(diskId);
-    return new BootMemory() {
+  public MachineMemory openBootMemory(long diskId) {
+    return wrapValues(disk.getBootMemory(diskId));
+  }
+
+  @Override
+  public MachineMemory openPersistentMemory(long diskId) {
+    return wrapValues(disk.getPersistentMemory(diskId));
+  }
+
+  private static MachineMemory wrapValues(long[] values) {
+    return new MachineMemory() {
       @Override
       public long getValue(int slotIndex) {
         return values[slotIndex];

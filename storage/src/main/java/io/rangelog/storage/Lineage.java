@@ -1,6 +1,6 @@
 package io.rangelog.storage;
 
-import io.rangelog.runtime.BootMemory;
+import io.rangelog.runtime.MachineMemory;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,10 +9,10 @@ import org.slf4j.LoggerFactory;
  * An unbroken series of processes on one data directory, in which each provably started with every
  * write that the earlier ones reported as durable.
  *
- * <p>The proof is in the {@link BootMemory}, which holds the number of the last durable group of
- * the write-ahead log, the <i>sync counter</i>. A reboot, a restore from a backup, and damage to
- * the last groups therefore each start a new lineage, with a random ID. The processes of a lineage
- * have consecutive <i>incarnations</i>, starting at that ID.
+ * <p>The proof is in a {@link MachineMemory} that a reboot clears. It holds the number of the last
+ * durable group of the write-ahead log, the <i>sync counter</i>. A reboot, a restore from a backup,
+ * and damage to the last groups therefore each start a new lineage, with a random ID. The processes
+ * of a lineage have consecutive <i>incarnations</i>, starting at that ID.
  */
 public final class Lineage {
   private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
@@ -26,10 +26,9 @@ public final class Lineage {
   private static final int FOUND_INCARNATION_SLOT = 3;
   private static final int FOUND_SYNC_COUNTER_SLOT = 4;
   private static final int ROLLED_BACK_SLOT = 5;
-  private static final int BROKER_COUNT_SLOT = 6;
-  private static final int DAMAGED_SLOT = 7;
+  private static final int DAMAGED_SLOT = 6;
 
-  private final BootMemory memory;
+  private final MachineMemory memory;
   private final long id;
   private final long incarnation;
   private final boolean rolledBack;
@@ -43,7 +42,7 @@ public final class Lineage {
    * @param salvaged whether this start-up has dropped damaged parts of the data directory
    */
   public Lineage(
-      BootMemory memory,
+      MachineMemory memory,
       long storedIncarnation,
       long syncCounter,
       boolean salvaged,
@@ -116,16 +115,6 @@ public final class Lineage {
    */
   public boolean isDamaged() {
     return damaged;
-  }
-
-  /**
-   * Returns the highest count of registered brokers that was passed to this method since the boot.
-   * It reveals a backup that is older than some of the cluster's brokers.
-   */
-  public long raiseBrokerCount(long brokerCount) {
-    long highestCount = Math.max(brokerCount, memory.getValue(BROKER_COUNT_SLOT));
-    memory.setValue(BROKER_COUNT_SLOT, highestCount);
-    return highestCount;
   }
 
   /** Must be called after the group's fsync, and before any callback that depends on it. */

@@ -8,6 +8,7 @@ import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MachineMemory;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamScrubber;
@@ -34,6 +35,7 @@ public final class LogStorage implements Storage {
 
   private final EventLoop dataLoop;
   private final Lineage lineage;
+  private final MachineMemory persistentMemory;
   private final long diskId;
   private final StreamTable streams;
   private final FileNames fileNames;
@@ -59,6 +61,7 @@ public final class LogStorage implements Storage {
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
     List<ByteString> incarnations = result.stateEntriesByName().remove(INCARNATION_LOG_NAME);
+    this.persistentMemory = disk.openPersistentMemory(diskId);
     this.lineage =
         new Lineage(
             disk.openBootMemory(diskId),
@@ -121,6 +124,11 @@ public final class LogStorage implements Storage {
   @Override
   public Lineage getLineage() {
     return lineage;
+  }
+
+  @Override
+  public MachineMemory getPersistentMemory() {
+    return persistentMemory;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.rangelog.storage;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MachineMemory;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +23,9 @@ public interface Storage {
 
   /** Returns which earlier processes' durable writes the disk provably holds. */
   Lineage getLineage();
+
+  /** Returns the values that outlast a reboot and a restore of the disk. One thread uses them. */
+  MachineMemory getPersistentMemory();
 
   /**
    * Returns a durable counter that increases with each group commit, before its callbacks run, and

@@ -3,7 +3,7 @@ package io.rangelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.runtime.BootMemory;
+import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -19,7 +19,7 @@ final class LineageTest {
   private long diskId;
 
   /** Kills the process, by an exception, after a count of stores. */
-  private static final class InterruptibleMemory implements BootMemory {
+  private static final class InterruptibleMemory implements MachineMemory {
     private final long[] values = new long[SLOT_COUNT];
     private int remainingStoreCount = -1;
 

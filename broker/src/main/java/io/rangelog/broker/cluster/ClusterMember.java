@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.SwimDriver;
 import io.rangelog.broker.cluster.loss.DeclareLostHandler;
 import io.rangelog.broker.cluster.loss.LossTable;
+import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
@@ -125,7 +126,7 @@ final class ClusterMember implements ControlPlane {
         groups.sendWait(sender, frame.getLeaderRequest().getGroup());
       }
       case GROUP_WAIT -> leaders.offerWait(frame.getGroupWait());
-      case GROUP_LEADER -> leaders.offerHint(frame.getGroupLeader());
+      case GROUP_LEADER -> onGroupLeader(sender, frame.getGroupLeader(), frame.getStateVersion());
       case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());
       case REGISTRATION_REFUSAL -> registrar.onRefusal(frame.getRegistrationRefusal());
       case DOWNTIME_REQUEST ->
@@ -201,6 +202,15 @@ final class ClusterMember implements ControlPlane {
       if (!isHandingOver) {
         groups.reconcile();
       }
+    }
+  }
+
+  private void onGroupLeader(Sender sender, GroupLeader hint, long senderStateVersion) {
+    leaders.offerHint(hint);
+    if (hint.getGroup() == ClusterView.ROOT_GROUP
+        && !hint.getResigned()
+        && hint.getLeader().equals(sender.getIdentity())) {
+      environment.store().getWatermark().onRootLeaderVersion(senderStateVersion);
     }
   }
 

@@ -13,9 +13,11 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Invariant I8 for metadata. */
@@ -174,22 +176,96 @@ class OldDiskTest {
     cluster.startAll();
   }
 
-  @Test
-  void backupFromBeforeTheClusterGrewDoesNotLeadAlone() {
-    cluster = TestCluster.startFounders(1);
-    TestBroker founder = cluster.getBroker(0);
-    SimulatedDisk.Snapshot backup = founder.disk.takeSnapshot();
-    List<TestBroker> joiners = List.of(cluster.addBroker(1), cluster.addBroker(2));
+  /** Adds three brokers, commits a name, and restores the founders to backups from before that. */
+  private List<TestBroker> restoreFoundersAfterGrowth(boolean reboots) {
+    List<TestBroker> founders = List.copyOf(cluster.brokers);
+    List<SimulatedDisk.Snapshot> backups =
+        founders.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    IntStream.range(0, 3).forEach(index -> cluster.addBroker(founders.size() + index));
     cluster.startAll().runFor(10_000);
-    cluster.writeName(founder, "acknowledged");
+    cluster.writeName(founders.getFirst(), "acknowledged");
 
-    cluster.brokers.forEach(TestBroker::crash);
-    founder.disk.restoreSnapshot(backup);
-    founder.startProcess();
+    cluster.brokers.forEach(reboots ? TestBroker::losePower : TestBroker::crash);
+    founders.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+    founders.forEach(TestBroker::startProcess);
+    return founders;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void backupsFromBeforeTheClusterGrewDoNotLeadAlone(int founderCount, boolean reboots) {
+    cluster = TestCluster.startFounders(founderCount);
+    restoreFoundersAfterGrowth(reboots);
     assertNoCoordinatorStarts();
 
     cluster.startAll();
-    assertThat(cluster.readNames(joiners.getFirst())).containsExactly("acknowledged");
+    for (TestBroker broker : cluster.brokers) {
+      assertThat(cluster.readNames(broker)).containsExactly("acknowledged");
+    }
+  }
+
+  @Test
+  void acceptedRestoreOfASmallerClusterNeedsNoCommandAfterTheNextReboot() {
+    cluster.writeName(subject, "saved");
+    List<TestBroker> founders = restoreFoundersAfterGrowth(true);
+    assertNoCoordinatorStarts();
+    assertAllGroupsWait(subject, true, 0, 1, 2);
+    IntStream.range(0, cluster.shardCount)
+        .forEach(shard -> cluster.getHistory(shard).remove("acknowledged"));
+
+    founders.forEach(broker -> cluster.declareLost(subject, broker.getBrokerId(), true));
+    cluster.runFor(3_000);
+    assertThat(cluster.readNames(subject)).containsExactly("saved");
+
+    founders.forEach(TestBroker::losePower);
+    founders.forEach(TestBroker::startProcess);
+    cluster.runFor(3_000);
+    assertThat(cluster.readNames(subject)).containsExactly("saved");
+  }
+
+  @Test
+  void replacedMemberAndRestoredMembersWaitForTheReplacement() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    List<TestBroker> voters =
+        cluster.getStatus(cluster.getBroker(0)).getShards(0).getMemberBrokerIdsList().stream()
+            .map(cluster::getBroker)
+            .toList();
+    List<SimulatedDisk.Snapshot> backups =
+        cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    voters.getFirst().losePower();
+    cluster.runFor(OUTAGE_MILLIS);
+    cluster.writeName(voters.getLast(), "acknowledged");
+
+    cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::losePower);
+    for (TestBroker restored : voters.subList(1, 3)) {
+      restored.disk.restoreSnapshot(backups.get(restored.getBrokerId()));
+    }
+    voters.forEach(TestBroker::startProcess);
+    assertNoCoordinatorStarts();
+
+    assertThat(cluster.startAll().readNames(voters.getFirst())).containsExactly("acknowledged");
+  }
+
+  @Test
+  void ballotLeavesNoSoleVoterWhileASecondDiskResponds() {
+    ToIntFunction<TestBroker> countVoters =
+        broker -> findRootStatus(broker).orElseThrow().membership().voters().size();
+    bystander.losePower();
+    bystander.startProcess();
+    cluster.waitUntil(() -> countVoters.applyAsInt(subject) == 2, 3_000);
+    holder.losePower();
+    cluster.runFor(3_000);
+    bystander.disk.setSyncDelayNanos(TestCluster.toNanos(300));
+    long waitingTerm = findRootStatus(subject).orElseThrow().term();
+
+    cluster.declareLost(subject, holder.getBrokerId(), false);
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> countVoters.applyAsInt(subject) < 2, TestCluster.toNanos(10_000)))
+        .isFalse();
+    assertThat(findRootStatus(subject).orElseThrow().term()).isGreaterThan(waitingTerm);
+    assertThat(findRootStatus(subject).orElseThrow().leader()).isNotNull();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.VoteRequest;
 import io.rangelog.consensus.proto.VoteResponse;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,11 +103,23 @@ final class Ballot {
             .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutLineage())))
             .toList();
     return LogEntry.newBuilder()
-        .setMembership(
-            new Membership(voters.isEmpty() ? List.of(self) : voters, List.of()).toProto())
+        .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
         .setEntriesLost(
             listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent()
                 || isGroupRewound());
+  }
+
+  /**
+   * A sole voter would commit entries that only one disk holds. Both of two voters are needed for a
+   * majority, so it still intersects each majority of the earlier voters.
+   */
+  private List<MemberId> ensureSecondVoter(List<MemberId> voters) {
+    return Stream.of(voters, List.of(self), grantorsByDisk.values())
+        .flatMap(Collection::stream)
+        .filter(member -> !disks.isDeclaredLost(member))
+        .distinct()
+        .limit(Math.max(voters.size(), 2))
+        .toList();
   }
 
   /**

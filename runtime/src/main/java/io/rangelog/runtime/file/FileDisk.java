@@ -5,11 +5,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.rangelog.runtime.BootMemory;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.DiskQueue;
+import io.rangelog.runtime.MachineMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,7 +83,8 @@ public final class FileDisk implements Disk, Closeable {
   private volatile long writeDelayNanosPerMebibyte;
   private volatile boolean syncFailed;
   private volatile SpaceReleaser spaceReleaser = () -> false;
-  private volatile @Nullable MappedBootMemory bootMemory;
+  private volatile @Nullable MappedMemory bootMemory;
+  private volatile @Nullable MappedMemory persistentMemory;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it.
@@ -134,9 +135,16 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public BootMemory openBootMemory(long diskId) {
-    MappedBootMemory memory = new MappedBootMemory(diskId);
+  public MachineMemory openBootMemory(long diskId) {
+    MappedMemory memory = MappedMemory.openBootMemory(diskId);
     bootMemory = memory;
+    return memory;
+  }
+
+  @Override
+  public MachineMemory openPersistentMemory(long diskId) {
+    MappedMemory memory = MappedMemory.openPersistentMemory(diskId);
+    persistentMemory = memory;
     return memory;
   }
 
@@ -297,6 +305,9 @@ public final class FileDisk implements Disk, Closeable {
     unsyncedFiles.closeFiles();
     if (bootMemory != null) {
       bootMemory.close();
+    }
+    if (persistentMemory != null) {
+      persistentMemory.close();
     }
     lockChannel.close();
   }

@@ -3,6 +3,7 @@ package io.rangelog.simulator.observation;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MachineMemory;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
 import io.rangelog.storage.Lineage;
@@ -66,6 +67,11 @@ public final class ObservedStorage implements Storage {
   @Override
   public Lineage getLineage() {
     return delegate.getLineage();
+  }
+
+  @Override
+  public MachineMemory getPersistentMemory() {
+    return delegate.getPersistentMemory();
   }
 
   @Override

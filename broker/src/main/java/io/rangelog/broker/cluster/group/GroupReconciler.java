@@ -75,7 +75,9 @@ final class GroupReconciler {
       boolean useless =
           view.isRetired(member.brokerId(), member.diskId())
               || (!membership.isVoter(member) && !targets.contains(member));
-      if (useless && node.removeMember(member)) {
+      // A sole voter would commit entries that only one disk holds.
+      boolean leavesSoleVoter = membership.isVoter(member) && membership.voters().size() == 2;
+      if (useless && !leavesSoleVoter && node.removeMember(member)) {
         return true;
       }
     }

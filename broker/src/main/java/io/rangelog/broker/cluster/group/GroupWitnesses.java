@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster.group;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.registry.RegistryWatermark;
 import io.rangelog.consensus.raft.DiskRegistry;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.Membership;
@@ -32,12 +33,13 @@ final class GroupWitnesses {
     if (membership.voters().stream().anyMatch(voter -> losses.isLossAccepted(voter.diskId()))) {
       brokerIds.addAll(environment.directory().getAliveBrokerIds());
     }
-    if (lineage.isRolledBack() && !membership.contains(local.getMemberId())) {
+    RegistryWatermark watermark = environment.store().getWatermark();
+    if ((lineage.isRolledBack() || watermark.isNewerThan(view))
+        && !membership.contains(local.getMemberId())) {
       view.getBrokers().stream()
           .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)
           .forEach(broker -> brokerIds.add(broker.getEndpoint().getBrokerId()));
-      int brokerCount = view.getBrokers().size();
-      if (lineage.raiseBrokerCount(brokerCount) > brokerCount
+      if (watermark.hasMoreBrokersThan(view)
           && !losses.isDamageAccepted(lineage.getIncarnation())) {
         witnesses.add(new MemberId(local.getBrokerId(), DiskRegistry.UNKNOWN_DISK_ID));
       }

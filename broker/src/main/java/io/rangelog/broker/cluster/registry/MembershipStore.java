@@ -20,6 +20,7 @@ public final class MembershipStore {
 
   private final LocalBroker local;
   private final StateLog log;
+  private final RegistryWatermark watermark;
   private ClusterView initialView = ClusterView.EMPTY;
   private ClusterView view = ClusterView.EMPTY;
   private volatile boolean durable;
@@ -35,6 +36,7 @@ public final class MembershipStore {
   public MembershipStore(LocalBroker local) {
     this.local = local;
     this.log = local.getStorage().openStateLog(LOG_NAME, local.getLoop());
+    this.watermark = new RegistryWatermark(local.getStorage().getPersistentMemory());
     List<byte[]> entries = log.takeRecoveredEntries();
     if (!entries.isEmpty()) {
       recover(Messages.parse(LocalMembership.parser(), entries.getLast()));
@@ -66,6 +68,10 @@ public final class MembershipStore {
   /** Returns version 1 of the state. */
   public ClusterView getInitialView() {
     return initialView;
+  }
+
+  public RegistryWatermark getWatermark() {
+    return watermark;
   }
 
   public boolean hasCluster() {
@@ -125,7 +131,6 @@ public final class MembershipStore {
 
   private void setState(ClusterState state) {
     view = new ClusterView(state);
-    local.getStorage().getLineage().raiseBrokerCount(state.getBrokersCount());
     local.setCluster(state.getClusterId(), state.getVersion());
   }
 
@@ -137,6 +142,7 @@ public final class MembershipStore {
 
   private void write(Runnable onDurable) {
     writing = true;
+    ClusterView writtenView = view;
     writtenVersion = view.getVersion();
     LocalMembership membership =
         LocalMembership.newBuilder()
@@ -149,6 +155,7 @@ public final class MembershipStore {
     log.replace(
         List.of(membership.toByteArray()),
         () -> {
+          watermark.raise(writtenView);
           writing = false;
           durable = true;
           onDurable.run();

@@ -1,10 +1,10 @@
 package io.rangelog.runtime;
 
 /**
- * A few values outside the data directory that outlast a process, but not a reboot of its machine.
+ * A few values that a machine keeps outside the data directory, and that outlast a process.
  * Restoring or damaging the data directory does not change them. All values start at 0.
  */
-public interface BootMemory {
+public interface MachineMemory {
   int SLOT_COUNT = 16;
 
   long getValue(int slotIndex);

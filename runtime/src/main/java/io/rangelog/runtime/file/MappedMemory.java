@@ -5,11 +5,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.rangelog.runtime.BootMemory;
+import io.rangelog.runtime.MachineMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -20,32 +21,55 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link BootMemory} in a mapped file of Linux's memory-backed file system. */
-final class MappedBootMemory implements BootMemory, Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MappedBootMemory.class);
-  private static final Path DIRECTORY = Path.of("/dev/shm");
+/**
+ * A {@link MachineMemory} in a mapped file. If the file is unusable, the values are on the heap.
+ */
+final class MappedMemory implements MachineMemory, Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MappedMemory.class);
+  private static final Path BOOT_DIRECTORY = Path.of("/dev/shm");
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
   private static final int SIZE_BYTES = SLOT_COUNT * Long.BYTES;
 
   private ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES);
   private @Nullable FileChannel channel;
+  private boolean syncsChanges;
 
-  /**
-   * Maps the file of {@code diskId}. If that fails, the values end with this process, which is safe
-   * because it looks like a reboot.
-   */
-  MappedBootMemory(long diskId) {
+  private MappedMemory() {}
+
+  /** Without its file, each process looks like the first after a reboot, which is safe. */
+  static MappedMemory openBootMemory(long diskId) {
+    MappedMemory memory = new MappedMemory();
     try {
       String bootId = Files.readString(BOOT_ID_FILE).strip();
-      buffer = mapFile(DIRECTORY.resolve("rangelog-%016x-%s".formatted(diskId, bootId)));
+      memory.mapFile(BOOT_DIRECTORY.resolve("rangelog-%016x-%s".formatted(diskId, bootId)));
     } catch (IOException | OverlappingFileLockException e) {
       LOGGER.warn(
           "Each restart of this broker will count as a reboot, because it cannot keep its sync"
               + " counter in {}: {}",
-          DIRECTORY,
+          BOOT_DIRECTORY,
           e.toString());
     }
+    return memory;
+  }
+
+  /** Uses the state directory of the XDG Base Directory Specification. */
+  static MappedMemory openPersistentMemory(long diskId) {
+    String defaultStateHome = System.getProperty("user.home") + "/.local/state";
+    Path directory =
+        Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", defaultStateHome), "rangelog");
+    MappedMemory memory = new MappedMemory();
+    try {
+      memory.mapFile(Files.createDirectories(directory).resolve("disk-%016x".formatted(diskId)));
+    } catch (IOException | OverlappingFileLockException e) {
+      LOGGER.warn(
+          "This broker cannot detect a backup from before a membership change, because it cannot"
+              + " write to {}; set XDG_STATE_HOME to a writable directory: {}",
+          directory,
+          e.toString());
+    }
+    memory.syncsChanges = true;
+    return memory;
   }
 
   @Override
@@ -55,8 +79,12 @@ final class MappedBootMemory implements BootMemory, Closeable {
 
   @Override
   public void setValue(int slotIndex, long value) {
+    boolean needsSync = syncsChanges && value != getValue(slotIndex);
     buffer.putLong(slotIndex * Long.BYTES, value);
     VarHandle.storeStoreFence();
+    if (needsSync && buffer instanceof MappedByteBuffer mapping) {
+      new Thread(mapping::force, "machine-memory-sync").start();
+    }
   }
 
   @Override
@@ -66,13 +94,13 @@ final class MappedBootMemory implements BootMemory, Closeable {
     }
   }
 
-  private ByteBuffer mapFile(Path path) throws IOException {
+  private void mapFile(Path path) throws IOException {
     channel =
         FileChannel.open(
             path,
             Set.of(READ, WRITE, CREATE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    // Every user may create files in the directory.
+    // Every user may create files in BOOT_DIRECTORY.
     if (!Files.getOwner(path).equals(Files.getOwner(PROCESS_DIRECTORY))) {
       throw new IOException(path + " belongs to another user");
     }
@@ -83,6 +111,6 @@ final class MappedBootMemory implements BootMemory, Closeable {
       // Allocates the page now. A store to the mapping could not report a full file system.
       channel.write(ByteBuffer.allocate(SIZE_BYTES), 0);
     }
-    return channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
+    buffer = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
   }
 }
