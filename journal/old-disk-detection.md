@@ -150,3 +150,25 @@ behind a partition. They cannot know of the later brokers, so they continue alon
 - A review then traced a third defect: a snapshot from the fork could replace a healthy follower's committed log, since
   only entries were compared. A fork always starts with a jumped term, so a snapshot now lists the jumps in its history.
   A follower refuses one whose jumps differ from those of its own committed entries.
+
+## A watermark that outlasts reboots
+
+The case that "remains open by construction" needed no growth of the cluster. In seed 9640821, a shard moved from brokers
+0, 1 and 2 to 1, 2 and 3 while 0 was down. Broker 2 was declared lost, and 1 was restored and rebooted. Brokers 0 and 1 then
+elected a leader without 3, and without any acceptance. The failure had been filed as "after an accepted loss", which was wrong.
+
+| Option | Result, on paper |
+|---|---|
+| Every unanimous ballot asks every registered broker | One machine that does not return from a site's power loss stops all shards. A backup from before the growth still forks. |
+| Detect a restore by inode numbers or change times | It misses volume snapshots, and a hard-linked backup changes the times of the original. |
+| Demand a command whenever all members were restored | It needs the same detection, and breaks the released restore procedure. |
+| **Remember the version and broker count of the cluster state in a file on the machine** | A placement is committed in the root group before a shard follows it, so a lower version reveals every backup that can hide a member. |
+
+The watermark is raised only after the state is durable in the data directory, or a power loss would look like a restore. It falls
+when the root group's leader announces a lower version, or an accepted restore would need the command after every reboot.
+Two limits remain. A member that loses power in the milliseconds between acknowledging a change and syncing the file has no watermark
+for it. A machine that is rolled back as a whole has none either; no protocol can tell that from a power loss.
+
+Seed 9315304 had two causes. A ballot among one voter, one lost voter and a learner made the first the sole voter, which
+committed entries on its disk alone. The simulator then destroyed that disk, because its oracle assumed two holders for every
+committed entry. A ballot now adds a second responder, and a leader no longer removes one of two voters.

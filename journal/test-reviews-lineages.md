@@ -24,7 +24,7 @@ verdicts come from reading, unless a run is named. The reviewer's own changes ha
 |---|---|
 | `ProducerStateChecker` ends a run without a failure if, after an accepted loss, a record is stored again whose first copy has expired | This is a limit of the product, not an error of the checker: promise 4 has a window of 7 days, and the rebuild sees only retained blocks. The guarantees now state it. Such a run also skips its final checks (1 of 210 seeds). |
 | `FormationTest#crashesDuringFormationLeaveOneCluster` has an operator | A wipe beside a reboot needs one, and nearly every seed has a reboot. The 15 s limit is the same. |
-| `OldDiskTest#witnessMissingFromTheCachedRegistryIsAsked` became `backupFromBeforeTheClusterGrewDoesNotLeadAlone` | It restores within one boot. After a reboot, a backup that is older than the other brokers cannot be detected, as `docs/lost-disks.md` says. |
+| `OldDiskTest#witnessMissingFromTheCachedRegistryIsAsked` became `backupsFromBeforeTheClusterGrewDoNotLeadAlone` | It restores within one boot. After a reboot, a backup that is older than the other brokers cannot be detected, as `docs/lost-disks.md` says. |
 | `regression-seeds.csv` | The generator changed, so these seeds no longer replay the faults for which they were kept. |
 
 ## As strict, or stricter
