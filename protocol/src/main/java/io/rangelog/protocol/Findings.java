@@ -41,6 +41,7 @@ public final class Findings {
           HISTORY_UNAVAILABLE,
           METADATA_UNAVAILABLE,
           DISK_FULL,
+          DELETION_PENDING,
           KIND_UNSPECIFIED,
           UNRECOGNIZED ->
           true;

@@ -102,7 +102,12 @@ final class TopicCoordinator implements ShardCoordinator {
   @Override
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (request.hasGetHealth()) {
-      healthRequests.onRequest(request.getGetHealth(), responder);
+      // A pending deletion holds no data, so it is no reason to keep a broker running.
+      healthRequests.onRequest(
+          request.getGetHealth(),
+          request.getGetHealth().getBrokerIdsCount() > 0
+              ? responder
+              : response -> responder.accept(deletions.addFindings(response)));
       return;
     }
     Optional<String> error =
@@ -233,6 +238,7 @@ final class TopicCoordinator implements ShardCoordinator {
     // Loads change without a notification.
     onBrokersChanged();
     planner.onInterval();
+    forcedRequests.removeFinishedRounds();
     replacer.resetBudgets();
     for (Topic topic : metadata.getTopics()) {
       detector.refreshFaults(topic);

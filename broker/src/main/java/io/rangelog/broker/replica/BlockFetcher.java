@@ -6,6 +6,7 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.DiskSpace;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.storage.Storage;
 import java.util.List;
 
@@ -19,6 +20,7 @@ final class BlockFetcher {
 
   private final StreamReplica replica;
   private final ReplicaStore store;
+  private final Backoff backoff;
   private long targetPosition;
   private int sourceIndex;
   private boolean awaitingProgress;
@@ -29,6 +31,8 @@ final class BlockFetcher {
   BlockFetcher(StreamReplica replica, ReplicaStore store) {
     this.replica = replica;
     this.store = store;
+    this.backoff =
+        new Backoff(store.getContext().loop(), 2 * MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
   }
 
   /** Sets the target. A closed end replaces the target of a recovery that lost. */
@@ -40,6 +44,7 @@ final class BlockFetcher {
   void onDurable() {
     awaitingProgress = false;
     retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    backoff.reset();
     emptyResponseCount = 0;
     sendRequest();
   }
@@ -47,7 +52,7 @@ final class BlockFetcher {
   void onTick() {
     waitedNanos += DataPlaneConfig.TICK_NANOS;
     if (awaitingProgress && waitedNanos >= retryDelayNanos) {
-      retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
+      retryDelayNanos = backoff.computeNextDelayNanos();
       switchSource();
     }
     sendRequest();

@@ -74,13 +74,13 @@ public final class BrokerAddressCache {
   }
 
   /** Returns a random address; if possible, one that is neither suspected nor avoided. */
-  public String selectAddress(String avoidedAddress) {
+  public String selectAddress(Set<String> avoidedAddresses) {
     List<String> candidates = addresses.stream().filter(address -> !isSuspected(address)).toList();
     if (candidates.isEmpty()) {
       candidates = List.copyOf(addresses);
     }
-    if (candidates.size() > 1) {
-      candidates = candidates.stream().filter(address -> !address.equals(avoidedAddress)).toList();
+    if (!avoidedAddresses.containsAll(candidates)) {
+      candidates = candidates.stream().filter(each -> !avoidedAddresses.contains(each)).toList();
     }
     return candidates.get(loop.getRandom().nextInt(candidates.size()));
   }

@@ -2,7 +2,6 @@ package io.rangelog.client.consume;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.common.Backoff;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,7 @@ final class Locator {
     this.start = start;
     this.progress = progress;
     this.listener = listener;
-    this.backoff = new Backoff(loop);
+    this.backoff = Backoff.createForRequests(loop);
   }
 
   static ControlRequest.Builder createRequest(long topicId, IntervalMap<Long> positions) {

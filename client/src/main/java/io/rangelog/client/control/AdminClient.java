@@ -3,7 +3,6 @@ package io.rangelog.client.control;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.protocol.proto.AlterTopic;
@@ -25,6 +24,7 @@ import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.Backoff;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
@@ -214,7 +214,7 @@ public final class AdminClient implements Admin {
   private final class ForcedOperations {
     private final ControlRequest.Builder request;
     private final CompletableFuture<TopicState> future;
-    private final Backoff backoff = new Backoff(context.loop());
+    private final Backoff backoff = Backoff.createForRequests(context.loop());
     private int remainingCount = Integer.MAX_VALUE;
     private long lastProgressNanos = context.loop().getMonotonicNanos();
 

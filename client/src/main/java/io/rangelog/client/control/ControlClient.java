@@ -2,7 +2,6 @@ package io.rangelog.client.control;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
@@ -14,6 +13,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -117,7 +117,7 @@ public final class ControlClient {
       currentLink.retire();
     }
     if (currentLink == null) {
-      previousAddress = context.brokers().selectAddress(previousAddress);
+      previousAddress = context.brokers().selectAddress(Set.of(previousAddress));
       currentLink = new Link(previousAddress);
       links.add(currentLink);
     }
@@ -147,7 +147,7 @@ public final class ControlClient {
     private final ControlRequest request;
     private final Consumer<ControlResponse> onResponse;
     private final Consumer<RangelogException> onFailure;
-    private final Backoff backoff = new Backoff(loop);
+    private final Backoff backoff = Backoff.createForRequests(loop);
     private final EventLoop.Timer deadlineTimer;
     private EventLoop.Timer attemptTimer = () -> {};
 

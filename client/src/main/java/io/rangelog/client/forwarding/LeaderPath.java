@@ -7,7 +7,9 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,7 @@ public final class LeaderPath {
   private final LoopContext context;
   private final LeaderPaths paths;
   private final String address;
+  private final Set<String> triedForwarderAddresses = new HashSet<>();
 
   // The current connection. The link is null if it is direct.
   private @Nullable Handler handler;
@@ -74,7 +77,7 @@ public final class LeaderPath {
   /** Starts the next connection. The previous one must have reported {@link #onClose}. */
   public Connection connect(Hello hello, Handler connectionHandler) {
     if (nextKind == Kind.FALLBACK) {
-      link = paths.selectFallbackLink(address);
+      link = paths.selectFallbackLink(address, triedForwarderAddresses);
       kind = Kind.FALLBACK;
     } else {
       link = nextKind == Kind.DIRECT ? null : findPreferredLink();
@@ -116,6 +119,7 @@ public final class LeaderPath {
     if (++tickCount % REVIEW_TICK_COUNT != 0 || handler == null || !handler.isOpen()) {
       return;
     }
+    triedForwarderAddresses.clear();
     sendsFullBatches = offeredBytes >= (sendsFullBatches ? SMALL_BATCH_BYTES : FULL_BATCH_BYTES);
     offeredBytes = 0;
     closeProbe();

@@ -5,6 +5,7 @@ import io.rangelog.client.control.ControlClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The path to each leader that a client uses, and the links and groups that the paths share. */
@@ -43,14 +44,23 @@ public final class LeaderPaths {
     return group == null ? null : group.getOrConnectForwarder();
   }
 
-  /** Returns a link to another rack or, failing that, to any other broker that the client knows. */
-  @Nullable ForwarderLink selectFallbackLink(String leaderAddress) {
+  /**
+   * Returns a link to another rack or, failing that, to any other broker that the client knows. It
+   * adds the forwarder to {@code triedAddresses}, and repeats none until it has tried them all.
+   */
+  @Nullable ForwarderLink selectFallbackLink(String leaderAddress, Set<String> triedAddresses) {
     IngressGroup group = groups.selectGroupInOtherRack(leaderAddress);
     ForwarderLink link = group == null ? null : group.getOrConnectForwarder();
-    if (link != null) {
+    if (link != null && triedAddresses.add(link.getAddress())) {
       return link;
     }
-    String address = context.brokers().selectAddress(leaderAddress);
+    triedAddresses.add(leaderAddress);
+    String address = context.brokers().selectAddress(triedAddresses);
+    if (triedAddresses.contains(address)) {
+      triedAddresses.clear();
+      address = context.brokers().selectAddress(Set.of(leaderAddress));
+    }
+    triedAddresses.add(address);
     return address.equals(leaderAddress) ? null : links.getOrConnect(address);
   }
 }

@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -80,7 +81,8 @@ public final class BarrierRequester {
     private final EventLoop.Timer deadlineTimer;
     private EventLoop.Timer retryTimer = () -> {};
     private IntervalSet unanswered;
-    private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    private final Backoff backoff =
+        new Backoff(context.loop(), MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
     private boolean finished;
 
     Barrier(
@@ -110,8 +112,7 @@ public final class BarrierRequester {
         }
       }
       leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
-      retryTimer = context.loop().schedule(retryDelayNanos, this::refreshRoutes);
-      retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 2 * retryDelayNanos);
+      retryTimer = context.loop().schedule(backoff.computeNextDelayNanos(), this::refreshRoutes);
     }
 
     void addAnswer(IntervalSet intervals, long position) {

@@ -2,7 +2,6 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.common.Backoff;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.RouteTable.Phase;
@@ -14,6 +13,7 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ final class TopicSender {
     this.topicId = initialRoutes.getTopicId();
     this.lossEpoch = initialRoutes.getLossEpoch();
     this.clock = new BrokerClock(loop, initialRoutes.getWallClockNanos());
-    this.refreshBackoff = new Backoff(loop);
+    this.refreshBackoff = Backoff.createForRequests(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
     routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
   }

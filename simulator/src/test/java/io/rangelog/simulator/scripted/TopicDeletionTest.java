@@ -55,6 +55,25 @@ class TopicDeletionTest {
     assertThat(record.isAcknowledged()).isFalse();
   }
 
+  @SeededTest
+  void healthNamesTheDestroyedDisksThatADeletionWaitsFor(long seed) {
+    ScriptedRun run = new RunBuilder(seed).start();
+    run.pollUntil("five shard members", () -> run.getShardMemberIds().size() == 5);
+    List<Integer> replicaIds = run.selectReplicas(1);
+    run.handOff(Keys.LOWER, replicaIds);
+    List<Integer> destroyedIds = replicaIds.subList(0, 2);
+    destroyedIds.forEach(id -> run.getBroker(id).destroy());
+    run.getModel().getHistory().addDeletionRequest(run.getTopic().name());
+
+    assertThat(awaitError(run, run.getAdmin().deleteTopicAsync(run.getTopic().name())))
+        .hasMessageContaining("waits for the brokers");
+    assertThat(run.listAwaitedBrokerIds()).containsExactlyInAnyOrderElementsOf(destroyedIds);
+
+    run.declareLost(destroyedIds.getFirst(), /* acceptDataLoss= */ false);
+    run.await(createTopic(run, run.getAdmin()));
+    assertThat(run.listAwaitedBrokerIds()).isEmpty();
+  }
+
   private static CompletableFuture<TopicState> createTopic(ScriptedRun run, Admin admin) {
     return admin.createTopicAsync(run.getTopic().name(), 1, TopicSettings.getDefaultInstance());
   }

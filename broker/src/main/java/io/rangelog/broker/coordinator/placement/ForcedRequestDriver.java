@@ -13,11 +13,15 @@ import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.Repartition;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.runtime.Backoff;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out forced splits, merges and handoffs in rounds. The remaining count is in the metadata
@@ -28,8 +32,21 @@ public final class ForcedRequestDriver {
   /** A request without progress for this many Prepare timeouts is abandoned. */
   private static final int ABANDON_TIMEOUT_FACTOR = 6;
 
+  private static final long MIN_RETRY_DELAY_NANOS = 100_000_000;
+  private static final long MAX_RETRY_DELAY_NANOS = 1_000_000_000;
+
+  /** Identifies the rounds of one request between two steps of progress. */
+  private record RoundKey(long topicId, long idempotencyKey, int remainingCount) {
+    RoundKey(Topic topic, ForcedRequest request) {
+      this(topic.getTopicId(), request.getIdempotencyKey(), request.getRemainingCount());
+    }
+  }
+
+  private record Retry(Backoff backoff, long dueNanos) {}
+
   private final Services services;
   private final Planner planner;
+  private final Map<RoundKey, Retry> retries = new HashMap<>();
 
   public ForcedRequestDriver(Services services, Planner planner) {
     this.services = services;
@@ -71,7 +88,10 @@ public final class ForcedRequestDriver {
     List<RangeLoad> ranges = null;
     for (ForcedRequest request : topic.getUnfinishedForcedRequests()) {
       boolean isHandoff = request.getOperations().getKind() == ForceOperations.Kind.HANDOFF;
-      if ((isHandoff && !planner.isSettled(topic)) || countPendingOperations(topic, request) > 0) {
+      Retry retry = retries.get(new RoundKey(topic, request));
+      if ((retry != null && services.getElapsedNanos() < retry.dueNanos())
+          || (isHandoff && !planner.isSettled(topic))
+          || countPendingOperations(topic, request) > 0) {
         continue;
       }
       if (ranges == null) {
@@ -79,6 +99,9 @@ public final class ForcedRequestDriver {
       }
       Plan plan = planRound(ranges, request);
       planner.submitPlan(topic, plan, request.getIdempotencyKey());
+      if (!plan.isEmpty()) {
+        retries.put(new RoundKey(topic, request), computeNextRetry(retry));
+      }
       IntervalSet planned =
           IntervalSet.copyOf(
               Stream.concat(
@@ -87,6 +110,29 @@ public final class ForcedRequestDriver {
                   .toList());
       ranges.removeIf(range -> planned.contains(range.interval().first()));
     }
+  }
+
+  public void removeFinishedRounds() {
+    retries.keySet().removeIf(key -> !isUnfinished(key));
+  }
+
+  private boolean isUnfinished(RoundKey key) {
+    Topic topic = services.metadata().findTopic(key.topicId());
+    return topic != null
+        && topic.getUnfinishedForcedRequests().stream()
+            .anyMatch(request -> key.equals(new RoundKey(topic, request)));
+  }
+
+  /**
+   * A target that fails at once would otherwise cost a new stream per round trip. The second round
+   * is not delayed, because a merge may need the first one for a handoff.
+   */
+  private Retry computeNextRetry(@Nullable Retry previous) {
+    long nowNanos = services.getElapsedNanos();
+    return previous == null
+        ? new Retry(
+            new Backoff(services.loop(), MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS), nowNanos)
+        : new Retry(previous.backoff(), nowNanos + previous.backoff().computeNextDelayNanos());
   }
 
   public void abandonStalledRequests(Topic topic) {

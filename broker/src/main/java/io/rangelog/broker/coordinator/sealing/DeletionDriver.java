@@ -8,9 +8,13 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Backoff;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +25,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Completes a topic's deletion, which frees its name, once none of its streams can commit. Until
@@ -28,14 +34,22 @@ import java.util.stream.IntStream;
  * one has its name. Only replies and declared losses count as evidence.
  */
 public final class DeletionDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(DeletionDriver.class);
+  private static final long MIN_WARNING_DELAY_NANOS = 5_000_000_000L;
+  private static final long MAX_WARNING_DELAY_NANOS = 600_000_000_000L;
+
   private final Services services;
   private final PollTimer pollTimer;
   private final Map<Long, Deletion> deletionsByTopicId = new LinkedHashMap<>();
 
-  private static final class Deletion {
+  private final class Deletion {
+    final long startNanos = services.getElapsedNanos();
+    final Backoff warningBackoff =
+        new Backoff(services.loop(), MIN_WARNING_DELAY_NANOS, MAX_WARNING_DELAY_NANOS);
     final PendingDeletion pending;
     final Set<Copy> stoppedCopies = new HashSet<>();
     final List<Runnable> callbacks = new ArrayList<>();
+    long warningNanos = startNanos + warningBackoff.computeNextDelayNanos();
     boolean proposed;
 
     Deletion(PendingDeletion pending) {
@@ -93,6 +107,28 @@ public final class DeletionDriver {
     }
   }
 
+  /** Adds the deletions that have waited longer than a reply takes to a health report. */
+  public ControlResponse addFindings(ControlResponse healthResponse) {
+    ControlResponse.Builder response = healthResponse.toBuilder();
+    long maxStartNanos =
+        services.getElapsedNanos() - services.config().seal().responseTimeoutNanos();
+    for (Deletion deletion : deletionsByTopicId.values()) {
+      DiskWait wait = createWait(deletion);
+      if (deletion.startNanos <= maxStartNanos && wait.getBrokerIdsCount() > 0) {
+        response
+            .getHealthBuilder()
+            .addFindingsBuilder()
+            .setKind(Finding.Kind.DELETION_PENDING)
+            .setShard(services.metadata().getShard())
+            .setTopicName(deletion.pending.getName())
+            .setStreamCount(deletion.pending.getStreamsCount())
+            .addAllMissingBrokerIds(wait.getBrokerIdsList())
+            .setWait(wait);
+      }
+    }
+    return response.build();
+  }
+
   private Deletion getOrStartDeletion(PendingDeletion pending) {
     Deletion deletion = deletionsByTopicId.get(pending.getTopicId());
     if (deletion == null) {
@@ -108,6 +144,13 @@ public final class DeletionDriver {
     for (Deletion deletion : deletionsByTopicId.values()) {
       sendFences(deletion);
       finishIfStopped(deletion);
+      if (!deletion.proposed && services.getElapsedNanos() >= deletion.warningNanos) {
+        deletion.warningNanos += deletion.warningBackoff.computeNextDelayNanos();
+        LOG.warn(
+            "The streams of the deleted topic {} {}",
+            deletion.pending.getName(),
+            Findings.describeWait(createWait(deletion)));
+      }
     }
     return !deletionsByTopicId.isEmpty();
   }
@@ -165,14 +208,18 @@ public final class DeletionDriver {
     return canCommit ? ReplicaId.getBrokerIds(active) : List.of();
   }
 
-  private String describeWait(Deletion deletion) {
+  private DiskWait createWait(Deletion deletion) {
     SortedSet<Integer> brokerIds = new TreeSet<>();
     deletion
         .pending
         .getStreamsList()
         .forEach(stream -> brokerIds.addAll(findAwaitedBrokerIds(deletion, stream)));
+    return DiskWait.newBuilder().addAllBrokerIds(brokerIds).build();
+  }
+
+  private String describeWait(Deletion deletion) {
     return ("the deletion of topic '%s' waits for the brokers %s, which may still accept its records;"
             + " it completes when they are reachable, or after 'rangelog broker declare-lost ID'")
-        .formatted(deletion.pending.getName(), brokerIds);
+        .formatted(deletion.pending.getName(), createWait(deletion).getBrokerIdsList());
   }
 }
