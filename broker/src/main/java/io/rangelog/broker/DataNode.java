@@ -16,6 +16,7 @@ import io.rangelog.broker.leader.StreamLeader;
 import io.rangelog.broker.produce.ProduceService;
 import io.rangelog.broker.producerstate.ProducerAdmission;
 import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.broker.replica.LeaderConnection;
@@ -165,6 +166,18 @@ final class DataNode {
     }
     if (command.hasFenceShard()) {
       replicas.fenceShard(stream.getStreamId());
+      return;
+    }
+    if (command.getClose().getOnlyIfPresent()
+        && context.storage().findStream(stream.getStreamId()) == null) {
+      leaderServices
+          .reportSender()
+          .send(
+              ReplicaStatus.newBuilder()
+                  .setStreamId(stream.getStreamId())
+                  .setTopicId(stream.getTopicId())
+                  .setState(ReplicaStatus.State.ABSENT)
+                  .build());
       return;
     }
     StreamReplica replica =

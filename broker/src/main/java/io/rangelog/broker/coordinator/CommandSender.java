@@ -88,6 +88,15 @@ public final class CommandSender {
   }
 
   public void sendClose(int brokerId, ClosedStream stream) {
+    sendClose(brokerId, stream, StreamCommand.Close.newBuilder());
+  }
+
+  /** Asks a broker that {@code stream} does not list whether it has a copy. */
+  public void sendCloseIfPresent(int brokerId, ClosedStream stream) {
+    sendClose(brokerId, stream, StreamCommand.Close.newBuilder().setOnlyIfPresent(true));
+  }
+
+  private void sendClose(int brokerId, ClosedStream stream, StreamCommand.Close.Builder close) {
     StreamClosure.Builder closure =
         StreamClosure.newBuilder()
             .setEndPosition(stream.endPosition())
@@ -107,7 +116,7 @@ public final class CommandSender {
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
         _ -> 0,
-        StreamCommand.newBuilder().setClose(StreamCommand.Close.newBuilder().setClosure(closure)));
+        StreamCommand.newBuilder().setClose(close.setClosure(closure)));
   }
 
   public void sendDelete(int brokerId, long streamId) {

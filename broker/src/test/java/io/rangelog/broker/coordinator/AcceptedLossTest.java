@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -52,6 +53,42 @@ class AcceptedLossTest {
   }
 
   @Test
+  void copyOnADiskWhoseIdHasChangedPreventsTruncation() {
+    OpenStream stream = moveTopic(3, 4, 5);
+    moveTopic(0, 1, 2);
+
+    cluster.brokers.subList(3, 6).forEach(AcceptedLossTest::acceptLoss);
+    cluster.brokers.get(5).diskId++;
+    cluster.brokers.get(5).restart();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getTopic().getLostRuns()).isEmpty();
+    assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).completeReplicas())
+        .hasSize(3)
+        .noneMatch(replica -> cluster.losses.isLost(replica.diskId()));
+  }
+
+  @Test
+  void truncationKeepsTheBlocksOfAnUnlistedCopy() {
+    OpenStream stream = moveTopic(3, 4, 5);
+    FakeBroker unlisted = cluster.brokers.get(5);
+    long survivingPosition = unlisted.getCopy(stream).lastPosition;
+    unlisted.setAlive(false);
+    cluster.runForSeconds(80);
+    List<Integer> listedIds =
+        ReplicaId.getBrokerIds(
+            cluster.getMetadata().findClosedStream(stream.getStreamId()).replicas());
+    assertThat(listedIds).doesNotContain(unlisted.brokerId);
+
+    listedIds.forEach(brokerId -> acceptLoss(cluster.brokers.get(brokerId)));
+    unlisted.restart();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition())
+        .isEqualTo(survivingPosition);
+  }
+
+  @Test
   void shardThatLostEntriesWaitsUntilForgottenStreamsAreFenced() {
     moveTopic(0, 1, 2);
     byte[] snapshot = SnapshotEncoder.encode(cluster.getMetadata());
@@ -95,6 +132,11 @@ class AcceptedLossTest {
     cluster.waitUntilReplaced(stream, 5);
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition())
         .isEqualTo(endPosition);
+  }
+
+  private static void acceptLoss(FakeBroker broker) {
+    broker.setAlive(false);
+    broker.declareLost(/* acceptDataLoss= */ true);
   }
 
   /** Returns the new stream, after it has taken records. */

@@ -170,6 +170,11 @@ final class FakeBroker {
                   older.stream().mapToLong(copy -> copy.lastPosition).max().orElse(0)));
       return;
     }
+    if (command.getClose().getOnlyIfPresent() && !copies.containsKey(streamId)) {
+      sendStatus(
+          ReplicaStatus.newBuilder().setStreamId(streamId).setState(ReplicaStatus.State.ABSENT));
+      return;
+    }
     Copy copy = findOrCreateCopy(command.getStream());
     if (command.hasAssign() && isLeading(copy)) {
       if (command.getAssign().getVersion() > getVersion(copy)) {

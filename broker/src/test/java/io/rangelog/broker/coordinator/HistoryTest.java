@@ -94,6 +94,41 @@ class HistoryTest {
   }
 
   @Test
+  void lostReplicaWithoutCompletionMarkStaysListedUntilItsReplacementIsComplete() {
+    cluster.dropsCommand =
+        (brokerId, command) ->
+            command.hasClose()
+                && command.getStream().getReplicasList().stream()
+                    .limit(2)
+                    .noneMatch(replica -> replica.getEndpoint().getBrokerId() == brokerId);
+    OpenStream stream = createClosedStream();
+    assertThat(getClosed(stream).completeReplicas()).hasSize(2);
+
+    cluster.getReplica(stream, 2).setAlive(false);
+    cluster.runForSeconds(70);
+
+    assertThat(getClosed(stream).replicas()).hasSize(4).containsAll(stream.getReplicas());
+  }
+
+  @Test
+  void unlistedCopyIsListedAgainWhenNoListedCopyIsLeft() {
+    OpenStream stream = createClosedStream();
+    FakeBroker unlisted = cluster.getReplica(stream, 1);
+    unlisted.setAlive(false);
+    cluster.runForSeconds(70);
+    List<Integer> listedIds = ReplicaId.getBrokerIds(getClosed(stream).replicas());
+    assertThat(listedIds).doesNotContain(unlisted.brokerId);
+
+    listedIds.forEach(brokerId -> cluster.brokers.get(brokerId).restartWithEmptyDisk());
+    unlisted.setAlive(true);
+    cluster.runForSeconds(30);
+
+    assertThat(getClosed(stream).completeReplicas())
+        .hasSize(3)
+        .allMatch(replica -> cluster.brokers.get(replica.brokerId()).diskId == replica.diskId());
+  }
+
+  @Test
   void emptyDiskIsRefilledWithoutDelay() {
     OpenStream stream = createClosedStream();
     FakeBroker wiped = cluster.getReplica(stream, 1);

@@ -26,6 +26,8 @@ public enum ProtocolStep {
   LEADER_SUSPECTED_REPORT(false),
   UNKNOWN_REPORT(false),
   INCOMPLETE_REPORT(false),
+  /** A broker was searched for a copy of a stream whose loss has been accepted. */
+  ABSENT_REPORT(false),
   REPLICAS_REPAIRED(true),
   /** A closed stream lists the same brokers as before, one of them with a new disk ID. */
   REPLICA_DISK_REPLACED(false),

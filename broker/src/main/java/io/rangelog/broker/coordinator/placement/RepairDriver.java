@@ -4,11 +4,11 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.Changes;
 import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayDeque;
@@ -155,15 +155,7 @@ public final class RepairDriver {
       List<ReplicaId> replicas = planReplicas(stream);
       if (!replicas.equals(stream.replicas())) {
         startNanosByStreamId.put(stream.streamId(), services.getElapsedNanos());
-        services
-            .proposer()
-            .propose(
-                Change.newBuilder()
-                    .setReplaceReplicas(
-                        Change.ReplaceReplicas.newBuilder()
-                            .setStreamId(stream.streamId())
-                            .addAllExpectedReplicas(ReplicaId.toProtos(stream.replicas()))
-                            .addAllReplicas(ReplicaId.toProtos(replicas))));
+        services.proposer().propose(Changes.createReplaceReplicas(stream, replicas));
       }
     }
     return !unscannedStreams.isEmpty();
@@ -204,17 +196,7 @@ public final class RepairDriver {
               retainedIds.isEmpty() ? listedIds : retainedIds,
               List.of(),
               addBrokersWithoutSpace(listedIds))
-          .ifPresent(
-              brokerId -> {
-                // Marks lag, so an unmarked replica may be one of the majority that holds the end.
-                if (stream.completeReplicas().size() > expectedCount / 2) {
-                  replicas.removeIf(
-                      replica ->
-                          brokers.isLost(replica.brokerId())
-                              && !stream.completeReplicas().contains(replica));
-                }
-                replicas.add(brokers.getReplicaId(brokerId));
-              });
+          .ifPresent(brokerId -> replicas.add(brokers.getReplicaId(brokerId)));
     }
     return replicas;
   }

@@ -1,12 +1,34 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Builds the metadata changes that several parts of the coordinator propose. */
-final class Changes {
+public final class Changes {
   private Changes() {}
+
+  public static Change.Builder createReplaceReplicas(
+      ClosedStream stream, List<ReplicaId> replicas) {
+    return Change.newBuilder()
+        .setReplaceReplicas(
+            Change.ReplaceReplicas.newBuilder()
+                .setStreamId(stream.streamId())
+                .addAllExpectedReplicas(ReplicaId.toProtos(stream.replicas()))
+                .addAllReplicas(ReplicaId.toProtos(replicas)));
+  }
+
+  /** Lists {@code added}, in place of any other disk of its broker. */
+  static Change.Builder createAddReplica(ClosedStream stream, ReplicaId added) {
+    List<ReplicaId> replicas = new ArrayList<>(stream.replicas());
+    replicas.removeIf(replica -> replica.brokerId() == added.brokerId());
+    replicas.add(added);
+    return createReplaceReplicas(stream, replicas);
+  }
 
   static Change.Builder createDropHandoff(OpenStream target, PendingOperation prepare) {
     return Change.newBuilder()

@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects.DeletedStream;
@@ -102,6 +101,9 @@ public final class ClosureDriver {
   }
 
   public void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
+    if (status.getState() == ReplicaStatus.State.ABSENT) {
+      return;
+    }
     boolean isComplete = status.getState() == ReplicaStatus.State.COMPLETE;
     // Until a copy knows that it is listed, a Delete from the time when it was not can remove it.
     boolean isDeletable =
@@ -127,7 +129,21 @@ public final class ClosureDriver {
     } else if (isRedundant(stream.streamId(), sender.brokerId())) {
       // A deposed coordinator may not know that the broker has become a replica.
       services.proposer().confirmLeadership(() -> deleteIfRedundant(stream.streamId(), sender));
+    } else if (isComplete && isRunning(sender) && !hasRunningCompleteReplica(stream)) {
+      // Consumers and repair use only listed copies, and this one may be the last.
+      services.proposer().propose(Changes.createAddReplica(stream, sender));
     }
+  }
+
+  private boolean hasRunningCompleteReplica(ClosedStream stream) {
+    List<ReplicaId> incomplete = getIncompleteReplicas(stream);
+    return stream.replicas().stream()
+        .anyMatch(replica -> isRunning(replica) && !incomplete.contains(replica));
+  }
+
+  private boolean isRunning(ReplicaId replica) {
+    return services.brokers().getView().isAlive(replica.brokerId())
+        && services.brokers().getCurrentReplica(replica).equals(replica);
   }
 
   public void onInterval() {
@@ -214,15 +230,13 @@ public final class ClosureDriver {
   /** Returns whether the broker is not a replica, and all replicas are complete and reachable. */
   private boolean isRedundant(long streamId, int brokerId) {
     ClosedStream stream = services.metadata().findClosedStream(streamId);
-    BrokerTracker brokers = services.brokers();
     return stream != null
         && stream.isComplete()
         && stream.replicas().stream()
             .allMatch(
                 replica ->
                     replica.brokerId() != brokerId
-                        && brokers.getView().isAlive(replica.brokerId())
-                        && brokers.getCurrentReplica(replica).equals(replica)
+                        && isRunning(replica)
                         && LineageCheckDriver.areMarksCurrent(services, replica));
   }
 }

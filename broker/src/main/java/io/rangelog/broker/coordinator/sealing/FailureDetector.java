@@ -107,7 +107,7 @@ public final class FailureDetector {
         recoveries.onReplicaStatus(sender, status);
       }
       // The replica knows of a closure that this coordinator does not, so it has been deposed.
-      case INCOMPLETE, COMPLETE, STATE_UNSPECIFIED, UNRECOGNIZED -> {}
+      case INCOMPLETE, COMPLETE, ABSENT, STATE_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The latest status of each copy of one stream that continues from whatever has survived. */
 public final class SurvivingCopies {
@@ -35,6 +36,34 @@ public final class SurvivingCopies {
             replica -> !statusesByReplica.containsKey(replica) && !brokers.isDeclaredLost(replica))
         .map(ReplicaId::brokerId)
         .toList();
+  }
+
+  /**
+   * Returns the brokers whose present disks are not listed, may hold a copy, and have not replied.
+   * Repair leaves such copies until it deletes them, and damage can change the ID of a listed disk.
+   */
+  List<Integer> getUnsearchedBrokerIds() {
+    List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
+    return listUnlistedDisks()
+        .filter(disk -> !statusesByReplica.containsKey(disk))
+        .map(ReplicaId::brokerId)
+        .filter(id -> brokers.getView().isAlive(id) || listedIds.contains(id))
+        .toList();
+  }
+
+  /** Returns an unlisted copy that is longer than all listed ones. */
+  Optional<ReplicaId> findLongerUnlistedCopy() {
+    long endPosition = getEndPosition();
+    return listUnlistedDisks()
+        .filter(statusesByReplica::containsKey)
+        .filter(disk -> getStatus(disk).getLastPosition() > endPosition)
+        .findFirst();
+  }
+
+  private Stream<ReplicaId> listUnlistedDisks() {
+    return brokers.getView().getBrokerIds().stream()
+        .map(brokers::getReplicaId)
+        .filter(disk -> !replicas.contains(disk) && !brokers.isDeclaredLost(disk));
   }
 
   /** Returns the end of a complete copy, above which nothing was committed, or of the longest. */

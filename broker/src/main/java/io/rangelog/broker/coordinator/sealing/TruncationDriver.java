@@ -9,11 +9,12 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,16 +22,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Shortens a closed stream to its longest surviving copy, once no copy is complete and an operator
  * has accepted the loss. The stream then stops blocking consumers and producer state. Every listed
- * disk must have replied or be declared lost, so a broker that is only down loses nothing.
+ * disk must have replied or be declared lost, so a broker that is only down loses nothing. All
+ * other running brokers are searched for a copy too, and a longer one is listed instead.
  */
 public final class TruncationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
 
-  private final Services services;
-  private final Map<Long, SurvivingCopies> copiesByStreamId = new HashMap<>();
+  private static final Set<ReplicaStatus.State> SEARCH_REPLY_STATES =
+      EnumSet.of(
+          ReplicaStatus.State.ABSENT, ReplicaStatus.State.INCOMPLETE, ReplicaStatus.State.COMPLETE);
 
-  /** The streams of which no listed disk is left to send a report. */
-  private final Set<Long> destroyedStreamIds = new LinkedHashSet<>();
+  private final Services services;
+  private final Map<Long, SurvivingCopies> copiesByStreamId = new LinkedHashMap<>();
 
   private DeclaredLosses scannedLosses = DeclaredLosses.NONE;
 
@@ -40,16 +43,20 @@ public final class TruncationDriver {
 
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     scanIfLossesChanged();
-    if (status.getState() == ReplicaStatus.State.COMPLETE) {
+    ReplicaId replica = ReplicaId.fromIdentity(sender);
+    ReplicaStatus retained =
+        status.toBuilder().setLastPosition(getRetainedPosition(sender, status)).build();
+    if (!stream.replicas().contains(replica)) {
+      SurvivingCopies copies = copiesByStreamId.get(stream.streamId());
+      if (copies != null && SEARCH_REPLY_STATES.contains(status.getState())) {
+        copies.putStatus(replica, retained);
+      }
+    } else if (status.getState() == ReplicaStatus.State.COMPLETE) {
       copiesByStreamId.remove(stream.streamId());
     } else if (status.getState() == ReplicaStatus.State.INCOMPLETE
         && status.getReplicaListVersion() == stream.replicaListVersion()
         && isLossAccepted(stream)) {
-      getCopies(stream)
-          .putStatus(
-              ReplicaId.fromIdentity(sender),
-              status.toBuilder().setLastPosition(getRetainedPosition(sender, status)).build());
-      truncateIfDecided(stream);
+      getCopies(stream).putStatus(replica, retained);
     }
   }
 
@@ -58,15 +65,14 @@ public final class TruncationDriver {
     copiesByStreamId.remove(streamId);
     ClosedStream stream = services.metadata().findClosedStream(streamId);
     if (stream != null && stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)) {
-      destroyedStreamIds.add(streamId);
-    } else {
-      destroyedStreamIds.remove(streamId);
+      // No listed disk is left to send a report.
+      copiesByStreamId.put(streamId, new SurvivingCopies(services.brokers(), stream.replicas()));
     }
   }
 
   public void onInterval() {
     scanIfLossesChanged();
-    destroyedStreamIds.stream()
+    copiesByStreamId.keySet().stream()
         .map(services.metadata()::findClosedStream)
         .filter(Objects::nonNull)
         .forEach(this::truncateIfDecided);
@@ -117,6 +123,16 @@ public final class TruncationDriver {
     long endPosition = copies.getEndPosition();
     if (!copies.getAwaitedBrokerIds().isEmpty()
         || (endPosition > 0 && endPosition >= stream.endPosition())) {
+      return;
+    }
+    Optional<ReplicaId> longerCopy = copies.findLongerUnlistedCopy();
+    if (longerCopy.isPresent()) {
+      services.proposer().propose(Changes.createAddReplica(stream, longerCopy.get()));
+      return;
+    }
+    List<Integer> unsearchedIds = copies.getUnsearchedBrokerIds();
+    if (!unsearchedIds.isEmpty()) {
+      unsearchedIds.forEach(brokerId -> services.sender().sendCloseIfPresent(brokerId, stream));
       return;
     }
     copies
