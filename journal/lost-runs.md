@@ -37,3 +37,19 @@ markers would save those records, and was not built.
   stream no longer named the disk whose loss had to be accepted. It now leaves such a list alone.
 - The client's response check refused a location without a stream, and consumers hung at the loss. All
   unit tests passed; only `AcceptedDataLossIT` and the other end-to-end tests showed it.
+
+## Copies outside the replica list
+
+Five seeds failed with "a sealed end changed" (10151319 and 10150661 at `0c1cc4e`; 9710465, 9385156 and 9525487 at
+`8afe86f`). The first guess was that the checker did not know of truncation. It was right: in each run a complete
+copy survived, and the truncation dropped the whole stream, because it asked only the listed disks.
+
+- Repair had unlisted a broker that was down for longer than the repair delay and had no completion mark. The two
+  marked copies were then destroyed before the replacement had fetched anything. That was a timeout in a safety decision.
+- A flipped bit had given a broker a new disk ID. Its copies were intact, but the list named the old ID.
+
+A lost replica now stays listed until its replacement is complete. A complete unlisted copy is listed again as soon as
+no listed one is running, which needs no operator. A truncation first asks every running broker, and the present disk of each
+listed broker, and lists a longer copy if it finds one. With only that search added to the two old commits, all five seeds
+pass, including their read-back. The search does not wait for an unlisted broker that is down: three other copies were
+complete when it was unlisted, and otherwise any dead broker of the cluster would block the operator's command.
