@@ -181,6 +181,12 @@ def flip_bit(path, offset):
     path.write_bytes(data)
 
 
+def flip_burst(path, offset):
+    """Flips a bit in three consecutive bytes, which a broker cannot correct by itself."""
+    for byte_offset in range(offset, min(offset + 3, path.stat().st_size)):
+        flip_bit(path, byte_offset)
+
+
 def truncate_file(path, offset):
     log_step(f"truncate {path} at {offset}")
     os.truncate(path, offset)

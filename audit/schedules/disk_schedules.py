@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import flip_bit, log_step, start_brokers, truncate_file, wait_until
+from cluster import flip_burst, log_step, start_brokers, truncate_file, wait_until
 from topic import Topic, create_placed_topic
 
 LONG_OUTAGE_SECONDS = 45
@@ -43,7 +43,7 @@ def run_old_disk(cluster, damage="restore", leader_id="0", *options):
     {
         "restore": damaged.restore_disk,
         "wipe": damaged.wipe_disk,
-        "flip": lambda: flip_bit(*damaged.find_in_log(topic.batches[-1].records[-1][1])),
+        "flip": lambda: flip_burst(*damaged.find_in_log(topic.batches[-1].records[-1][1])),
         "truncate": lambda: truncate_file(*damaged.find_in_log(topic.batches[-50].records[0][1])),
     }[damage]()
     if "reboot" in options:

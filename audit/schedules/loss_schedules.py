@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import flip_bit, start_brokers
+from cluster import flip_bit, flip_burst, start_brokers, wait_until
 from disk_schedules import check_wait_is_reported
 from topic import Topic, create_placed_topic
 
@@ -67,20 +67,36 @@ def run_stale_survivor(cluster, *options):
     cluster.wait_until_healthy()
 
 
-def run_scattered_bit_flips(cluster, damaged_count="3"):
-    """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
+def damage_logs(cluster, damaged_count, damage_file):
     brokers = cluster.add_brokers(3)
-    Topic(cluster, "undamaged").produce_records()
     topic = Topic(cluster, "parcels")
     topic.produce_records()
+    Topic(cluster, "undamaged").produce_records()
     time.sleep(2)
     for broker in brokers:
         broker.pause_process()
     for broker in brokers:
         broker.kill_process()
     for broker in brokers[:int(damaged_count)]:
-        flip_bit(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
+        damage_file(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
     start_brokers(*brokers)
     topic.probe_answers(20)
+
+
+def run_scattered_bit_flips(cluster, damaged_count="3"):
+    """DAMAGED_COUNT One bit flips on each of these disks, each in a different record."""
+    damage_logs(cluster, damaged_count, flip_bit)
+    cluster.wait_until_healthy()
+
+
+def run_scattered_destroyed_writes(cluster, damaged_count="3"):
+    """DAMAGED_COUNT A different write is destroyed on each of these disks. No record may be lost."""
+    damage_logs(cluster, damaged_count, flip_burst)
     cluster.accept_awaited_losses()
     cluster.wait_until_healthy()
+    for topic in cluster.topics:
+        start_time = time.monotonic()
+        reader = topic.add_reader()
+        wait_until("a read reaches the end", reader.poll_records)
+        missing = topic.list_missing_records(reader, start_time)
+        assert not missing, f"LOST: {len(missing)} records of {topic.name} that had intact copies"

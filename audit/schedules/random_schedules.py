@@ -3,7 +3,7 @@
 import random
 import time
 
-from cluster import flip_bit, log_step, start_brokers, truncate_file
+from cluster import flip_bit, flip_burst, log_step, start_brokers, truncate_file
 from topic import Topic
 
 
@@ -13,7 +13,7 @@ def damage_disk(broker, generator):
         broker.restore_disk()
     elif damage == "flip":
         path, offset = broker.find_group(generator.choice([0, 1, 30]))
-        flip_bit(path, offset + generator.randrange(60))
+        flip_burst(path, offset + generator.randrange(60))
     elif damage == "truncate":
         truncate_file(*broker.find_group(generator.randrange(100)))
     elif damage == "any-file":
@@ -21,7 +21,7 @@ def damage_disk(broker, generator):
         path = generator.choice([path for path in sorted(broker.data_directory.iterdir())
                                  if path.stat().st_size and not path.name.startswith("reserve")])
         offset = generator.randrange(len(path.read_bytes().rstrip(b"\0")) or 1)
-        generator.choice([flip_bit, truncate_file])(path, offset)
+        generator.choice([flip_bit, flip_burst, truncate_file])(path, offset)
     else:
         broker.wipe_disk()
     if generator.random() < 0.4:

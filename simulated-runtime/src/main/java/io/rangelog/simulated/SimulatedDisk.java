@@ -136,21 +136,27 @@ public final class SimulatedDisk {
     syncsUntilFailure = successCount;
   }
 
-  /**
-   * Flips a random bit of a random non-empty file, and returns its name, or null if none exists.
-   */
-  public @Nullable String flipRandomBit() {
+  /** Calls {@link #flipBurst} in a random non-empty file, and returns its name, or null. */
+  public @Nullable String flipRandomBurst() {
     List<String> names = listFiles().stream().filter(name -> getFileSizeBytes(name) > 0).toList();
     if (names.isEmpty()) {
       return null;
     }
     String name = names.get(random.nextInt(names.size()));
-    flipBit(name, random.nextLong(getFileSizeBytes(name) * Byte.SIZE));
+    flipBurst(name, random.nextLong(getFileSizeBytes(name) * Byte.SIZE));
     return name;
   }
 
   public void flipBit(String name, long bitIndex) {
     getFile(name).flipBit(bitIndex);
+  }
+
+  /** Flips a bit in three consecutive bytes, which the storage's error correction cannot undo. */
+  public void flipBurst(String name, long firstBitIndex) {
+    long endIndex = Math.min(firstBitIndex + 3 * Byte.SIZE, getFileSizeBytes(name) * Byte.SIZE);
+    for (long bitIndex = firstBitIndex; bitIndex < endIndex; bitIndex += Byte.SIZE) {
+      flipBit(name, bitIndex);
+    }
   }
 
   /** Crashes the process and cuts a file to {@code sizeBytes}. */

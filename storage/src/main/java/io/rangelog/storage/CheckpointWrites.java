@@ -9,6 +9,7 @@ import io.rangelog.storage.stream.StoredStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,9 @@ final class CheckpointWrites {
 
   /** A commit queues behind the fsyncs in progress, so there are few while the log has room. */
   private static final int BACKGROUND_SYNC_COUNT = 2;
+
+  /** Without the manifest, neither the log nor the state files can be used. */
+  private static final int MANIFEST_COPY_COUNT = 2;
 
   private final Manifest header;
   private final List<CatalogEntry> deletions;
@@ -68,7 +72,11 @@ final class CheckpointWrites {
             .build();
     List<EntryFile.Append> appends = new ArrayList<>(stateAppends);
     appends.add(catalogAppend);
-    appends.add(new EntryFile.Append(FileNames.NEXT_MANIFEST, 0, List.of(manifest.toByteString())));
+    appends.add(
+        new EntryFile.Append(
+            FileNames.NEXT_MANIFEST,
+            0,
+            Collections.nCopies(MANIFEST_COPY_COUNT, manifest.toByteString())));
     // A longer file from an interrupted checkpoint would leave bytes after the entry.
     disk.delete(FileNames.NEXT_MANIFEST);
     for (EntryFile.Append append : appends) {

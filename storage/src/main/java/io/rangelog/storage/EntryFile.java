@@ -11,18 +11,11 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
-/**
- * The format of the manifest, the catalog and state files: a sequence of entries, each an int32
- * CRC32C of its remaining bytes, an int32 body size, an int8 version and the body.
- */
+/** Reads and writes the manifest, the catalog and state files: entries of {@link EntryCodec}. */
 final class EntryFile {
   /** As a size, reads the file to its end. */
   static final long WHOLE_FILE = -1;
-
-  private static final int HEADER_BYTES = 9;
-  private static final byte VERSION = 1;
 
   /** Bounds the native buffer that the JDK allocates for a read or write of heap memory. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
@@ -33,7 +26,8 @@ final class EntryFile {
   /** Entries to write at {@code offset} of a file. Writing them again has the same result. */
   record Append(String fileName, long offset, List<ByteString> entries) {
     long getEndOffset() {
-      return offset + entries.stream().mapToLong(entry -> HEADER_BYTES + entry.size()).sum();
+      return offset
+          + entries.stream().mapToLong(entry -> EntryCodec.countEntryBytes(entry.size())).sum();
     }
 
     /** Writes the entries without syncing them. */
@@ -45,7 +39,7 @@ final class EntryFile {
         WireWriter writer = new WireWriter();
         long writtenOffset = offset;
         for (ByteString entry : entries) {
-          encodeEntry(entry, writer);
+          writer.writeBytes(EntryCodec.encodeEntry(entry, writtenOffset + writer.getSize()));
           if (writer.getSize() >= MAX_TRANSFER_BYTES) {
             writtenOffset += drainWriter(writer, file, writtenOffset);
           }
@@ -87,16 +81,29 @@ final class EntryFile {
       boolean intact = sizeBytes == WHOLE_FILE || sizeBytes == endOffset;
       ByteBuffer window = ByteBuffer.allocate(0);
       long offset = 0;
-      while (endOffset - offset >= HEADER_BYTES) {
-        window = fillWindow(window, HEADER_BYTES, file, offset, endOffset);
-        int length = window.getInt(window.position() + Integer.BYTES);
-        if (length < 0 || length > Math.min(endOffset - offset, Integer.MAX_VALUE) - HEADER_BYTES) {
-          return false;
+      // Only here can an entry start whose header has no check bytes.
+      long previousEndOffset = 0;
+      while (endOffset - offset >= EntryCodec.HEADER_BYTES) {
+        window = fillWindow(window, EntryCodec.CHECKED_HEADER_BYTES, file, offset, endOffset);
+        boolean headerVerified = EntryCodec.correctHeader(window, offset);
+        long entryBytes = EntryCodec.readEntryBytes(window);
+        ByteString body = null;
+        // After a damaged header, the next one is searched byte by byte.
+        int consumedBytes = 1;
+        if ((headerVerified || offset == previousEndOffset)
+            && entryBytes <= Math.min(endOffset - offset, Integer.MAX_VALUE)) {
+          window = fillWindow(window, (int) entryBytes, file, offset, endOffset);
+          ByteBuffer entry = window.slice(window.position(), (int) entryBytes);
+          body = EntryCodec.decodeEntry(entry.order(ByteOrder.LITTLE_ENDIAN), fileName, offset);
+          previousEndOffset = offset + entryBytes;
+          consumedBytes = headerVerified || body != null ? (int) entryBytes : 1;
         }
-        window = fillWindow(window, HEADER_BYTES + length, file, offset, endOffset);
-        // After a wrong checksum the size is probably intact, so later entries are still salvaged.
-        intact &= decodeEntry(window, fileName, consumer);
-        offset += HEADER_BYTES + length;
+        if (body != null) {
+          consumer.accept(body);
+        }
+        intact &= body != null;
+        offset += consumedBytes;
+        window.position(window.position() + consumedBytes);
       }
       return intact && offset == endOffset;
     } catch (NoSuchFileException e) {
@@ -104,7 +111,10 @@ final class EntryFile {
     }
   }
 
-  /** Returns a buffer of at least {@code minBytes} from {@code offset}, where {@code window} is. */
+  /**
+   * Returns {@code minBytes} or more, if the file has them, from {@code offset}, where {@code
+   * window} is.
+   */
   private static ByteBuffer fillWindow(
       ByteBuffer window, int minBytes, DiskFile file, long offset, long endOffset)
       throws IOException {
@@ -117,26 +127,6 @@ final class EntryFile {
       file.read(wrapTransfer(bytes, index, bytes.length), offset + index);
     }
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  /** Consumes one entry of {@code window}, and returns whether it matches its checksum. */
-  private static boolean decodeEntry(
-      ByteBuffer window, String fileName, Consumer<ByteString> consumer) throws IOException {
-    int start = window.position();
-    int checksum = window.getInt();
-    int length = window.getInt();
-    byte version = window.get();
-    window.position(start + HEADER_BYTES + length);
-    if (checksum != computeChecksum(window.array(), window.arrayOffset() + start, length)) {
-      return false;
-    }
-    if (version != VERSION) {
-      throw new IOException(
-          "%s has format version %d, but only %d is supported"
-              .formatted(fileName, version, VERSION));
-    }
-    consumer.accept(ByteString.copyFrom(window.slice(start + HEADER_BYTES, length)));
-    return true;
   }
 
   /** Two data directories that appended to one shared file would overwrite each other's entries. */
@@ -156,12 +146,6 @@ final class EntryFile {
     disk.rename(copyName, fileName);
   }
 
-  private static void encodeEntry(ByteString entry, WireWriter writer) {
-    int start = writer.getSize();
-    writer.writeInt(0).writeInt(entry.size()).writeByte(VERSION).writeBytes(entry.toByteArray());
-    writer.setInt(start, computeChecksum(writer.getArray(), start, entry.size()));
-  }
-
   private static int drainWriter(WireWriter writer, DiskFile file, long fileOffset)
       throws IOException {
     int sizeBytes = writer.getSize();
@@ -174,11 +158,5 @@ final class EntryFile {
 
   private static ByteBuffer wrapTransfer(byte[] array, int offset, int limit) {
     return ByteBuffer.wrap(array, offset, Math.min(MAX_TRANSFER_BYTES, limit - offset));
-  }
-
-  private static int computeChecksum(byte[] array, int entryOffset, int bodyBytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(array, entryOffset + Integer.BYTES, HEADER_BYTES - Integer.BYTES + bodyBytes);
-    return (int) checksum.getValue();
   }
 }

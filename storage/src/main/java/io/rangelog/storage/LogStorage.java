@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,6 +47,7 @@ public final class LogStorage implements Storage {
   private final StreamScrubber scrubber;
   private final SpaceMonitor spaceMonitor;
   private final List<String> recoveredStateLogNames;
+  private final Map<Long, BlockBoundary> firstGapsByStreamId;
   private final List<StoredStream> deletedStreams = new ArrayList<>();
 
   private LogStorage(
@@ -85,7 +87,11 @@ public final class LogStorage implements Storage {
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
     this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
     this.spaceMonitor = new SpaceMonitor(config, disk, reserve, streams, log);
-    this.recoveredStateLogNames = List.copyOf(result.stateEntriesByName().keySet());
+    this.recoveredStateLogNames =
+        result.stateEntriesByName().keySet().stream()
+            .filter(name -> !StateFiles.isSalvagedName(name))
+            .toList();
+    this.firstGapsByStreamId = result.firstGapsByStreamId();
   }
 
   /**
@@ -239,9 +245,11 @@ public final class LogStorage implements Storage {
 
   @Override
   public void setDamageListener(DamageListener listener) {
-    streams.setDamageListener(
+    DamageListener dataLoopListener =
         (streamId, boundary) ->
-            dataLoop.execute(() -> listener.onDamageSuspected(streamId, boundary)));
+            dataLoop.execute(() -> listener.onDamageSuspected(streamId, boundary));
+    streams.setDamageListener(dataLoopListener);
+    firstGapsByStreamId.forEach(dataLoopListener::onDamageSuspected);
   }
 
   @Override
@@ -260,6 +268,14 @@ public final class LogStorage implements Storage {
           onDurable.run();
         };
     streams.getFlusher().overwriteBlocks(stream, start, blocks, () -> dataLoop.execute(onComplete));
+  }
+
+  @Override
+  public void readUnverifiedBlock(long streamId, long offsetBytes, Consumer<byte[]> callback) {
+    streams.readUnverifiedBlock(
+        getExistingStream(streamId),
+        offsetBytes,
+        bytes -> dataLoop.execute(() -> callback.accept(bytes)));
   }
 
   @Override

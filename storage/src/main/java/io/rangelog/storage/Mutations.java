@@ -6,7 +6,6 @@ import com.google.protobuf.Parser;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.WireReader;
 import io.rangelog.storage.proto.BlockExtent;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.Mutation;
@@ -14,6 +13,7 @@ import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.LogRecord;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /**
@@ -22,9 +22,12 @@ import java.util.List;
  * changes the {@link DurableState} through its effect.
  */
 final class Mutations {
-  private static final byte BLOCK_TYPE = 1;
-  private static final byte MUTATION_TYPE = 2;
+  /** A block without its file number and offset, which only release 0.1.0 writes. */
+  static final byte UNLOCATED_BLOCK_TYPE = 1;
+
+  static final byte MUTATION_TYPE = 2;
   static final byte EXTENT_TYPE = 3;
+  static final byte BLOCK_TYPE = 4;
 
   private final StreamTable streams;
   private final DurableState state;
@@ -44,9 +47,12 @@ final class Mutations {
   }
 
   LogRecord appendBlock(StoredStream stream, Block block) {
+    ByteBuffer location = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    location.putLong(stream.getFileNumber()).putLong(stream.getSizeBytes()).flip();
     long address = streams.appendBlock(stream, block);
     return new LogRecord(
         BLOCK_TYPE,
+        location,
         ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()),
         new BlockEffect(state, stream, block, address));
   }
@@ -72,17 +78,6 @@ final class Mutations {
     return Messages.parse(parser, body.array(), body.arrayOffset(), body.remaining());
   }
 
-  /** Applies a durable record other than an extent. */
-  void replayRecord(byte type, ByteBuffer body) {
-    switch (type) {
-      case BLOCK_TYPE ->
-          replayBlock(
-              Block.read(new WireReader(body.array(), body.arrayOffset(), body.remaining())));
-      case MUTATION_TYPE -> prepareEffect(parseBody(Mutation.parser(), body)).run();
-      default -> throw new MalformedDataException("unknown log record type " + type);
-    }
-  }
-
   /** Applies a durable block. If it does not continue its stream, that is marked damaged. */
   void replayBlock(Block block) {
     StoredStream stream = streams.getStream(block.getStreamId());
@@ -94,7 +89,8 @@ final class Mutations {
     }
   }
 
-  private Runnable prepareEffect(Mutation mutation) {
+  /** Changes the stream table, and returns the change of the durable state. */
+  Runnable prepareEffect(Mutation mutation) {
     StateFiles stateFiles = state.getStateFiles();
     return switch (mutation.getKindCase()) {
       case PUT_STREAM_METADATA -> putStreamMetadata(mutation.getPutStreamMetadata());
@@ -117,17 +113,19 @@ final class Mutations {
     };
   }
 
+  /** Replaces a stream that has another file number. */
+  StoredStream findOrCreateStream(long streamId, long fileNumber) {
+    StoredStream existing = streams.getStream(streamId);
+    if (existing != null && existing.getFileNumber() == fileNumber) {
+      return existing;
+    }
+    state.getFileNames().reserveNumber(fileNumber);
+    return streams.putStream(
+        CatalogEntry.newBuilder().setStreamId(streamId).setFileNumber(fileNumber).build());
+  }
+
   private Runnable putStreamMetadata(Mutation.PutStreamMetadata put) {
-    state.getFileNames().reserveNumber(put.getFileNumber());
-    StoredStream existing = streams.getStream(put.getStreamId());
-    StoredStream stream =
-        existing != null && existing.getFileNumber() == put.getFileNumber()
-            ? existing
-            : streams.putStream(
-                CatalogEntry.newBuilder()
-                    .setStreamId(put.getStreamId())
-                    .setFileNumber(put.getFileNumber())
-                    .build());
+    StoredStream stream = findOrCreateStream(put.getStreamId(), put.getFileNumber());
     ByteString metadata = put.getMetadata();
     stream.onMetadataAppended(metadata);
     return () -> state.putStreamMetadata(stream, metadata, put.getSharedMetadataBytes());

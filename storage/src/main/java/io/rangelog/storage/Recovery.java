@@ -1,22 +1,17 @@
 package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
-import io.rangelog.runtime.DiskFullException;
-import io.rangelog.storage.proto.BlockExtent;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Manifest;
 import io.rangelog.storage.proto.StateFile;
 import io.rangelog.storage.stream.CompactStream;
-import io.rangelog.storage.stream.ExtentReader;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.RecoveredLog;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -43,24 +38,20 @@ final class Recovery {
   private final Disk disk;
   private final StreamTable streams;
   private final DurableState state;
-  private final Mutations mutations;
-  private final ExtentReader extentReader;
+  private final LogReplay replay;
   private final List<String> existingNames;
   private final Map<String, List<ByteString>> stateEntriesByName = new TreeMap<>();
 
   /** Descriptions of the damage whose extent is unknown. */
   private final List<String> problems = new ArrayList<>();
 
-  /** Streams whose data file lacks durable blocks. That is normal if the log deletes them. */
-  private final List<StoredStream> truncatedStreams = new ArrayList<>();
-
   private final List<String> damagedStateLogNames = new ArrayList<>();
-  private boolean diskFull;
 
   /** The recovered state, all of it durable. */
   record Result(
       Manifest manifest,
       boolean salvaged,
+      Map<Long, BlockBoundary> firstGapsByStreamId,
       RecoveredLog log,
       StreamTable streams,
       DurableState state,
@@ -71,8 +62,7 @@ final class Recovery {
     this.disk = disk;
     this.streams = new StreamTable(config, disk);
     this.state = new DurableState(streams.getFlusher());
-    this.mutations = new Mutations(streams, state);
-    this.extentReader = new ExtentReader(config, disk);
+    this.replay = new LogReplay(config, disk, streams, state);
     this.existingNames = disk.listFiles();
     existingNames.forEach(name -> state.getFileNames().reserveNumber(FileNames.parseNumber(name)));
   }
@@ -80,7 +70,7 @@ final class Recovery {
   static Result recover(StorageConfig config, Disk disk, RandomGenerator random)
       throws IOException {
     Recovery first = new Recovery(config, disk);
-    Result result = first.readState(false);
+    Result result = first.readState(false, Map.of());
     if (first.isIntact()) {
       first.deleteOrphanFiles();
       return result;
@@ -91,7 +81,9 @@ final class Recovery {
             ? first.salvageState(result.manifest().getDiskId(), random)
             : advanceManifest(result));
     Recovery second = new Recovery(config, disk);
-    result = second.readState(salvaged && result.manifest().getDiskId() != 0);
+    result =
+        second.readState(
+            salvaged && result.manifest().getDiskId() != 0, first.replay.getFirstGapsByStreamId());
     if (!second.isIntact()) {
       throw new IOException("a new checkpoint cannot be read back: " + second.problems);
     }
@@ -100,10 +92,11 @@ final class Recovery {
   }
 
   private boolean isIntact() {
-    return problems.isEmpty() && truncatedStreams.isEmpty();
+    return problems.isEmpty() && replay.listIncompleteStreams().isEmpty();
   }
 
-  private Result readState(boolean salvaged) throws IOException {
+  private Result readState(boolean salvaged, Map<Long, BlockBoundary> firstGapsByStreamId)
+      throws IOException {
     Manifest manifest = readManifest();
     state.getFileNames().reserveNumber(manifest.getNextFileNumber() - 1);
     for (StateFile file : manifest.getStateFilesList()) {
@@ -120,21 +113,24 @@ final class Recovery {
             manifest.getLogSalt(),
             manifest.getGroupNumber(),
             manifest.getEpoch(),
-            this::verifyRecord);
-    if (log.isDamaged()) {
-      problems.add("log group " + (log.getLastGroupNumber() + 1) + " is damaged");
+            replay::verifyRecord);
+    if (log.countLostGroups() > 0) {
+      problems.add(log.countLostGroups() + " groups of the write-ahead log are damaged");
     }
-    log.replay(this::replayRecord);
-    truncatedStreams.removeIf(StoredStream::isDiscarded);
-    truncatedStreams.forEach(
-        stream -> LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
+    log.replay(replay::replayRecord, state.getStateFiles()::onWritesLost);
+    replay
+        .listIncompleteStreams()
+        .forEach(
+            stream ->
+                LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
-    return new Result(manifest, salvaged, log, streams, state, stateEntriesByName);
+    return new Result(
+        manifest, salvaged, firstGapsByStreamId, log, streams, state, stateEntriesByName);
   }
 
   private Manifest readManifest() throws IOException {
     EntryFile.Contents contents = EntryFile.read(disk, FileNames.MANIFEST, EntryFile.WHOLE_FILE);
-    if (contents.intact() && contents.entries().size() == 1) {
+    if (!contents.entries().isEmpty()) {
       return Messages.parse(Manifest.parser(), contents.entries().getFirst().toByteArray());
     }
     problems.add("the manifest is missing or damaged");
@@ -166,65 +162,10 @@ final class Recovery {
     streams.addUnloadedStream(stream);
     state.getFileNames().reserveNumber(entry.getFileNumber());
     if (!streams.isFileComplete(entry)) {
-      truncatedStreams.add(
-          streams.salvageStream(
-              entry.toBuilder()
-                  .clearSizeBytes()
-                  .clearLastPosition()
-                  .clearLastRecordPosition()
-                  .build()));
-      state.markChanged(truncatedStreams.getLast());
-    }
-  }
-
-  /** An extent's stream is in the checkpoint, which is all that is loaded when this runs. */
-  private boolean verifyRecord(byte type, ByteBuffer body) throws IOException {
-    if (type != Mutations.EXTENT_TYPE) {
-      return true;
-    }
-    BlockExtent extent = Mutations.parseBody(BlockExtent.parser(), body);
-    StoredStream stream = streams.getStream(extent.getStreamId());
-    // A torn write removes no checkpointed bytes, so this file was deleted or is damaged.
-    if (stream == null || truncatedStreams.contains(stream)) {
-      return true;
-    }
-    // After a process crash, an intact extent may not be durable yet.
-    extentReader.syncFile(stream);
-    return !extentReader.readBlocks(stream, extent).isEmpty();
-  }
-
-  /** The blocks are flushed again like logged ones, which also writes their index entries. */
-  private void replayExtent(BlockExtent extent) throws IOException {
-    StoredStream stream = streams.getStream(extent.getStreamId());
-    if (stream == null || truncatedStreams.contains(stream)) {
-      return;
-    }
-    List<Block> blocks =
-        stream.getLastPosition() == extent.getPreviousPosition()
-            ? extentReader.readBlocks(stream, extent)
-            : List.of();
-    blocks.forEach(mutations::replayBlock);
-    state.addExtentBytes(extent.getSizeBytes());
-    if (blocks.isEmpty()) {
-      stream.markDamaged();
-      state.markChanged(stream);
-      truncatedStreams.add(stream);
-    }
-  }
-
-  private void replayRecord(byte type, ByteBuffer body) throws IOException {
-    if (type == Mutations.EXTENT_TYPE) {
-      replayExtent(Mutations.parseBody(BlockExtent.parser(), body));
-    } else {
-      mutations.replayRecord(type, body);
-    }
-    if (!diskFull && state.getFlusher().isFlushDue()) {
-      try {
-        state.getFlusher().flushNow();
-      } catch (DiskFullException e) {
-        // The blocks stay in the tail cache, as they were before the restart.
-        diskFull = true;
-      }
+      replay.salvageTruncatedStream(
+          entry,
+          existingNames.contains(
+              Objects.requireNonNull(streams.getStream(entry.getStreamId())).getDataFileName()));
     }
   }
 
@@ -254,7 +195,11 @@ final class Recovery {
     } else if (existingNames.contains(FileNames.MANIFEST) || !listNamesByNumber().isEmpty()) {
       LOGGER.error("Taking a new disk ID and dropping all state logs, because {}", problems);
     }
-    damagedStateLogNames.forEach(state.getStateFiles()::delete);
+    for (String name : damagedStateLogNames) {
+      state
+          .getStateFiles()
+          .salvageEntries(name, Objects.requireNonNull(stateEntriesByName.get(name)));
+    }
     state.getFlusher().flushNow();
     // Their deletion is still queued, and would otherwise remove a file after its adoption.
     for (StoredStream stream : state.getDeletedStreams()) {

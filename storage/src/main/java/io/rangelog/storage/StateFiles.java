@@ -6,19 +6,27 @@ import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.StateFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable contents of the state logs: per log, a file extent and then the entries that are so
  * far only in the write-ahead log. The checkpointer's lock guards it.
  */
 final class StateFiles {
+  private static final String SALVAGED_PREFIX = "salvaged-";
+
   private final FileNames fileNames;
   private final Map<String, DurableLog> logs = new TreeMap<>();
   private final List<String> obsoleteFileNames = new ArrayList<>();
   private long unwrittenBytes;
+
+  /** The logs that were replaced since the last lost write. It is null if no write was lost. */
+  private @Nullable Set<String> contiguousLogNames;
 
   private record DurableLog(FileExtent extent, List<ByteString> unwrittenEntries) {}
 
@@ -31,9 +39,31 @@ final class StateFiles {
     return unwrittenBytes;
   }
 
+  /** Returns the name of the log that holds the salvaged entries of the log {@code name}. */
+  static String getSalvagedName(String name) {
+    return isSalvagedName(name) ? name : SALVAGED_PREFIX + name;
+  }
+
+  static boolean isSalvagedName(String name) {
+    return name.startsWith(SALVAGED_PREFIX);
+  }
+
+  /** Any log may have lost an entry, so its later entries are salvaged until it is replaced. */
+  void onWritesLost() {
+    contiguousLogNames = new HashSet<>();
+  }
+
+  /** Deletes a log whose file is damaged, and keeps {@code intactEntries} as salvaged ones. */
+  void salvageEntries(String name, List<ByteString> intactEntries) {
+    removeLog(name);
+    intactEntries.forEach(entry -> append(getSalvagedName(name), entry));
+  }
+
   void append(String name, ByteString entry) {
+    boolean contiguous = contiguousLogNames == null || contiguousLogNames.contains(name);
     logs.computeIfAbsent(
-            name, key -> new DurableLog(FileExtent.getDefaultInstance(), new ArrayList<>()))
+            contiguous ? name : getSalvagedName(name),
+            key -> new DurableLog(FileExtent.getDefaultInstance(), new ArrayList<>()))
         .unwrittenEntries()
         .add(entry);
     unwrittenBytes += entry.size();
@@ -46,9 +76,10 @@ final class StateFiles {
   }
 
   void delete(String name) {
-    DurableLog log = logs.remove(name);
-    if (log != null && log.extent().getSizeBytes() > 0) {
-      obsoleteFileNames.add(FileNames.getStateFileName(name, log.extent().getFileNumber()));
+    removeLog(name);
+    removeLog(getSalvagedName(name));
+    if (contiguousLogNames != null) {
+      contiguousLogNames.add(name);
     }
   }
 
@@ -101,5 +132,12 @@ final class StateFiles {
       contentsByName.put(entry.getKey(), new EntryFile.Contents(entries, written.intact()));
     }
     return contentsByName;
+  }
+
+  private void removeLog(String name) {
+    DurableLog log = logs.remove(name);
+    if (log != null && log.extent().getSizeBytes() > 0) {
+      obsoleteFileNames.add(FileNames.getStateFileName(name, log.extent().getFileNumber()));
+    }
   }
 }

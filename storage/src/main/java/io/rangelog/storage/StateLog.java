@@ -11,6 +11,15 @@ public interface StateLog {
   /** Returns the entries that were on disk at start-up. Later calls return an empty list. */
   List<byte[]> takeRecoveredEntries();
 
+  /**
+   * Returns the intact entries that damage has separated from the log, in write order, with unknown
+   * gaps before and between them. They stay on disk until the log is replaced or deleted. Later
+   * calls return an empty list.
+   */
+  default List<byte[]> takeSalvagedEntries() {
+    return List.of();
+  }
+
   /** Appends one entry, which after a crash is present whole or not at all. */
   void append(byte[] entry, Runnable onDurable);
 

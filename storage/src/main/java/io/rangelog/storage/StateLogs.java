@@ -65,6 +65,11 @@ final class StateLogs {
     return entries.stream().mapToLong(ByteString::size).sum();
   }
 
+  private synchronized List<byte[]> takeEntries(String name) {
+    List<ByteString> entries = recoveredEntriesByName.remove(name);
+    return entries == null ? List.of() : entries.stream().map(ByteString::toByteArray).toList();
+  }
+
   private void runInOrder(String name, Runnable write) {
     ArrayDeque<Runnable> heldWrites = heldWritesByName.get(name);
     if (heldWrites == null) {
@@ -85,11 +90,12 @@ final class StateLogs {
 
     @Override
     public List<byte[]> takeRecoveredEntries() {
-      List<ByteString> entries;
-      synchronized (StateLogs.this) {
-        entries = recoveredEntriesByName.remove(name);
-      }
-      return entries == null ? List.of() : entries.stream().map(ByteString::toByteArray).toList();
+      return takeEntries(name);
+    }
+
+    @Override
+    public List<byte[]> takeSalvagedEntries() {
+      return takeEntries(StateFiles.getSalvagedName(name));
     }
 
     @Override

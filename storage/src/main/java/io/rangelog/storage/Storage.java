@@ -144,6 +144,12 @@ public interface Storage {
    */
   void overwriteBlocks(long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable);
 
+  /**
+   * Reads the bytes of the possibly damaged block at {@code offsetBytes} of a data file, or none if
+   * its header has no valid size. Called on the data loop, where the callback runs.
+   */
+  void readUnverifiedBlock(long streamId, long offsetBytes, Consumer<byte[]> callback);
+
   /** Returns the names of the state logs that were on disk at start-up, sorted. */
   List<String> getRecoveredStateLogNames();
 

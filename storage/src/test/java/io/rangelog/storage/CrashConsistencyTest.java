@@ -52,8 +52,30 @@ final class CrashConsistencyTest {
                 /* writesThrough= */ true,
                 (fixture, _) -> {
                   fixture.disk.crashProcess();
-                  return fixture.disk.flipRandomBit();
+                  return fixture.disk.flipRandomBurst();
                 }));
+  }
+
+  @Test
+  void flippedBitInEachLogAndEntryFileChangesNothing() {
+    runSeeds(
+        seed -> {
+          StorageFixture fixture = new StorageFixture(seed);
+          StorageModel model = new StorageModel(fixture);
+          long incarnation = fixture.restart().getLineage().getIncarnation();
+          runOperations(fixture, model);
+          model.waitUntilDurable();
+          fixture.disk.crashProcess();
+          for (String name : fixture.listFiles("(?!stream-).*")) {
+            long sizeBits = fixture.disk.getFileSizeBytes(name) * Byte.SIZE;
+            if (sizeBits > 0) {
+              fixture.disk.flipBit(name, fixture.random.nextLong(sizeBits));
+            }
+          }
+          assertThat(fixture.restart().getLineage().containsIncarnation(incarnation)).isTrue();
+          model.checkRecoveredState();
+          model.checkAllBlocks();
+        });
   }
 
   private static void runSeeds(LongConsumer scenario) {
@@ -216,7 +238,7 @@ final class CrashConsistencyTest {
   /** Returns the name of the damaged file. */
   private static String flipAnyBit(StorageFixture fixture, StorageModel model) {
     fixture.disk.losePower();
-    return fixture.disk.flipRandomBit();
+    return fixture.disk.flipRandomBurst();
   }
 
   /** A uniformly drawn bit is almost never in an extent of the last groups, so this selects one. */
@@ -231,11 +253,12 @@ final class CrashConsistencyTest {
             .filter(name -> fixture.disk.getFileSizeBytes(name) > 0)
             .toList();
     if (names.isEmpty()) {
-      return fixture.disk.flipRandomBit();
+      return fixture.disk.flipRandomBurst();
     }
     String name = names.get(random.nextInt(names.size()));
     long sizeBits = (long) fixture.disk.getFileSizeBytes(name) * Byte.SIZE;
-    fixture.disk.flipBit(name, random.nextLong(Math.max(0, sizeBits - RECENT_BIT_COUNT), sizeBits));
+    fixture.disk.flipBurst(
+        name, random.nextLong(Math.max(0, sizeBits - RECENT_BIT_COUNT), sizeBits));
     return name;
   }
 
@@ -243,10 +266,7 @@ final class CrashConsistencyTest {
     model.checkSalvagedStateLogs();
     for (RecoveredStream stream : fixture.storage.getRecoveredStreams()) {
       assertThat(stream.damaged()).isTrue();
-      List<Block> blocks = fixture.readStream(stream.streamId());
-      assertThat(blocks.isEmpty() ? 0 : blocks.getLast().getLastPosition())
-          .isEqualTo(stream.lastPosition());
-      assertThat(model.isPrefixOfSomeState(stream.streamId(), blocks)).isTrue();
+      model.checkSalvagedStream(stream);
     }
   }
 

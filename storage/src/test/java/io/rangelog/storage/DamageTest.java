@@ -32,7 +32,7 @@ final class DamageTest {
   @Test
   void damagedLastGroupIsTruncatedAndLowersSyncCounter() {
     List<Block> blocks = fixture.writeStream(1, 3, 1000);
-    Storage storage = flipBitAndRestart("wal-0", 3000);
+    Storage storage = flipBurstAndRestart("wal-0", 3000);
     assertThat(storage.getDiskId()).isEqualTo(diskId);
     assertThat(storage.getSyncCounter()).isEqualTo(2);
     fixture.assertStreamEquals(1, blocks.subList(0, 2));
@@ -44,7 +44,7 @@ final class DamageTest {
     fixture.storage.putStreamMetadata(1, new byte[] {1});
     appendStateEntry();
     fixture.writeStream(1, 3, 800);
-    Storage storage = flipBitAndRestart("wal-0", byteOffset);
+    Storage storage = flipBurstAndRestart("wal-0", byteOffset);
     assertThat(storage.getDiskId()).isEqualTo(diskId);
     assertThat(storage.getLineage().isRolledBack()).isTrue();
     assertThat(storage.getLineage().isDamaged()).isTrue();
@@ -61,7 +61,11 @@ final class DamageTest {
     appendStateEntry();
     fixture.waitForCheckpoint();
     long incarnation = fixture.storage.getLineage().getIncarnation();
-    long newDiskId = flipBitAndRestart(filePattern, 12).getDiskId();
+    if (filePattern.equals("manifest")) {
+      long secondCopyOffset = fixture.disk.getFileSizeBytes(filePattern) / 2;
+      fixture.disk.flipBurst(filePattern, (secondCopyOffset + 14) * Byte.SIZE);
+    }
+    long newDiskId = flipBurstAndRestart(filePattern, 14).getDiskId();
     assertThat(fixture.storage.getLineage().containsIncarnation(incarnation)).isFalse();
     Storage storage = fixture.restartAfterPowerLoss();
     assertThat(storage.getDiskId()).isEqualTo(newDiskId);
@@ -78,7 +82,8 @@ final class DamageTest {
   void damagedBlockIsUnreadableAndRestartDoesNotScanForIt() {
     List<Block> blocks = fixture.writeStream(1, 10, 100);
     fixture.waitForCheckpoint();
-    Storage storage = flipBitAndRestart(FIRST_DATA_FILE, 4 * blocks.getFirst().getSizeBytes() + 80);
+    Storage storage =
+        flipBurstAndRestart(FIRST_DATA_FILE, 4 * blocks.getFirst().getSizeBytes() + 80);
     assertThat(storage.getDiskId()).isEqualTo(diskId);
     assertThat(storage.getRecoveredStreams()).noneMatch(RecoveredStream::damaged);
     fixture.assertStreamEquals(1, blocks.subList(0, 4));
@@ -91,7 +96,7 @@ final class DamageTest {
     List<Block> blocks = fixture.writeStream(1, 50, 100);
     fixture.waitForCheckpoint();
     fixture.disk.truncateFile(fixture.listFiles(".*index").getFirst(), 100);
-    flipBitAndRestart(".*index", 45);
+    flipBurstAndRestart(".*index", 45);
     for (Block block : blocks) {
       assertThat(TestBlocks.copyBytes(fixture.readBlocks(1, block.getPreviousPosition(), 0, 1)))
           .isEqualTo(TestBlocks.copyBytes(List.of(block)));
@@ -115,7 +120,7 @@ final class DamageTest {
     List<Block> blocks = fixture.writeStream(1, 50, 100);
     fixture.waitForCheckpoint();
     int offset = 40 * blocks.getFirst().getSizeBytes();
-    Storage storage = flipBitAndRestart(FIRST_DATA_FILE, offset + 1);
+    Storage storage = flipBurstAndRestart(FIRST_DATA_FILE, offset + 1);
     List<BlockBoundary> reported = new ArrayList<>();
     storage.setDamageListener((streamId, boundary) -> reported.add(boundary));
     fixture.waitUntil(() -> !reported.isEmpty());
@@ -162,7 +167,7 @@ final class DamageTest {
     fixture.syncWrites();
     // Damage to the catalog's last entry brings back the one with the full size.
     String catalog = fixture.listFiles("catalog-.*").getFirst();
-    fixture.disk.flipBit(catalog, fixture.disk.getFileSizeBytes(catalog) * Byte.SIZE - 1);
+    fixture.disk.flipBurst(catalog, fixture.disk.getFileSizeBytes(catalog) * Byte.SIZE - 1);
     fixture.restart();
 
     fixture.restartAfterPowerLoss();
@@ -172,7 +177,7 @@ final class DamageTest {
 
   @Test
   void unsupportedFormatVersionIsRefusedInsteadOfReset() throws IOException {
-    byte[] content = new WireWriter().writeInt(0).writeByte(2).toByteArray();
+    byte[] content = new WireWriter().writeInt(0).writeByte(3).toByteArray();
     CRC32C checksum = new CRC32C();
     checksum.update(content);
     byte[] entry =
@@ -181,7 +186,7 @@ final class DamageTest {
     try (DiskFile file = disk.open(FileNames.MANIFEST, Disk.OpenMode.EXISTING)) {
       file.write(ByteBuffer.wrap(entry), 0);
     }
-    assertThatThrownBy(fixture::restart).hasMessageContaining("manifest has format version 2");
+    assertThatThrownBy(fixture::restart).hasMessageContaining("manifest has format version 3");
   }
 
   private void appendStateEntry() {
@@ -189,12 +194,12 @@ final class DamageTest {
     fixture.waitForCallback(onDurable -> log.append(new byte[10], onDurable));
   }
 
-  private Storage flipBitAndRestart(String filePattern, int byteOffset) {
+  private Storage flipBurstAndRestart(String filePattern, int byteOffset) {
     fixture.disk.losePower();
     // The power loss may bring back an obsolete catalog, whose deletion was never synced.
     assertThat(fixture.listFiles(filePattern))
         .isNotEmpty()
-        .allSatisfy(name -> fixture.disk.flipBit(name, (long) byteOffset * Byte.SIZE));
+        .allSatisfy(name -> fixture.disk.flipBurst(name, (long) byteOffset * Byte.SIZE));
     return fixture.restart();
   }
 }

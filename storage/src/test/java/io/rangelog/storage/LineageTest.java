@@ -93,8 +93,8 @@ final class LineageTest {
   }
 
   @Test
-  void flippedBitInLastGroupStartsNewLineage() {
-    fixture.disk.flipBit(writeGroupToNewSegment(), FRAME_HEADER_BYTES * Byte.SIZE);
+  void destroyedLastGroupStartsNewLineage() {
+    fixture.disk.flipBurst(writeGroupToNewSegment(), FRAME_HEADER_BYTES * Byte.SIZE);
     assertRestartStartsNewLineage(/* isRolledBack= */ true);
   }
 

@@ -8,7 +8,9 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -112,6 +114,17 @@ final class StorageFixture {
   void assertStreamEquals(long streamId, List<Block> expected) {
     assertThat(TestBlocks.copyBytes(readStream(streamId)))
         .isEqualTo(TestBlocks.copyBytes(expected));
+  }
+
+  /** Writes {@code blocks} where the storage reports damage at start-up. */
+  void repairFirstGap(long streamId, List<Block> blocks) {
+    Map<Long, BlockBoundary> gapsByStreamId = new HashMap<>();
+    storage.setDamageListener(gapsByStreamId::putIfAbsent);
+    scheduler.runFor(MILLISECOND_NANOS);
+    assertThat(gapsByStreamId).containsKey(streamId);
+    waitForCallback(
+        onDurable ->
+            storage.overwriteBlocks(streamId, gapsByStreamId.get(streamId), blocks, onDurable));
   }
 
   List<String> listFiles(String pattern) {

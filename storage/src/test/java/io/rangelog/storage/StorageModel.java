@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,16 +154,36 @@ final class StorageModel {
     }
   }
 
-  /** Returns whether the stream, or a deleted one of the same ID, ever began with these blocks. */
-  boolean isPrefixOfSomeState(long streamId, List<Block> blocks) {
-    List<ByteString> actual = TestBlocks.copyBytes(blocks);
-    return streams.getStates().stream()
-        .map(state -> state.get(streamId))
-        .anyMatch(
-            stream ->
-                stream != null
-                    && stream.blocks().size() == blocks.size()
-                    && TestBlocks.copyBytes(stream.blocks()).equals(actual));
+  /**
+   * Checks that the stream, or a deleted one of the same ID, once had this size and end, and that
+   * it has exactly the blocks of that time once its unreadable ones are repaired.
+   */
+  void checkSalvagedStream(RecoveredStream recovered) {
+    long streamId = recovered.streamId();
+    List<ByteString> prefix = TestBlocks.copyBytes(fixture.readStream(streamId));
+    List<Block> expected =
+        streams.getStates().stream()
+            .map(state -> state.get(streamId))
+            .filter(
+                stream -> stream != null && stream.getLastPosition() == recovered.lastPosition())
+            .map(ModelStream::blocks)
+            .filter(
+                blocks ->
+                    blocks.stream().mapToLong(Block::getSizeBytes).sum() == recovered.sizeBytes())
+            .filter(blocks -> Collections.indexOfSubList(TestBlocks.copyBytes(blocks), prefix) == 0)
+            .findFirst()
+            .orElseThrow();
+    for (int index = prefix.size(); index < expected.size(); index++) {
+      Block block = expected.get(index);
+      if (fixture.readBlocks(streamId, block.getPreviousPosition(), 0, 1).isEmpty()) {
+        long offsetBytes = expected.stream().limit(index).mapToLong(Block::getSizeBytes).sum();
+        BlockBoundary start = new BlockBoundary(offsetBytes, block.getPreviousPosition());
+        fixture.waitForCallback(
+            onDurable ->
+                fixture.storage.overwriteBlocks(streamId, start, List.of(block), onDurable));
+      }
+    }
+    fixture.assertStreamEquals(streamId, expected);
   }
 
   /** Checks that each state log is absent, or whole as it was at some time. */

@@ -65,10 +65,10 @@ final class WriteThroughTest {
   void damagedExtentOfLastGroupLowersSyncCounterPermanently() {
     commitLargeBlocks(3);
     long syncCounter = fixture.storage.getSyncCounter();
-    flipBitOfBlock(3);
+    flipBurstInBlock(3);
     assertThat(fixture.restart().getSyncCounter()).isEqualTo(syncCounter - 1);
     // The second flip restores the extent, which must not bring its group back.
-    flipBitOfBlock(3);
+    flipBurstInBlock(3);
     assertThat(fixture.restart().getSyncCounter()).isEqualTo(syncCounter - 1);
     assertThat(fixture.storage.getDiskId()).isEqualTo(diskId);
     assertThat(fixture.storage.getRecoveredStreams()).noneMatch(RecoveredStream::damaged);
@@ -85,7 +85,7 @@ final class WriteThroughTest {
     // The next group starts during the fsync of this one, and so does not prove it durable.
     fixture.scheduler.runFor(SECOND_NANOS / 12);
     fixture.writeStream(2, 1, 100);
-    flipBitOfBlock(2);
+    flipBurstInBlock(2);
     assertThat(fixture.restart().getSyncCounter()).isEqualTo(syncCounter);
     fixture.writeStream(3, 1, 100);
     assertThat(fixture.restartAfterPowerLoss().getRecoveredStreams())
@@ -98,7 +98,7 @@ final class WriteThroughTest {
     commitLargeBlocks(3);
     List<Block> otherBlocks = fixture.writeStream(2, 1, 100);
     long syncCounter = fixture.storage.getSyncCounter();
-    flipBitOfBlock(2);
+    flipBurstInBlock(2);
     Storage storage = fixture.restart();
     assertThat(storage.getDiskId()).isEqualTo(diskId);
     assertThat(storage.getSyncCounter()).isEqualTo(syncCounter);
@@ -106,8 +106,7 @@ final class WriteThroughTest {
         .extracting(RecoveredStream::damaged)
         .containsExactly(true, false);
     fixture.assertStreamEquals(1, blocks.subList(0, 2));
-    blocks.subList(2, 4).forEach(storage::append);
-    fixture.syncWrites();
+    fixture.repairFirstGap(1, blocks.subList(2, 3));
     fixture.restartAfterPowerLoss();
     fixture.assertStreamEquals(1, blocks);
     fixture.assertStreamEquals(2, otherBlocks);
@@ -144,10 +143,10 @@ final class WriteThroughTest {
     }
   }
 
-  private void flipBitOfBlock(int blockIndex) {
+  private void flipBurstInBlock(int blockIndex) {
     fixture.disk.losePower();
     long offset = sumSizes(blocks.subList(0, blockIndex)) + 100;
-    fixture.disk.flipBit(fixture.listFiles(DATA_FILE).getFirst(), offset * Byte.SIZE);
+    fixture.disk.flipBurst(fixture.listFiles(DATA_FILE).getFirst(), offset * Byte.SIZE);
   }
 
   private static long sumSizes(List<Block> blocks) {

@@ -1,6 +1,7 @@
 package io.rangelog.broker.replica;
 
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Heals one copy in place: verifies it from a suspected boundary to its end, and overwrites each
  * damaged block with the same block from any other replica. Nothing is deleted, so copies that are
- * damaged at different offsets heal each other. One step is in progress at a time.
+ * damaged at different offsets heal each other, also within one block. One step is in progress at a
+ * time.
  */
 final class BlockRepair {
   private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
@@ -30,6 +32,9 @@ final class BlockRepair {
 
   /** The lowest boundary that was reported since the current step began. */
   private @Nullable BlockBoundary reportedBoundary;
+
+  /** The damaged copies of the block at the boundary that the current step has received. */
+  private final List<byte[]> damagedCopies = new ArrayList<>();
 
   private boolean stepRunning;
 
@@ -118,43 +123,69 @@ final class BlockRepair {
 
   private void fetchFrom(List<String> addresses) {
     if (addresses.isEmpty()) {
-      sourceMissing = true;
-      waitNanos = retryDelayNanos;
-      retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
-      stepRunning = false;
-      replica.reportStatus();
+      storage.readUnverifiedBlock(
+          replica.getStreamId(), boundary.offsetBytes(), this::reconstructBlock);
       return;
     }
+    TransferRequest.Builder request =
+        ReplicaSources.createFetchRequest(
+            replica.getStreamId(), boundary.position(), replica.getEndPosition());
+    request.getFetchBlocksBuilder().setOffsetBytes(boundary.offsetBytes());
     store
         .getTransferClient()
         .send(
             addresses.getFirst(),
-            ReplicaSources.createFetchRequest(
-                replica.getStreamId(), boundary.position(), replica.getEndPosition()),
+            request,
             response -> onResponse(response, addresses.subList(1, addresses.size())));
+  }
+
+  private void reconstructBlock(byte[] ownCopy) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    List<Block> blocks =
+        BlockReconstruction.reconstructBlock(ownCopy, damagedCopies)
+            .map(this::readReplacements)
+            .orElse(List.of());
+    damagedCopies.clear();
+    if (!blocks.isEmpty()) {
+      overwriteBlocks(blocks);
+      return;
+    }
+    sourceMissing = true;
+    waitNanos = retryDelayNanos;
+    retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
+    stepRunning = false;
+    replica.reportStatus();
   }
 
   private void onResponse(TransferResponse response, List<String> remainingAddresses) {
     if (replica.isDeleted()) {
       return;
     }
-    List<Block> blocks = readReplacements(response);
+    store.spendRepairBudget(response.getBlocks().size() + response.getUnverifiedBlock().size());
+    List<Block> blocks = readReplacements(response.getBlocks().toByteArray());
     if (blocks.isEmpty()) {
+      damagedCopies.add(response.getUnverifiedBlock().toByteArray());
       fetchFrom(remainingAddresses);
-      return;
+    } else {
+      damagedCopies.clear();
+      overwriteBlocks(blocks);
     }
+  }
+
+  private void overwriteBlocks(List<Block> blocks) {
     sourceMissing = false;
     retryDelayNanos = MIN_RETRY_DELAY_NANOS;
-    store.spendRepairBudget(response.getBlocks().size());
     // The next step verifies the same boundary again, so a write that did not help is noticed. It
     // waits for a tick, which keeps a device that loses every write from causing a busy loop.
     storage.overwriteBlocks(replica.getStreamId(), boundary, blocks, () -> stepRunning = false);
   }
 
-  /** Returns the intact blocks of {@code response} that continue the stream at the boundary. */
-  private List<Block> readReplacements(TransferResponse response) {
+  /** Returns the intact blocks of {@code bytes} that continue the stream at the boundary. */
+  private List<Block> readReplacements(byte[] bytes) {
     List<Block> blocks = new ArrayList<>();
-    WireReader reader = new WireReader(response.getBlocks().toByteArray());
+    WireReader reader = new WireReader(bytes);
     for (long position = boundary.position(); reader.hasRemaining(); ) {
       Block block;
       try {

@@ -121,10 +121,13 @@ public final class ReplicaStore {
       return replica;
     }
     RecoveredStream unidentified = unidentifiedStreamsById.remove(descriptor.getStreamId());
-    return register(
-        unidentified == null
-            ? StreamReplica.create(this, descriptor)
-            : StreamReplica.adopt(this, descriptor, unidentified));
+    if (unidentified == null) {
+      return register(StreamReplica.create(this, descriptor));
+    }
+    replica = register(StreamReplica.adopt(this, descriptor, unidentified));
+    // Its first blocks may be lost together with its metadata.
+    replica.suspectDamage(BlockBoundary.START);
+    return replica;
   }
 
   /** Returns the copy of a stream. An unknown stream is created active, if it is safe to. */

@@ -59,7 +59,27 @@ public final class TransferServer implements ConnectionHandler {
             request.getThroughPosition(),
             context.config().maxReadBytes(),
             context.loop(),
-            blocks -> sendResponse(response.setBlocks(concatenate(blocks))));
+            blocks -> {
+              if (blocks.isEmpty()
+                  && request.hasOffsetBytes()
+                  && context.storage().findStream(request.getStreamId()) != null) {
+                sendUnverifiedBlock(request, response);
+              } else {
+                sendResponse(response.setBlocks(concatenate(blocks)));
+              }
+            });
+  }
+
+  private void sendUnverifiedBlock(
+      TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
+    store
+        .getContext()
+        .storage()
+        .readUnverifiedBlock(
+            request.getStreamId(),
+            request.getOffsetBytes(),
+            bytes ->
+                sendResponse(response.setUnverifiedBlock(UnsafeByteOperations.unsafeWrap(bytes))));
   }
 
   private void sendProducerState(

@@ -2,6 +2,7 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.consensus.proto.VoteRequest;
 import io.rangelog.consensus.proto.VoteResponse;
 import java.util.Collection;
@@ -43,6 +44,7 @@ final class Ballot {
   private final Set<MemberId> respondingDisks = new TreeSet<>();
 
   private final Set<MemberId> rolledBackMembers = new TreeSet<>();
+  private final Map<MemberId, List<StoredRecord>> salvagedRecordsByGrantor = new TreeMap<>();
   private long retryIntervalNanos;
   private long nextRequestNanos;
 
@@ -78,6 +80,7 @@ final class Ballot {
     }
     if (response.getGranted()) {
       grantorsByDisk.put(responder.withoutLineage(), responder);
+      salvagedRecordsByGrantor.put(responder, response.getSalvagedRecordsList());
       response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
     }
   }
@@ -90,6 +93,10 @@ final class Ballot {
     return mayNeedUnanimity()
         && listRequiredMembers().allMatch(this::hasGranted)
         && listUnacceptedLosses().findAny().isEmpty();
+  }
+
+  List<StoredRecord> listSalvagedRecords() {
+    return salvagedRecordsByGrantor.values().stream().flatMap(List::stream).toList();
   }
 
   /** Returns the winner's first entry, without its term. */

@@ -2,8 +2,10 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.consensus.proto.VoteRequest;
 import io.rangelog.consensus.proto.VoteResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -123,6 +125,21 @@ final class Election {
     return context.getTerm() + 1 + jump;
   }
 
+  /**
+   * Extends the log with the {@link SalvagedRecords} of all disks once a pre-vote is unanimous. The
+   * pre-vote then starts again, because the new entries may change whose votes it needs.
+   */
+  void adoptSalvagedRecords() {
+    if (preVoteBallot != null && !preVoteBallot.hasMajority() && preVoteBallot.isUnanimous()) {
+      List<StoredRecord> records = new ArrayList<>(preVoteBallot.listSalvagedRecords());
+      records.addAll(durableState.getSalvagedRecords().listRecordsAfter(log));
+      if (SalvagedRecords.extendLog(log, records)) {
+        cancelCandidacy();
+        startPreVote();
+      }
+    }
+  }
+
   /** Starts collecting votes. This member has just entered a new term and voted for itself. */
   void startVote(boolean transfer) {
     voteBallot = createBallot(VoteRequest.newBuilder().setTransfer(transfer));
@@ -157,7 +174,15 @@ final class Election {
       // Of two simultaneous pre-candidates only one proceeds.
       preVoteBallot = null;
     }
-    sendResponse(candidate, true, granted);
+    VoteResponse.Builder response = VoteResponse.newBuilder().setPreVote(true).setGranted(granted);
+    if (granted) {
+      response.addAllSalvagedRecords(
+          durableState
+              .getSalvagedRecords()
+              .listRecordsAfter(
+                  request.getLastIndex(), request.getLastTerm(), RaftConfig.MAX_COMMAND_BYTES));
+    }
+    sendResponse(candidate, response);
   }
 
   /** Handles a request of this member's current term. */
@@ -190,7 +215,7 @@ final class Election {
     if (grantPending && vote != null) {
       grantPending = false;
       resetTimer();
-      sendResponse(vote, false, true);
+      sendResponse(vote, VoteResponse.newBuilder().setGranted(true));
     }
     sendRequests(preVoteBallot != null ? preVoteBallot : voteBallot);
   }
@@ -224,12 +249,8 @@ final class Election {
         : Long.compare(request.getLastIndex(), log.getLastIndex());
   }
 
-  private void sendResponse(MemberId candidate, boolean preVote, boolean granted) {
-    VoteResponse.Builder response =
-        VoteResponse.newBuilder()
-            .setPreVote(preVote)
-            .setGranted(granted)
-            .setRolledBack(context.host().isRolledBack());
+  private void sendResponse(MemberId candidate, VoteResponse.Builder response) {
+    response.setRolledBack(context.host().isRolledBack());
     context.host().listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
     context.send(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }

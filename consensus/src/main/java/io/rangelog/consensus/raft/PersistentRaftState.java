@@ -22,6 +22,7 @@ final class PersistentRaftState {
   private final RaftStore store;
   private final RaftStateMachine<?> stateMachine;
   private final Runnable onDurable;
+  private final SalvagedRecords salvagedRecords = new SalvagedRecords();
 
   private long term;
   private @Nullable MemberId vote;
@@ -75,10 +76,16 @@ final class PersistentRaftState {
       log.commit(record.getCommitIndex());
       term = record.getTerm();
       vote = record.hasVote() ? MemberId.fromProto(record.getVote()) : null;
+      record.getSalvagedRecordsList().forEach(salvagedRecords::addRecord);
     }
     writtenCommitIndex = log.getCommitIndex();
     log.markWritten();
     log.markDurable();
+    recoverSalvagedRecords(store.takeSalvagedEntries());
+  }
+
+  SalvagedRecords getSalvagedRecords() {
+    return salvagedRecords;
   }
 
   long getTerm() {
@@ -135,6 +142,33 @@ final class PersistentRaftState {
     }
   }
 
+  /** A member without a log cannot campaign, so it rebuilds as much of the log as it can. */
+  private void recoverSalvagedRecords(List<byte[]> storeEntries) {
+    boolean logEmpty = log.getLastIndex() == 0;
+    StoredRecord previous = null;
+    for (byte[] storeEntry : storeEntries) {
+      if (logEmpty
+          && previous != null
+          && previous.getSnapshot().getIndex() > log.getCommitIndex()
+          && previous.getSnapshotChecksum() == SalvagedRecords.computeChecksum(storeEntry)) {
+        log.reset(previous.getSnapshot());
+        stateMachine.restoreSnapshot(storeEntry);
+      }
+      StoredRecord record = SalvagedRecords.parseRecord(storeEntry);
+      if (record != null) {
+        salvagedRecords.addRecord(record.toBuilder().clearSalvagedRecords().build());
+        record.getSalvagedRecordsList().forEach(salvagedRecords::addRecord);
+        if (record.getTerm() > term) {
+          setVote(record.getTerm(), null);
+        }
+      }
+      previous = record;
+    }
+    if (logEmpty) {
+      SalvagedRecords.extendLog(log, salvagedRecords.listRecordsAfter(log));
+    }
+  }
+
   private boolean isSnapshotDue() {
     boolean installedFromLeader = log.getBaseIndex() > snapshotIndex;
     return installedFromLeader
@@ -145,7 +179,12 @@ final class PersistentRaftState {
   private void writeSnapshot() {
     SnapshotHeader header = log.createSnapshotHeader(log.getCommitIndex());
     byte[] snapshot = stateMachine.createSnapshot();
-    StoredRecord record = createRecord(header.getIndex() + 1).setSnapshot(header).build();
+    StoredRecord record =
+        createRecord(header.getIndex() + 1)
+            .setSnapshot(header)
+            .setSnapshotChecksum(SalvagedRecords.computeChecksum(snapshot))
+            .addAllSalvagedRecords(salvagedRecords.listRecordsAfter(log))
+            .build();
     // The entries since the previous snapshot stay in memory, for followers that lag a little.
     log.compact(snapshotIndex);
     snapshotIndex = header.getIndex();
@@ -161,6 +200,7 @@ final class PersistentRaftState {
             .setTerm(term)
             .setCommitIndex(log.getCommitIndex())
             .setFirstIndex(firstIndex)
+            .setPreviousTerm(log.getTerm(firstIndex - 1))
             .addAllEntries(log.getEntries(firstIndex, Long.MAX_VALUE));
     return vote == null ? record : record.setVote(vote.toProto());
   }

@@ -327,6 +327,7 @@ public final class RaftNode<R> {
         election.startPreVote();
       }
     }
+    election.adoptSalvagedRecords();
     if (election.hasWonPreVote() && !election.hasWonVote()) {
       startVote(false);
     }

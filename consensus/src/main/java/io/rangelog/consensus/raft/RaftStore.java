@@ -15,6 +15,14 @@ public interface RaftStore {
   /** Returns the entries that were durable at start-up. Called once. */
   List<byte[]> takeRecoveredEntries();
 
+  /**
+   * Returns the intact entries that damage has separated from the store, in write order and with
+   * unknown gaps. The store keeps them until {@link #replace}. Called once.
+   */
+  default List<byte[]> takeSalvagedEntries() {
+    return List.of();
+  }
+
   /** Appends one entry, which after a crash is present whole or not at all. */
   void append(byte[] entry, Runnable onDurable);
 

@@ -44,6 +44,11 @@ record ObservedRaftLog(StateLog delegate, int brokerId, String groupName, RaftLo
   }
 
   @Override
+  public List<byte[]> takeSalvagedEntries() {
+    return delegate.takeSalvagedEntries();
+  }
+
+  @Override
   public long getSizeBytes() {
     return delegate.getSizeBytes();
   }

@@ -161,6 +161,11 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public void readUnverifiedBlock(long streamId, long offsetBytes, Consumer<byte[]> callback) {
+    delegate.readUnverifiedBlock(streamId, offsetBytes, callback);
+  }
+
+  @Override
   public List<String> getRecoveredStateLogNames() {
     return delegate.getRecoveredStateLogNames();
   }

@@ -108,7 +108,7 @@ class DiskFailureTest {
         Objects.requireNonNull(member.getRunningBroker()).storage().getLineage().getId();
     member.crash();
     // A Raft log begins with its snapshot.
-    DiskFiles.flipBit(member, DiskFiles.findFile(member, "state-raft-shard-0-.*"), 128, seed);
+    DiskFiles.flipBurst(member, DiskFiles.findFile(member, "state-raft-shard-0-.*"), 128, seed);
     run.waitUntil("another coordinator", () -> run.getCoordinatorId() != member.getBrokerId());
     FrameRules.Rule snapshots =
         run.getFrameRules()

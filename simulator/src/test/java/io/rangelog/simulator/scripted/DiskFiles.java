@@ -40,12 +40,21 @@ final class DiskFiles {
     broker.getDisk().flipBit(name, new SplittableRandom(seed).nextLong(sizeBytes * Byte.SIZE));
   }
 
+  /** Like {@link #flipBit}, with more damage than the storage can correct by itself. */
+  static void flipBurst(BrokerHost broker, String name, long sizeBytes, long seed) {
+    broker.getDisk().flipBurst(name, new SplittableRandom(seed).nextLong(sizeBytes * Byte.SIZE));
+  }
+
   /** Returns the durable contents of the broker's copy of {@code stream}. */
   static byte[] readDataFile(BrokerHost broker, StreamModel stream) {
+    return readFile(broker, findDataFile(broker, stream));
+  }
+
+  static byte[] readFile(BrokerHost broker, String name) {
     SimulatedDisk copy = new SimulatedDisk(new SplittableRandom(0));
     copy.restoreSnapshot(broker.getDisk().takeSnapshot());
     Disk disk = copy.mount(new Scheduler(0).createProcess("reader").createLoop("disk"), _ -> {});
-    try (DiskFile file = disk.open(findDataFile(broker, stream), Disk.OpenMode.EXISTING)) {
+    try (DiskFile file = disk.open(name, Disk.OpenMode.EXISTING)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
       file.read(contents, 0);
       return contents.array();

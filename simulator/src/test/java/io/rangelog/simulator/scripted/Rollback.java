@@ -25,7 +25,7 @@ enum Rollback {
       switch (this) {
         case RESTORE -> disk.restoreSnapshot(backup);
         case TRUNCATED_LOG -> disk.truncateFile(name, Math.toIntExact(offset));
-        case FLIPPED_LAST_GROUP -> disk.flipBit(name, offset * Byte.SIZE);
+        case FLIPPED_LAST_GROUP -> disk.flipBurst(name, offset * Byte.SIZE);
       }
       run.getModel().recordDiskLoss(broker.getBrokerId());
     };

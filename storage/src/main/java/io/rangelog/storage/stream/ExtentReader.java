@@ -4,9 +4,11 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.ErrorCorrection;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +24,7 @@ public final class ExtentReader {
     this.reader = new DirectReader(config, disk);
   }
 
-  /** Returns the blocks of {@code extent}, or none if any of its bytes is missing or wrong. */
+  /** Returns the blocks of {@code extent}, or none if its damage cannot be corrected. */
   public List<Block> readBlocks(StoredStream stream, BlockExtent extent) throws IOException {
     byte[] bytes;
     // Past the page cache, which after a failed fsync may hold what the device lacks.
@@ -36,9 +38,7 @@ public final class ExtentReader {
     } catch (NoSuchFileException e) {
       return List.of();
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    if ((int) checksum.getValue() != extent.getChecksum()) {
+    if (!matchesChecksum(bytes, extent) && !correctErrors(bytes, extent)) {
       return List.of();
     }
     List<Block> blocks = new ArrayList<>();
@@ -53,5 +53,17 @@ public final class ExtentReader {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
       disk.syncFiles(List.of(file));
     }
+  }
+
+  private static boolean correctErrors(byte[] bytes, BlockExtent extent) {
+    ByteBuffer checkBytes = ByteBuffer.wrap(extent.getCheckBytes().toByteArray());
+    return ErrorCorrection.correctErrors(ByteBuffer.wrap(bytes), checkBytes)
+        && matchesChecksum(bytes, extent);
+  }
+
+  private static boolean matchesChecksum(byte[] bytes, BlockExtent extent) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue() == extent.getChecksum();
   }
 }

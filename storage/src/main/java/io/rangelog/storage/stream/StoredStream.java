@@ -105,6 +105,11 @@ public final class StoredStream {
     return blocks.getPreviousPosition(blocks.getCount());
   }
 
+  /** Returns the size of the appended blocks. Called on the data loop. */
+  public long getSizeBytes() {
+    return appendedBytes;
+  }
+
   public boolean isDiscarded() {
     return discarded;
   }
@@ -199,6 +204,16 @@ public final class StoredStream {
     } finally {
       fileLock.unlock();
     }
+  }
+
+  /** Advances all three stages to {@code end}. Every appended block must be written. */
+  void skipTo(BlockBoundary end, long lastRecordPosition) {
+    cachedBlocks = new CachedBlocks(end.position(), 0);
+    appendedBytes = end.offsetBytes();
+    appendedRecordPosition = lastRecordPosition;
+    setDurableEnd(end.offsetBytes(), lastRecordPosition, end.position());
+    writtenBytes = end.offsetBytes();
+    writtenPosition = end.position();
   }
 
   void addDurableBlock(Block block) {

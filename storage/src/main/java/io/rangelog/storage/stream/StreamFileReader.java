@@ -77,6 +77,22 @@ final class StreamFileReader {
     return blocks;
   }
 
+  byte[] readUnverifiedBlock(StoredStream stream, long offset) {
+    if (offset < 0) {
+      return new byte[0];
+    }
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
+      int sizeBytes =
+          Block.wrap(directReader.readBytes(file, offset, Block.HEADER_BYTES), 0).getSizeBytes();
+      boolean valid =
+          sizeBytes >= Block.HEADER_BYTES
+              && sizeBytes <= Math.min(Block.MAX_BYTES, stream.writtenBytes - offset);
+      return directReader.readBytes(file, offset, valid ? sizeBytes : 0);
+    } catch (IOException e) {
+      return new byte[0];
+    }
+  }
+
   /** Verifies as {@code Storage.verify} does. Only a failure to rewrite the index throws. */
   Verification verify(StoredStream stream, BlockBoundary start) throws IOException {
     long endOffset = stream.writtenBytes;

@@ -1,14 +1,17 @@
 package io.rangelog.storage.stream;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.ErrorCorrection;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -92,6 +95,15 @@ public final class StreamFileWriter {
     }
   }
 
+  /** Gives the data file at least the stream's written size. */
+  void extendFile(StoredStream stream) throws IOException {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
+      if (file.getSizeBytes() < stream.writtenBytes) {
+        file.write(ByteBuffer.allocate(1), stream.writtenBytes - 1);
+      }
+    }
+  }
+
   /** Writes and syncs blocks over their earlier copies. Intact bytes keep their values. */
   void overwriteBlocks(StoredStream stream, BlockBoundary start, List<Block> blocks)
       throws IOException {
@@ -136,15 +148,28 @@ public final class StreamFileWriter {
     }
     long endOffset = start.offsetBytes() + selection.sizeBytes();
     stream.writeThroughEnd = new BlockBoundary(endOffset, lastPosition);
+    return describeExtent(blocks, endOffset - sizeBytes, sizeBytes);
+  }
+
+  private static BlockExtent describeExtent(List<Block> blocks, long offsetBytes, int sizeBytes) {
     CRC32C checksum = new CRC32C();
-    blocks.forEach(
-        block -> checksum.update(block.getArray(), block.getOffset(), block.getSizeBytes()));
+    ByteBuffer[] parts = new ByteBuffer[blocks.size()];
+    for (int i = 0; i < parts.length; i++) {
+      Block block = blocks.get(i);
+      checksum.update(block.getArray(), block.getOffset(), block.getSizeBytes());
+      parts[i] = ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes());
+    }
+    ByteBuffer checkBytes = ByteBuffer.allocate(ErrorCorrection.countCheckBytes(sizeBytes));
+    ErrorCorrection.putCheckBytes(checkBytes.order(ByteOrder.LITTLE_ENDIAN), parts);
     return BlockExtent.newBuilder()
-        .setStreamId(stream.getStreamId())
+        .setStreamId(blocks.getFirst().getStreamId())
         .setPreviousPosition(blocks.getFirst().getPreviousPosition())
-        .setOffsetBytes(endOffset - sizeBytes)
+        .setLastPosition(blocks.getLast().getLastPosition())
+        .setLastRecordPosition(blocks.getLast().getLastRecordPosition())
+        .setOffsetBytes(offsetBytes)
         .setSizeBytes(sizeBytes)
         .setChecksum((int) checksum.getValue())
+        .setCheckBytes(ByteString.copyFrom(checkBytes.flip()))
         .build();
   }
 

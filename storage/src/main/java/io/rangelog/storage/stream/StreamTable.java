@@ -160,6 +160,15 @@ public final class StreamTable {
     return putStream(recoveryReader.salvageBlocks(start));
   }
 
+  /** Extends a stream to {@code end} during recovery, with whatever bytes its data file has. */
+  public void appendGap(StoredStream stream, BlockBoundary end, long lastRecordPosition)
+      throws IOException {
+    flusher.flushNow();
+    addSizeBytes(end.offsetBytes() - stream.appendedBytes);
+    stream.skipTo(end, lastRecordPosition);
+    commitWriter.extendFile(stream);
+  }
+
   /** Makes {@code block} readable, and returns its address in the cache. */
   public long appendBlock(StoredStream stream, Block block) {
     long address = cache.add(block.getArray(), block.getOffset(), block.getSizeBytes());
@@ -233,6 +242,12 @@ public final class StreamTable {
                     maxBytes,
                     boundary -> reportDamage(stream, boundary))),
         result -> loop.execute(() -> callback.accept(result)));
+  }
+
+  /** Implements {@code Storage.readUnverifiedBlock}, with the callback on a disk thread. */
+  public void readUnverifiedBlock(
+      StoredStream stream, long offsetBytes, Consumer<byte[]> callback) {
+    readThreads.submitRead(reader -> reader.readUnverifiedBlock(stream, offsetBytes), callback);
   }
 
   void reportDamage(StoredStream stream, BlockBoundary boundary) {

@@ -2,6 +2,7 @@ package io.rangelog.storage.wal;
 
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.ErrorCorrection;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -119,8 +120,12 @@ final class LogWriter {
   }
 
   private void encodeFrame(int maxFrameBytes) {
-    buffer.clear().limit(maxFrameBytes).position(FrameHeader.SIZE_BYTES);
-    while (recordIndex < records.size() && buffer.remaining() >= LogRecord.HEADER_BYTES) {
+    buffer
+        .clear()
+        .limit(ErrorCorrection.countDataBytes(maxFrameBytes))
+        .position(FrameHeader.SIZE_BYTES);
+    while (recordIndex < records.size()
+        && buffer.remaining() >= records.get(recordIndex).getHeaderBytes()) {
       encodeRecordPart(records.get(recordIndex));
     }
     int payloadBytes = buffer.position() - FrameHeader.SIZE_BYTES;
@@ -134,18 +139,21 @@ final class LogWriter {
             payloadBytes,
             FrameHeader.computeChecksum(buffer, FrameHeader.SIZE_BYTES, payloadBytes));
     header.write(buffer, salt);
-    unwrittenFrameBytes = header.getFrameBytes(padding.length);
+    ErrorCorrection.putCheckBytes(buffer.limit(maxFrameBytes), buffer.slice(0, buffer.position()));
+    unwrittenFrameBytes = Math.ceilDiv(buffer.position(), padding.length) * padding.length;
     buffer.put(padding, 0, unwrittenFrameBytes - buffer.position());
   }
 
   private void encodeRecordPart(LogRecord record) {
     ByteBuffer body = record.body();
     if (encodedRecordBytes == 0) {
-      buffer.putInt(body.remaining()).put(record.type());
-      encodedRecordBytes = LogRecord.HEADER_BYTES;
+      ByteBuffer prefix = record.prefix();
+      buffer.putInt(prefix.limit() + body.remaining()).put(record.type());
+      buffer.put(prefix.array(), prefix.arrayOffset(), prefix.limit());
+      encodedRecordBytes = record.getHeaderBytes();
     }
     int length = Math.min(buffer.remaining(), record.getSizeBytes() - encodedRecordBytes);
-    int bodyOffset = body.position() + encodedRecordBytes - LogRecord.HEADER_BYTES;
+    int bodyOffset = body.position() + encodedRecordBytes - record.getHeaderBytes();
     buffer.put(buffer.position(), body, bodyOffset, length).position(buffer.position() + length);
     encodedRecordBytes += length;
     if (encodedRecordBytes == record.getSizeBytes()) {

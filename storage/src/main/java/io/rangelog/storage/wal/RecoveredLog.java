@@ -14,9 +14,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The groups after a checkpoint, found by a scan of all segments at start-up. */
 public final class RecoveredLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredLog.class);
   private static final Pattern SEGMENT_NAME =
       Pattern.compile(LogSegments.NAME_PREFIX + "\\d{1,18}");
 
@@ -26,7 +29,10 @@ public final class RecoveredLog {
   private final List<String> segmentNames = new ArrayList<>();
   private final List<List<Frame>> groups = new ArrayList<>();
   private final Map<String, Long> lastGroupBySegment = new TreeMap<>();
+  private final Map<Integer, Long> provenGroupByEpoch = new TreeMap<>();
+  private final long checkpointGroupNumber;
   private long lastGroupNumber;
+  private long intactGroupCount;
   private long provenGroupNumber;
   private int maxEpoch;
   private String loadedName = "";
@@ -47,7 +53,8 @@ public final class RecoveredLog {
 
   private record Frame(FrameHeader header, String segmentName, int offset) {}
 
-  private RecoveredLog(StorageConfig config, Disk disk, long salt) {
+  private RecoveredLog(StorageConfig config, Disk disk, long salt, long checkpointGroupNumber) {
+    this.checkpointGroupNumber = checkpointGroupNumber;
     this.disk = disk;
     this.salt = salt;
     this.readBuffer = disk.allocateBuffer(config.writeBufferBytes());
@@ -56,6 +63,7 @@ public final class RecoveredLog {
   /**
    * Finds the intact groups after {@code checkpointGroupNumber}, and makes them durable.
    *
+   * @param salt 0 if it is lost. No frame can then be told from a record value that imitates one.
    * @param verifier receives the records of the groups that no later frame calls durable
    */
   public static RecoveredLog scan(
@@ -66,14 +74,16 @@ public final class RecoveredLog {
       int checkpointEpoch,
       RecordVerifier verifier)
       throws IOException {
-    RecoveredLog log = new RecoveredLog(config, disk, salt);
+    RecoveredLog log = new RecoveredLog(config, disk, salt, checkpointGroupNumber);
     log.lastGroupNumber = checkpointGroupNumber;
     log.maxEpoch = checkpointEpoch;
     Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch = new TreeMap<>();
     for (String name : disk.listFiles()) {
       if (SEGMENT_NAME.matcher(name).matches()) {
         log.segmentNames.add(name);
-        log.scanSegment(name, framesByGroupAndEpoch);
+        if (salt != 0) {
+          log.scanSegment(name, framesByGroupAndEpoch);
+        }
       }
     }
     log.selectGroups(framesByGroupAndEpoch, checkpointEpoch, verifier);
@@ -85,9 +95,11 @@ public final class RecoveredLog {
     return lastGroupNumber;
   }
 
-  /** Returns whether a later frame proves that a group which is not intact was once durable. */
-  public boolean isDamaged() {
-    return provenGroupNumber > lastGroupNumber;
+  /**
+   * Returns how many groups are not intact although a later frame proves that they were durable.
+   */
+  public long countLostGroups() {
+    return Math.max(provenGroupNumber, lastGroupNumber) - checkpointGroupNumber - intactGroupCount;
   }
 
   /** Returns the epoch with which this process writes. */
@@ -95,9 +107,19 @@ public final class RecoveredLog {
     return maxEpoch + 1;
   }
 
-  /** Passes on the records of the intact groups. Only the first call finds any. */
-  public void replay(RecordHandler handler) throws IOException {
+  /**
+   * Passes on the records of the intact groups. Only the first call finds any.
+   *
+   * @param onGap runs before each group whose predecessor is lost
+   */
+  public void replay(RecordHandler handler, Runnable onGap) throws IOException {
+    long previousNumber = checkpointGroupNumber;
     for (List<Frame> frames : groups) {
+      long number = frames.getFirst().header().groupNumber();
+      if (number != previousNumber + 1) {
+        onGap.run();
+      }
+      previousNumber = number;
       for (RecoveredRecord record : readRecords(frames)) {
         handler.handleRecord(record.type(), record.body());
       }
@@ -124,12 +146,21 @@ public final class RecoveredLog {
     ByteBuffer segment = loadSegment(name);
     for (int offset = 0; offset < segment.limit(); offset += disk.getAlignmentBytes()) {
       FrameHeader header = FrameHeader.read(segment, offset, salt);
+      FrameContents contents =
+          header == null || header.groupNumber() > checkpointGroupNumber
+              ? FrameContents.read(segment, offset, salt)
+              : null;
+      header = contents != null ? contents.header() : header;
       if (header == null) {
         continue;
       }
       maxEpoch = Math.max(maxEpoch, header.epoch());
       provenGroupNumber = Math.max(provenGroupNumber, header.durableGroupNumber());
-      if (header.groupNumber() > lastGroupNumber && header.matchesPayload(segment, offset)) {
+      provenGroupByEpoch.merge(header.epoch(), header.durableGroupNumber(), Math::max);
+      if (header.groupNumber() > checkpointGroupNumber && contents != null) {
+        if (contents.corrected()) {
+          LOGGER.warn("Corrected flipped bits in the frame at offset {} of {}", offset, name);
+        }
         framesByGroupAndEpoch
             .computeIfAbsent(header.groupNumber(), number -> new TreeMap<>())
             .computeIfAbsent(header.epoch(), epoch -> new ArrayList<>())
@@ -148,21 +179,31 @@ public final class RecoveredLog {
       List<Frame> frames = framesByEpoch.lastEntry().getValue();
       frames.sort(Comparator.comparingInt(frame -> frame.header().frameIndex()));
       FrameHeader lastHeader = frames.getLast().header();
-      if (lastHeader.groupNumber() != lastGroupNumber + 1
+      if (!isPredecessorDurable(lastHeader)
           || lastHeader.epoch() < minEpoch
           || !lastHeader.last()
           || lastHeader.frameIndex() != frames.size() - 1) {
-        return;
+        continue;
       }
       if (lastHeader.groupNumber() > provenGroupNumber && !verifyGroup(frames, verifier)) {
         eraseFrame(frames.getFirst());
         return;
       }
       minEpoch = lastHeader.epoch();
-      lastGroupNumber++;
+      lastGroupNumber = lastHeader.groupNumber();
+      intactGroupCount++;
       groups.add(frames);
       frames.forEach(frame -> lastGroupBySegment.put(frame.segmentName(), lastGroupNumber));
     }
+  }
+
+  /**
+   * An intact group behind a torn one was never part of the log. A later process has reused its
+   * number, so only a frame of the same epoch can vouch for a predecessor that is missing.
+   */
+  private boolean isPredecessorDurable(FrameHeader header) {
+    return header.groupNumber() - 1
+        <= Math.max(lastGroupNumber, provenGroupByEpoch.getOrDefault(header.epoch(), 0L));
   }
 
   private boolean verifyGroup(List<Frame> frames, RecordVerifier verifier) throws IOException {
@@ -186,12 +227,12 @@ public final class RecoveredLog {
     ByteBuffer payload =
         ByteBuffer.allocate(frames.stream().mapToInt(frame -> frame.header().payloadBytes()).sum());
     for (Frame frame : frames) {
-      ByteBuffer segment = loadSegment(frame.segmentName());
-      if (!frame.header().matchesPayload(segment, frame.offset())) {
+      FrameContents contents =
+          FrameContents.read(loadSegment(frame.segmentName()), frame.offset(), salt);
+      if (contents == null) {
         throw new IOException(frame.segmentName() + " changed at offset " + frame.offset());
       }
-      int payloadOffset = frame.offset() + FrameHeader.SIZE_BYTES;
-      payload.put(segment.slice(payloadOffset, frame.header().payloadBytes()));
+      payload.put(contents.payload());
     }
     List<RecoveredRecord> records = new ArrayList<>();
     WireReader reader = new WireReader(payload.array());

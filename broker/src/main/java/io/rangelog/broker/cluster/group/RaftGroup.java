@@ -32,6 +32,11 @@ final class RaftGroup<R> implements RaftHost {
     }
 
     @Override
+    public List<byte[]> takeSalvagedEntries() {
+      return log.takeSalvagedEntries();
+    }
+
+    @Override
     public void append(byte[] entry, Runnable onDurable) {
       log.append(entry, onDurable);
     }
