@@ -227,7 +227,7 @@ The brokers had default settings, except no warm-up and no optimizing compiler. 
 | | Schedule | Result | Outcome |
 |---|---|---|---|
 | F1 | `backup_before_growth 3 reboot`: the founders are restored to backups from before the cluster grew, rebooted and partitioned from the later brokers. | Both sides elect leaders. On contact, the restored leaders halted with `IndexOutOfBoundsException`. At `96baa1b`, two healthy brokers halted. | Restored brokers now stop with a clear error, or are ignored. **The fork remains:** they answer `TOPIC_NOT_FOUND` for an existing topic meanwhile, and one that is left running can stop a broker that joins later. |
-| F2 | `scattered_bit_flips 3`: one bit flips in a different record of each write-ahead log. | Each broker dropped all its metadata, which destroyed the cluster. The first fix dropped 400 of 1,000 records without an operator's command. | The keys now wait for `--accept-data-loss`. **Records behind all three flips are then still given up**, although their bytes are intact. The guarantees now say that the damage destroys those copies. |
+| F2 | `scattered_bit_flips 3`: one bit flips in a different record of each write-ahead log. | Each broker dropped all its metadata, which destroyed the cluster. The first fix dropped 400 of 1,000 records without an operator's command. | The keys now wait for `--accept-data-loss`. **Records behind all three flips are then still given up**, although their bytes are intact. [scattered-damage.md](scattered-damage.md) has the later fix, after which the schedule is strict again. |
 | F3 | F1, followed by emptying the restored disks | Shards with a working leader had "no reachable coordinator" for over 150 s, because the fork's higher term stayed announced. | Fixed |
 | F4 | Found on separate machines, and reproduced by `event_stream_end` | An event stream with `untilEnd` took a new end whenever the broker reopened its consumer. | Fixed in `8afe86f` |
 | F5 | `two_replaced_disks 6 stale-survivor`, once | One `cluster status` said that 16 groups had lost their coordinator during the request, and named no awaited broker. The next, 5 s later, was right. | Not diagnosed. Brokers marked running peers as down in that second, so the shared machine may have stalled. |
