@@ -3,9 +3,9 @@ package io.rangelog.runtime;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread that owns some state. Only {@link #execute} and {@link #getMonotonicNanos} may be
- * called from another thread. An exception that escapes a task is an invariant violation, and goes
- * to the runtime's fatal error handler.
+ * One thread that owns some state. Only {@link #execute}, {@link #getMonotonicNanos} and {@link
+ * #getUsage} may be called from another thread. An exception that escapes a task is an invariant
+ * violation, and goes to the runtime's fatal error handler.
  */
 public interface EventLoop {
   /** Returns a time that never decreases. It keeps advancing while the process is paused. */
@@ -33,6 +33,9 @@ public interface EventLoop {
           scheduleRepeating(intervalNanos, task);
         });
   }
+
+  /** Returns the usage since the loop was created. */
+  LoopUsage getUsage();
 
   /** Adds {@code sampleCount} samples to the stage's histogram, if the runtime keeps one. */
   default void recordLatency(LatencyStage stage, long latencyNanos, int sampleCount) {}

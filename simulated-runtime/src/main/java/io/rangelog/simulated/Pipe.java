@@ -2,12 +2,16 @@ package io.rangelog.simulated;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of a connection between two hosts. Packets arrive in order, or stall. */
 final class Pipe {
   private static final long NOT_PARTITIONED = -1;
 
   private record Transit(Packet packet, long arrivalNanos) {}
+
+  /** A packet that leaves once the uplink has transmitted the pipe's bytes up to that offset. */
+  private record Departure(Packet packet, long endOffset) {}
 
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
@@ -17,6 +21,10 @@ final class Pipe {
   private final Runnable resetAction;
   private final ArrayDeque<Transit> transits = new ArrayDeque<>();
   private final Runnable arrivalTask = this::deliverArrivals;
+  private final @Nullable Uplink uplink;
+  private final ArrayDeque<Departure> departures = new ArrayDeque<>(0);
+  private long writtenBytes;
+  private long transmittedBytes;
   private long lastWriteNanos = -1;
   private long lastArrivalNanos;
   private long partitionedSinceNanos = NOT_PARTITIONED;
@@ -31,12 +39,34 @@ final class Pipe {
     this.network = network;
     this.scheduler = network.getScheduler();
     this.source = source;
+    this.uplink = source.getUplink();
     this.destination = destination;
     this.receiver = receiver;
     this.resetAction = resetAction;
   }
 
   void write(Packet packet) {
+    if (uplink == null) {
+      startTransit(packet);
+    } else {
+      writtenBytes += packet.getSizeBytes();
+      departures.add(new Departure(packet, writtenBytes));
+      uplink.requestTransmission(this);
+    }
+  }
+
+  long getUntransmittedBytes() {
+    return writtenBytes - transmittedBytes;
+  }
+
+  void onTransmitted(long sizeBytes) {
+    transmittedBytes += sizeBytes;
+    while (!departures.isEmpty() && departures.element().endOffset() <= transmittedBytes) {
+      startTransit(departures.remove().packet());
+    }
+  }
+
+  private void startTransit(Packet packet) {
     long nowNanos = scheduler.getNowNanos();
     // The frames of one loop pass share a write, so they usually reach one pass of the receiver.
     if (nowNanos != lastWriteNanos || network.drawWriteSplit()) {
@@ -49,6 +79,7 @@ final class Pipe {
 
   /** Keeps a random prefix of the packets in transit. */
   void dropRandomSuffix() {
+    departures.clear();
     int dropCount = network.getRandom().nextInt(transits.size() + 1);
     for (int i = 0; i < dropCount; i++) {
       transits.removeLast();
@@ -56,6 +87,7 @@ final class Pipe {
   }
 
   void dropAll() {
+    departures.clear();
     transits.clear();
   }
 

@@ -2,11 +2,13 @@ package io.rangelog.simulated;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The network state of a machine, which outlives its processes. */
 final class SimulatedHost {
   private final String name;
   private final Set<String> blockedDestinations = new HashSet<>();
+  private @Nullable Uplink uplink;
   private boolean powered = true;
 
   SimulatedHost(String name) {
@@ -15,6 +17,15 @@ final class SimulatedHost {
 
   void setPowered(boolean powered) {
     this.powered = powered;
+  }
+
+  /** Returns null if the bandwidth is unlimited. */
+  @Nullable Uplink getUplink() {
+    return uplink;
+  }
+
+  void setUplink(Uplink uplink) {
+    this.uplink = uplink;
   }
 
   Set<String> getBlockedDestinations() {

@@ -1,23 +1,39 @@
 package io.rangelog.simulated;
 
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
-/** An event loop of a {@link SimulatedProcess}. A pass runs the tasks queued before its start. */
+/**
+ * An event loop of a {@link SimulatedProcess}. A pass runs the tasks queued before its start. A
+ * task takes effect at once, and the CPU time that it is charged delays the following ones.
+ */
 public final class SimulatedLoop implements EventLoop {
+  /** Shorter tasks are charged together, which saves scheduler events. */
+  private static final long MIN_CHARGE_NANOS = 200_000;
+
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final String name;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final Runnable pass = this::runPass;
+  private final Runnable pass = this::startPass;
+  private final Runnable passContinuation = this::continuePass;
+  private final long createdNanos;
   private boolean passRequested;
+  private long passCount;
+  private int remainingTaskCount;
+  private long pendingWorkNanos;
+  private long busyNanos;
+  private long timerCount;
+  private long timerDelayNanos;
 
   SimulatedLoop(SimulatedProcess process, String name) {
     this.process = process;
     this.scheduler = process.getScheduler();
     this.name = name;
+    this.createdNanos = scheduler.getNowNanos();
     this.random = scheduler.splitRandom();
   }
 
@@ -51,12 +67,27 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     checkAccess();
-    LoopTimer timer = new LoopTimer(task);
+    LoopTimer timer = new LoopTimer(task, scheduler.getNowNanos() + Math.max(0, delayNanos));
     Timer event = scheduler.schedule(delayNanos, () -> execute(timer));
     return () -> {
       timer.cancelled = true;
       event.cancel();
     };
+  }
+
+  @Override
+  public LoopUsage getUsage() {
+    return new LoopUsage(
+        scheduler.getNowNanos() - createdNanos, busyNanos, timerCount, timerDelayNanos);
+  }
+
+  /** Charges CPU time to the running task. */
+  void addWork(long workNanos) {
+    pendingWorkNanos += workNanos;
+  }
+
+  long getPassCount() {
+    return passCount;
   }
 
   /** Detects what would be a data race in production. Code outside all loops is exempt. */
@@ -76,15 +107,39 @@ public final class SimulatedLoop implements EventLoop {
     }
   }
 
-  private void runPass() {
+  private void startPass() {
+    passCount++;
+    remainingTaskCount = tasks.size();
+    addWork(process.getCpu().getModel().passNanos());
+    if (pendingWorkNanos > 0) {
+      runTimeSlice();
+    } else {
+      continuePass();
+    }
+  }
+
+  private void runTimeSlice() {
+    long workNanos = Math.min(pendingWorkNanos, SimulatedCpu.TIME_SLICE_NANOS);
+    long durationNanos = process.getCpu().reserveTimeSlice(scheduler.getNowNanos(), workNanos);
+    pendingWorkNanos -= workNanos;
+    busyNanos += durationNanos;
+    scheduler.schedule(durationNanos, passContinuation);
+  }
+
+  private void continuePass() {
     scheduler.setCurrentLoop(this);
     try {
-      for (int count = tasks.size(); count > 0 && process.isRunning(); count--) {
+      while (remainingTaskCount > 0 && pendingWorkNanos < MIN_CHARGE_NANOS && process.isRunning()) {
+        remainingTaskCount--;
         tasks.remove().run();
       }
     } finally {
-      passRequested = false;
-      requestPass();
+      if (pendingWorkNanos > 0) {
+        runTimeSlice();
+      } else {
+        passRequested = false;
+        requestPass();
+      }
     }
     scheduler.setCurrentLoop(null);
   }
@@ -95,17 +150,21 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   /** A timer can be cancelled between its expiry and the pass that runs it. */
-  private static final class LoopTimer implements Runnable {
+  private final class LoopTimer implements Runnable {
     private final Runnable task;
+    private final long dueNanos;
     private boolean cancelled;
 
-    LoopTimer(Runnable task) {
+    LoopTimer(Runnable task, long dueNanos) {
       this.task = task;
+      this.dueNanos = dueNanos;
     }
 
     @Override
     public void run() {
       if (!cancelled) {
+        timerCount++;
+        timerDelayNanos += scheduler.getNowNanos() - dueNanos;
         task.run();
       }
     }

@@ -58,6 +58,11 @@ public final class SimulatedNetwork {
     return new ProcessNetwork(process);
   }
 
+  /** Limits the sum of what {@code host} sends on the connections that open after this call. */
+  public void setBandwidth(String host, long bytesPerSecond) {
+    getHost(host).setUplink(new Uplink(scheduler, bytesPerSecond));
+  }
+
   public void addObserver(FrameObserver observer) {
     observers.add(observer);
   }

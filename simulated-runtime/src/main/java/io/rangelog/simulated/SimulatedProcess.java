@@ -12,6 +12,7 @@ public final class SimulatedProcess {
   private final String host;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final List<TerminationListener> terminationListeners = new ArrayList<>();
+  private final SimulatedCpu cpu = new SimulatedCpu();
   private long wallClockOffsetNanos;
   private long maxPassDelayNanos;
   private boolean paused;
@@ -40,6 +41,10 @@ public final class SimulatedProcess {
     SimulatedLoop loop = new SimulatedLoop(this, name);
     loops.add(loop);
     return loop;
+  }
+
+  public SimulatedCpu getCpu() {
+    return cpu;
   }
 
   public long getWallClockNanos() {

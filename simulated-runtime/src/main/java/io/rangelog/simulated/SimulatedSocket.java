@@ -20,6 +20,9 @@ final class SimulatedSocket implements Connection {
   /** Frames within one read still arrive after the handler disables reading. */
   private static final long READ_CHUNK_BYTES = 16 << 10;
 
+  /** As in production, a connection with more input continues in the next pass. */
+  private static final int MAX_CHUNKS_PER_PASS = 64;
+
   private final SimulatedNetwork network;
   private final ConnectionInfo info;
   private final boolean client;
@@ -32,6 +35,7 @@ final class SimulatedSocket implements Connection {
   private @Nullable SimulatedLoop loop;
   private @Nullable ConnectionHandler handler;
   private long unreadOutputBytes;
+  private long lastWritePass = -1;
   private boolean established;
   private boolean readEnabled = true;
   private boolean readRequested;
@@ -96,6 +100,9 @@ final class SimulatedSocket implements Connection {
     Frame frame = new Frame(info, client, type, Arrays.copyOfRange(array, offset, offset + length));
     Packet packet = new Packet.Data(frame);
     unreadOutputBytes += packet.getSizeBytes();
+    long pass = Objects.requireNonNull(loop).getPassCount();
+    chargeWork(pass == lastWritePass ? 0 : getCpuModel().writeNanos(), length);
+    lastWritePass = pass;
     if (!established) {
       awaitingHandshake.add(packet);
     } else if (!closeSent) {
@@ -169,6 +176,15 @@ final class SimulatedSocket implements Connection {
     network.addSocket(this);
   }
 
+  private CpuModel getCpuModel() {
+    return Objects.requireNonNull(process).getCpu().getModel();
+  }
+
+  private void chargeWork(long fixedNanos, long sizeBytes) {
+    Objects.requireNonNull(loop)
+        .addWork(fixedNanos + Math.round(sizeBytes * getCpuModel().nanosPerByte()));
+  }
+
   private void checkAccess() {
     Objects.requireNonNull(loop).checkAccess();
   }
@@ -237,13 +253,15 @@ final class SimulatedSocket implements Connection {
   private void readPackets() {
     readRequested = false;
     ConnectionHandler target = Objects.requireNonNull(handler);
-    while (canRead()) {
+    chargeWork(getCpuModel().readNanos(), 0);
+    for (int chunkCount = 0; chunkCount < MAX_CHUNKS_PER_PASS && canRead(); chunkCount++) {
       for (long chunkBytes = 0; chunkBytes < READ_CHUNK_BYTES && !received.isEmpty(); ) {
         Packet packet = received.remove();
         chunkBytes += packet.getSizeBytes();
         dispatchPacket(target, packet);
       }
     }
+    requestRead();
   }
 
   private void dispatchPacket(ConnectionHandler target, Packet packet) {
@@ -269,6 +287,7 @@ final class SimulatedSocket implements Connection {
       return;
     }
     try {
+      chargeWork(getCpuModel().frameNanos().applyAsLong(frame), frame.payload().length);
       target.onFrame(frame.type(), frame.payload());
     } catch (MalformedDataException e) {
       network.notifyObservers(observer -> observer.onMalformedFrame(frame, e));

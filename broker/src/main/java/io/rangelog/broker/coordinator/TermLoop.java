@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator;
 
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LoopUsage;
 import java.util.random.RandomGenerator;
 
 /** The control loop for the length of one term: no task runs after {@link #stop}. */
@@ -39,6 +40,11 @@ final class TermLoop implements EventLoop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, () -> runUnlessStopped(task));
+  }
+
+  @Override
+  public LoopUsage getUsage() {
+    return loop.getUsage();
   }
 
   private void runUnlessStopped(Runnable task) {

@@ -243,6 +243,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    loop.startPass();
     ByteBuf input = (ByteBuf) message;
     try {
       FrameType type;

@@ -10,6 +10,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
+import io.rangelog.runtime.LoopUsage;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -33,6 +35,12 @@ final class NettyLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final IdentityHashMap<WireWriter, ByteBuf> sharedFrames = new IdentityHashMap<>();
+  private final long createdNanos = System.nanoTime();
+  private final AtomicLong busyNanos = new AtomicLong();
+  private final AtomicLong timerCount = new AtomicLong();
+  private final AtomicLong timerDelayNanos = new AtomicLong();
+  private long passStartNanos;
+  private boolean inPass;
   private volatile boolean stopping;
 
   NettyLoop(String threadName, Transport transport, Consumer<Throwable> fatalErrorHandler) {
@@ -84,7 +92,10 @@ final class NettyLoop implements EventLoop {
     long dueNanos = System.nanoTime() + Math.max(0, delayNanos);
     Runnable timedTask =
         () -> {
-          recordLatency(LatencyStage.LOOP_DELAY, System.nanoTime() - dueNanos, 1);
+          long lateNanos = System.nanoTime() - dueNanos;
+          timerCount.incrementAndGet();
+          timerDelayNanos.addAndGet(lateNanos);
+          recordLatency(LatencyStage.LOOP_DELAY, lateNanos, 1);
           runGuarded(task);
         };
     ScheduledFuture<?> future = executor.schedule(timedTask, delayNanos, TimeUnit.NANOSECONDS);
@@ -94,6 +105,20 @@ final class NettyLoop implements EventLoop {
   @Override
   public void recordLatency(LatencyStage stage, long latencyNanos, int sampleCount) {
     LoopMetrics.PROCESS.recordLatency(stage, latencyNanos, sampleCount);
+  }
+
+  @Override
+  public LoopUsage getUsage() {
+    return new LoopUsage(
+        System.nanoTime() - createdNanos, busyNanos.get(), timerCount.get(), timerDelayNanos.get());
+  }
+
+  /** Netty does not say when its wait ends, so the first input or task starts the pass. */
+  void startPass() {
+    if (!inPass) {
+      inPass = true;
+      passStartNanos = System.nanoTime();
+    }
   }
 
   /** Netty would only log an exception, and continue with a broken invariant. */
@@ -153,6 +178,7 @@ final class NettyLoop implements EventLoop {
 
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
+      startPass();
       long nowNanos = ticker().nanoTime();
       Runnable task;
       while ((task = pollScheduledTask(nowNanos)) != null) {
@@ -177,6 +203,8 @@ final class NettyLoop implements EventLoop {
         sharedFrames.values().forEach(ByteBuf::release);
         sharedFrames.clear();
       }
+      inPass = false;
+      busyNanos.addAndGet(System.nanoTime() - passStartNanos);
       return true;
     }
   }

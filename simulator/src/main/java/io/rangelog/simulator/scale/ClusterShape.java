@@ -19,7 +19,8 @@ record ClusterShape(
     int quietTopicCount,
     double peakRecordsPerSecond,
     double splitRecordsPerSecond,
-    int rateDivisor) {
+    int rateDivisor,
+    Hardware hardware) {
   static final int RACK_COUNT = 3;
   private static final int QUIET_TOPIC_RANGE_COUNT = 16;
   private static final double QUIET_LOAD_FRACTION = 0.05;

@@ -95,6 +95,10 @@ final class ScaleCluster {
     for (int brokerId = 0; brokerId < shape.brokerCount(); brokerId++) {
       disks.add(new SimulatedDisk(scheduler.splitRandom()));
       disks.getLast().setSyncDelayNanos(SYNC_DELAY_NANOS);
+      if (shape.hardware().networkBytesPerSecond() != 0) {
+        network.setBandwidth(
+            Hosts.formatBrokerHost(brokerId), shape.hardware().networkBytesPerSecond());
+      }
       startBroker(brokerId);
       scheduler.runFor(TimeUnit.SECONDS.toNanos(1) / shape.brokerCount());
     }
@@ -119,6 +123,7 @@ final class ScaleCluster {
   void startBroker(int brokerId) {
     BrokerConfig config = createBrokerConfig(brokerId);
     SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
+    process.getCpu().setModel(shape.hardware().cpu());
     Disk disk =
         disks
             .get(brokerId)

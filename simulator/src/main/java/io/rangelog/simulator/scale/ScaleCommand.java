@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scale;
 
+import io.rangelog.simulated.CpuModel;
+import io.rangelog.simulator.cluster.BrokerCosts;
 import io.rangelog.simulator.trace.LogCapture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +53,24 @@ public final class ScaleCommand {
       scope = ScopeType.INHERIT,
       description = "Divides the simulated rate and the policies' rate thresholds.")
   private int rateDivisor = 10;
+
+  @Option(
+      names = "--cores",
+      scope = ScopeType.INHERIT,
+      description = "Cores per broker. With 0, tasks take no time.")
+  private int coreCount;
+
+  @Option(
+      names = "--write-nanos",
+      scope = ScopeType.INHERIT,
+      description = "CPU time of a socket write, with --cores.")
+  private long writeNanos = BrokerCosts.TUNNEL_WRITE_NANOS;
+
+  @Option(
+      names = "--bandwidth",
+      scope = ScopeType.INHERIT,
+      description = "Simulated bytes/s that a broker can send. With 0, there is no limit.")
+  private long networkBytesPerSecond;
 
   @Option(
       names = "--message-types",
@@ -132,7 +152,12 @@ public final class ScaleCommand {
               quietTopicCount,
               peakRecordsPerSecond,
               splitRecordsPerSecond,
-              rateDivisor);
+              rateDivisor,
+              new Hardware(
+                  coreCount == 0
+                      ? CpuModel.UNLIMITED
+                      : BrokerCosts.createModel(coreCount, writeNanos, rateDivisor),
+                  networkBytesPerSecond));
     } catch (IllegalArgumentException e) {
       throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
     }

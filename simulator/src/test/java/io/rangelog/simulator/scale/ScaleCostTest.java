@@ -74,7 +74,8 @@ class ScaleCostTest {
             /* quietTopicCount= */ 0,
             peakRecordsPerSecond,
             /* splitRecordsPerSecond= */ 300,
-            /* rateDivisor= */ 100);
+            /* rateDivisor= */ 100,
+            Hardware.UNLIMITED);
     return new ScaleRun(shape, report -> reports.put(report.name(), report));
   }
 }

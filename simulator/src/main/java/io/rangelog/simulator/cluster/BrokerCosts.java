@@ -1,0 +1,100 @@
+package io.rangelog.simulator.cluster;
+
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.ChannelBatch;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.simulated.CpuModel;
+
+/** The CPU time of a broker's work. journal/simulated-cpu.md derives the costs from profiles. */
+public final class BrokerCosts {
+  /** A socket write on loopback. */
+  public static final long LOOPBACK_WRITE_NANOS = 11_000;
+
+  /** A socket write on a virtual machine whose network is a tunnel in user space. */
+  public static final long TUNNEL_WRITE_NANOS = 100_000;
+
+  private static final long PASS_NANOS = 4_000;
+  private static final long READ_NANOS = 4_000;
+  private static final double NANOS_PER_BYTE = 0.25;
+  private static final long FRAME_NANOS = 1_000;
+  private static final long BLOCK_NANOS = 11_000;
+  private static final long LED_RECORD_NANOS = 800;
+  private static final long FOLLOWED_RECORD_NANOS = 100;
+  private static final long RANGE_NANOS = 5_000;
+
+  private final int recordWeight;
+
+  private BrokerCosts(int recordWeight) {
+    this.recordWeight = recordWeight;
+  }
+
+  /**
+   * Returns the model of one broker.
+   *
+   * @param recordWeight how many real records one simulated record stands for
+   */
+  public static CpuModel createModel(int coreCount, long writeNanos, int recordWeight) {
+    BrokerCosts costs = new BrokerCosts(recordWeight);
+    return new CpuModel(
+        coreCount,
+        PASS_NANOS,
+        writeNanos,
+        READ_NANOS,
+        NANOS_PER_BYTE,
+        frame -> costs.computeFrameNanos(frame.type(), frame.payload()));
+  }
+
+  private long computeFrameNanos(FrameType type, byte[] payload) {
+    return FRAME_NANOS
+        + switch (type) {
+          case PRODUCE -> LED_RECORD_NANOS * recordWeight * countRecords(payload);
+          case CHANNEL_BATCH -> computeBatchNanos(new ChannelBatch(payload));
+          case STREAM_APPEND ->
+              BLOCK_NANOS
+                  + FOLLOWED_RECORD_NANOS
+                      * recordWeight
+                      * Block.read(new WireReader(payload)).getRecordCount();
+          case PEER_CONTROL ->
+              RANGE_NANOS * countRanges(Messages.parse(PeerFrame.parser(), payload));
+          default -> 0;
+        };
+  }
+
+  /** A forwarder is charged like the leader, although it parses no record. */
+  private long computeBatchNanos(ChannelBatch batch) {
+    long sumNanos = 0;
+    while (batch.readFrame()) {
+      sumNanos += computeFrameNanos(batch.getType(), batch.copyPayload());
+    }
+    return sumNanos;
+  }
+
+  private static int countRecords(byte[] payload) {
+    ProduceRequest request = new ProduceRequest(payload);
+    int recordCount = 0;
+    while (request.hasNextSection()) {
+      request.readSection();
+      while (request.readRecord()) {
+        recordCount++;
+      }
+    }
+    return recordCount;
+  }
+
+  private static int countRanges(PeerFrame frame) {
+    int rangeCount = 0;
+    for (StreamCommand command : frame.getStreamCommands().getCommandsList()) {
+      rangeCount += command.getAssign().getOperationsCount();
+    }
+    for (LeaderStatus status : frame.getLeaderMessage().getReports().getLeaderStatusesList()) {
+      rangeCount += status.getCompletionsCount() + status.getLoad().getRangeFirstsCount();
+    }
+    return rangeCount;
+  }
+}
