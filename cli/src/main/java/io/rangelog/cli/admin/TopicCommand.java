@@ -6,6 +6,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
+import io.rangelog.gateway.json.HotKeyReport;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -73,6 +74,20 @@ public final class TopicCommand {
       throws IOException {
     TopicState topic = callAdmin(client, admin -> admin.describeTopic(name, includeRanges));
     report.printReport(Reports.describeTopic(topic, includeRanges), streams);
+  }
+
+  @Command(
+      name = "hot-keys",
+      description =
+          "Reads new records for 2 s, and prints the most frequent keys with their leaders.")
+  void findHotKeys(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ReportOptions report,
+      @Mixin ClientOptions clientOptions)
+      throws IOException {
+    try (RangelogClient client = clientOptions.connectClient()) {
+      report.printReport(HotKeyReport.createReport(client, name), streams);
+    }
   }
 
   @Command(name = "alter", description = "Changes the given settings of a topic.")

@@ -15,6 +15,7 @@ import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.DiskSpace;
@@ -67,6 +68,16 @@ final class BrokerMetrics {
         "socket_writes",
         "Writes to the sockets of clients and peers.",
         LoopMetrics.PROCESS.getSocketWriteCount());
+  }
+
+  void addDelays(BrokerDelays delays, double pausedSeconds) {
+    String help =
+        "The delay by each cause, over the last " + DelayWindow.LENGTH.toSeconds() + " s.";
+    addGauge("delay_seconds", help, delays.getPauseMillis() / 1e3, "cause", "pause");
+    addGauge("delay_seconds", help, delays.getCpuMillis() / 1e3, "cause", "cpu");
+    addGauge("delay_seconds", help, delays.getDiskMillis() / 1e3, "cause", "disk");
+    addGauge("delay_seconds", help, delays.getNetworkMillis() / 1e3, "cause", "network");
+    addCounter("paused_seconds", "Time for which the whole process was paused.", pausedSeconds);
   }
 
   void addDataPlane(DataStatistics data) {
@@ -259,13 +270,13 @@ final class BrokerMetrics {
                 .build());
   }
 
-  private void addCounter(String name, String help, long value, String... labels) {
+  private void addCounter(String name, String help, Number value, String... labels) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
             CounterDataPointSnapshot.builder()
                 .labels(Labels.of(labels))
-                .value((double) value)
+                .value(value.doubleValue())
                 .build());
   }
 }

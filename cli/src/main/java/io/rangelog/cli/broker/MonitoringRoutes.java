@@ -38,6 +38,7 @@ final class MonitoringRoutes {
   private static final String TEXT_TYPE = "text/plain; charset=utf-8";
 
   private final BrokerProbe probe;
+  private final DelayMonitor delayMonitor;
   private final Path dataDirectory;
 
   /** One scrape runs at a time, so that callers cannot fill the loops' queues. */
@@ -48,7 +49,8 @@ final class MonitoringRoutes {
    */
   private @Nullable PrometheusRegistry jvmRegistry;
 
-  MonitoringRoutes(BrokerProbe probe, Path dataDirectory) {
+  MonitoringRoutes(BrokerProbe probe, DelayMonitor delayMonitor, Path dataDirectory) {
+    this.delayMonitor = delayMonitor;
     this.probe = probe;
     this.dataDirectory = dataDirectory;
   }
@@ -115,6 +117,7 @@ final class MonitoringRoutes {
       Optional<DataStatistics> data = readValue(probe.readDataStatistics());
       BrokerMetrics metrics = new BrokerMetrics(jvmRegistry.scrape());
       metrics.addProcess(findObstacle(member, data).isEmpty(), Files.getFileStore(dataDirectory));
+      metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
       data.ifPresent(metrics::addDataPlane);
       if (member.isPresent()) {
         metrics.addCluster(member.get().mode(), readValue(probe.readClusterStatus()));

@@ -73,6 +73,7 @@ final class RunCommand implements Callable<Integer> {
               tokens);
       HeapHeadroom.applySoftLimit();
       ThreadPriorities.startUpdating();
+      DelayMonitor delayMonitor = DelayMonitor.startMonitoring(broker, config.cluster().brokerId());
       security.startWatchingTokens(
           newTokens -> {
             broker.replaceTokens(newTokens);
@@ -91,7 +92,8 @@ final class RunCommand implements Callable<Integer> {
       if (gateway != null) {
         // The routes that need this process instead of a client.
         List<Route> processRoutes =
-            new MonitoringRoutes(broker.createProbe(), options.getDataDirectory()).createRoutes();
+            new MonitoringRoutes(broker.createProbe(), delayMonitor, options.getDataDirectory())
+                .createRoutes();
         httpOptions.setClusterIdSupplier(broker::getClusterId);
         gateway.start(processRoutes);
         LoggerFactory.getLogger(RunCommand.class)

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Header;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
@@ -110,6 +111,37 @@ class GroupIT {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /** The loop of docs/consumer-groups.md, on a backlog that would take 3 hours in one batch. */
+  @Test
+  void defaultPollsFitASlowWorkerAndDoNotLimitAFastOne() throws Exception {
+    int backlogCount = 100_000;
+    Duration recordCost = Duration.ofMillis(100);
+    CLUSTER.runCommand("topic create backlog --ranges 1 --no-autoscale");
+    produceRecords("backlog", 0, backlogCount);
+    List<Integer> batchSizes = new ArrayList<>();
+
+    try (RangelogClient client = CLUSTER.connectClient();
+        GroupConsumer slowWorker = client.joinGroup("backlog", "slow");
+        GroupConsumer fastWorker = client.joinGroup("backlog", "fast")) {
+      for (int count = 0; count < 50; ) {
+        GroupBatch batch = slowWorker.poll(Duration.ofSeconds(1));
+        Duration batchCost = recordCost.multipliedBy(batch.getRecordCount());
+        assertThat(batchCost).isLessThan(GroupOptions.createDefault().processingTimeout());
+        Thread.sleep(batchCost);
+        assertThat(slowWorker.commit(batch)).isTrue();
+        count += batch.getRecordCount();
+      }
+      assertThat(slowWorker.poll(Duration.ofSeconds(30)).getRecordCount()).isBetween(1, 400);
+      for (int count = 0; count < backlogCount; count += batchSizes.getLast()) {
+        GroupBatch batch = fastWorker.poll(Duration.ofSeconds(1));
+        assertThat(fastWorker.commit(batch)).isTrue();
+        batchSizes.add(batch.getRecordCount());
+      }
+    }
+
+    assertThat(batchSizes).anyMatch(size -> size > 10_000);
   }
 
   /** The recipe of docs/consumer-groups.md. */

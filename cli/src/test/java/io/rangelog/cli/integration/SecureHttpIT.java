@@ -97,6 +97,7 @@ class SecureHttpIT {
             List.of(
                 writer.sendGet(RECORDS_PATH + "?cursor=" + cursor),
                 writer.sendPost(WORKERS_PATH, ""),
+                writer.sendGet("/v1/topics/parcels/hot-keys"),
                 writer.sendPost("/v1/topics/secret/records", createInput(0, 1)),
                 reader.sendPost(RECORDS_PATH, createInput(0, 1)),
                 reader.sendGet("/v1/topics/secret/events"),

@@ -1,12 +1,15 @@
 package io.rangelog.gateway.api;
 
 import io.rangelog.client.GroupDescription;
+import io.rangelog.gateway.json.GroupReports;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /** The state of consumer groups in the Prometheus text format. */
 final class GroupMetrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final String STUCK_WORKER_NAME = "rangelog_group_stuck_worker";
 
   private record Gauge(String name, String help, ToDoubleFunction<GroupDescription> getValue) {}
 
@@ -31,7 +34,7 @@ final class GroupMetrics {
   static String formatMetrics(List<GroupDescription> groups) {
     StringBuilder text = new StringBuilder();
     for (Gauge gauge : GAUGES) {
-      text.append("# HELP %1$s %2$s\n# TYPE %1$s gauge\n".formatted(gauge.name(), gauge.help()));
+      text.append(formatHeader(gauge.name(), gauge.help()));
       for (GroupDescription group : groups) {
         text.append(
             "%s{topic=\"%s\",group=\"%s\"} %s\n"
@@ -42,6 +45,24 @@ final class GroupMetrics {
                     gauge.getValue().applyAsDouble(group)));
       }
     }
+    text.append(formatHeader(STUCK_WORKER_NAME, "1 for a worker that is far behind its group."));
+    for (GroupDescription group : groups) {
+      GroupReports.findStuckWorker(group)
+          .map(worker -> escapeLabel(GroupReports.formatWorker(worker)))
+          .ifPresent(
+              name ->
+                  text.append(
+                      "%s{topic=\"%s\",group=\"%s\",worker=\"%s\"} 1\n"
+                          .formatted(STUCK_WORKER_NAME, group.topic(), group.name(), name)));
+    }
     return text.toString();
+  }
+
+  private static String formatHeader(String name, String help) {
+    return "# HELP %1$s %2$s\n# TYPE %1$s gauge\n".formatted(name, help);
+  }
+
+  private static String escapeLabel(String value) {
+    return value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
   }
 }

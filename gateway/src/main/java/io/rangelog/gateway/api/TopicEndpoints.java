@@ -9,6 +9,7 @@ import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.HealthReports;
+import io.rangelog.gateway.json.HotKeyReport;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.SealList.Seal;
@@ -72,6 +73,8 @@ final class TopicEndpoints {
             "window",
             "depth",
             "index"),
+        Route.create(
+            HttpMethod.GET, TOPIC_PATH + "/hot-keys", clients.wrapHandler(this::findHotKeys)),
         createForceRoute(clients, "/split", ForceOperations.Kind.SPLIT),
         createForceRoute(clients, "/merge", ForceOperations.Kind.MERGE),
         createForceRoute(clients, "/handoff", ForceOperations.Kind.HANDOFF));
@@ -125,6 +128,11 @@ final class TopicEndpoints {
           List<Seal> seals = admin.listSeals(name, 0);
           return new KeySpaceReport(depth, index, Instant.now(), window).createReport(topic, seals);
         });
+  }
+
+  private Response findHotKeys(Request request, Session session) throws InterruptedException {
+    return createRangeReport(
+        () -> HotKeyReport.createReport(session.getClient(), request.getPathParameter("topic")));
   }
 
   private Response alterTopic(Request request, Session session) throws IOException {

@@ -2,13 +2,18 @@ package io.rangelog.gateway.json;
 
 import io.rangelog.client.GroupDescription;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Defines the fields of the reports on consumer groups. */
 public final class GroupReports {
+  /** Exceeds the time between the commits of a slow worker with the default options. */
+  private static final Duration MIN_STUCK_LAG = Duration.ofSeconds(10);
+
   private GroupReports() {}
 
   public static ObjectNode listGroups(List<GroupDescription> groups) {
@@ -44,7 +49,29 @@ public final class GroupReports {
         .put("workerCount", group.workers().size())
         .put("lagSeconds", lag.duration().toMillis() / 1000.0)
         .put("lagExact", lag.exact())
-        .put("expiresInSeconds", lag.timeUntilExpiry().map(Duration::toSeconds).orElse(null));
+        .put("expiresInSeconds", lag.timeUntilExpiry().map(Duration::toSeconds).orElse(null))
+        .put("stuckWorker", findStuckWorker(group).map(GroupReports::formatWorker).orElse(null));
+  }
+
+  /**
+   * Returns the worker with the oldest cursor, if the group lags and another worker is far ahead.
+   */
+  public static Optional<GroupDescription.Worker> findStuckWorker(GroupDescription group) {
+    if (group.lag().duration().compareTo(MIN_STUCK_LAG) < 0) {
+      return Optional.empty();
+    }
+    return group.workers().stream()
+        .max(Comparator.comparing(GroupDescription.Worker::cursorAge))
+        .filter(
+            oldest ->
+                group.workers().stream()
+                    .anyMatch(
+                        other -> other.cursorAge().compareTo(oldest.cursorAge().dividedBy(2)) < 0));
+  }
+
+  /** Returns the worker's name or, because that is optional, its generation. */
+  public static String formatWorker(GroupDescription.Worker worker) {
+    return worker.name().isEmpty() ? "generation " + worker.generation() : worker.name();
   }
 
   private static String getState(GroupDescription group) {

@@ -1,6 +1,7 @@
 package io.rangelog.gateway.json;
 
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -43,6 +44,15 @@ public final class Reports {
           .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
           .put("recordsPerSecond", broker.getLedRecordsPerSecond());
     }
+    ArrayNode delays = report.putArray("delays");
+    for (ClusterStatus.Broker broker : status.getBrokersList()) {
+      if (broker.getAlive() && broker.getDelays().getMainCause() != BrokerDelays.Cause.NONE) {
+        delays
+            .addObject()
+            .put("broker", broker.getEndpoint().getBrokerId())
+            .setAll(describeDelays(broker.getDelays()));
+      }
+    }
     ArrayNode shards = report.putArray("shards");
     for (ClusterStatus.Shard shard : status.getShardsList()) {
       ObjectNode row = shards.addObject().put("shard", shard.getShard());
@@ -53,6 +63,19 @@ public final class Reports {
       }
       shard.getMemberBrokerIdsList().forEach(row.putArray("members")::add);
     }
+    return report;
+  }
+
+  public static ObjectNode describeDelays(BrokerDelays delays) {
+    ObjectNode report =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("mainCause", delays.getMainCause().name().toLowerCase(Locale.ROOT))
+            .put("pauseMillis", delays.getPauseMillis())
+            .put("cpuMillis", delays.getCpuMillis())
+            .put("diskMillis", delays.getDiskMillis())
+            .put("networkMillis", delays.getNetworkMillis());
+    delays.getSlowPeerIdsList().forEach(report.putArray("slowPeers")::add);
     return report;
   }
 

@@ -4,9 +4,14 @@
 /**
  * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string,
  *   recordsPerSecond: number}} Broker
- * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[]}} Cluster
+ * @typedef {{broker: number, mainCause: "pause" | "cpu" | "disk" | "network", pauseMillis: number,
+ *   cpuMillis: number, diskMillis: number, networkMillis: number, slowPeers: number[]}} Delays
+ * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[],
+ *   delays: Delays[]}} Cluster
+ * @typedef {{sampledRecordCount: number, keys: {recordPercent: number, leader: number | null,
+ *   key: string | null, keyBase64: string | null}[]}} HotKeys
  * @typedef {{topic: string, name: string, workerCount: number, state: string, lagSeconds: number,
- *   lagExact: boolean, expiresInSeconds: number | null}} Group
+ *   lagExact: boolean, expiresInSeconds: number | null, stuckWorker: string | null}} Group
  * @typedef {{firstRow: number, endRow: number, firstColumn: number, endColumn: number,
  *   leader: number}} Run
  * @typedef {{row: number, firstColumn: number, endColumn: number}} Boundary
@@ -76,6 +81,11 @@ export function fetchHealth(signal) {
 /** @type {(signal: AbortSignal) => Promise<{topics: string[]}>} */
 export function fetchTopics(signal) {
   return fetchJson("topics", signal);
+}
+
+/** @type {(topic: string, signal: AbortSignal) => Promise<HotKeys>} */
+export function fetchHotKeys(topic, signal) {
+  return fetchJson(`topics/${encodeURIComponent(topic)}/hot-keys`, signal);
 }
 
 /**

@@ -7,6 +7,7 @@ import {
   fetchCluster,
   fetchGroups,
   fetchHealth,
+  fetchHotKeys,
   fetchKeySpace,
   fetchTopics,
   hasToken,
@@ -14,8 +15,14 @@ import {
 } from "./api.js";
 import { KeySpaceChart } from "./chart.js";
 import { formatCount } from "./format.js";
-import { createCounters, createFindings, createGroupRows, createRacks } from "./panels.js";
-import { startPolling } from "./polling.js";
+import {
+  createCounters,
+  createFindings,
+  createGroupRows,
+  createHotKeys,
+  createRacks,
+} from "./panels.js";
+import { addRequestTimeout, formatError, startPolling } from "./polling.js";
 
 /** A list of all groups costs one request per topic and shard. */
 const MAX_TOPIC_COUNT_FOR_ALL_GROUPS = 50;
@@ -33,6 +40,7 @@ const tokenForm = getElement("token-form", HTMLFormElement);
 
 /** @type {KeySpace | null} */
 let keySpace = null;
+let hotKeysController = new AbortController();
 
 /**
  * @template {HTMLElement} T
@@ -152,6 +160,30 @@ async function updateKeySpace(signal) {
   createChart()?.drawChart();
 }
 
+/** @param {string} status */
+function resetHotKeys(status) {
+  hotKeysController.abort();
+  hotKeysController = new AbortController();
+  getElement("hot-keys-status", HTMLElement).textContent = status;
+  getElement("hot-keys", HTMLElement).replaceChildren();
+}
+
+/** A sample reads the topic's new records, so it is taken only on request. */
+async function showHotKeys() {
+  resetHotKeys("Sampling new records…");
+  const { signal } = hotKeysController;
+  try {
+    const hotKeys = await fetchHotKeys(getView().topic, addRequestTimeout(signal));
+    const time = new Date().toLocaleTimeString("sv");
+    resetHotKeys(`${formatCount(hotKeys.sampledRecordCount)} records were sampled at ${time}.`);
+    getElement("hot-keys", HTMLElement).replaceChildren(...createHotKeys(hotKeys));
+  } catch (error) {
+    if (!signal.aborted) {
+      resetHotKeys(formatError(error));
+    }
+  }
+}
+
 function createChart() {
   return keySpace && new KeySpaceChart(canvas, keySpace);
 }
@@ -173,6 +205,7 @@ function showView() {
   // The picture of another topic must not stay under the new name.
   if (keySpace?.name !== view.topic) {
     keySpace = null;
+    resetHotKeys("");
     refreshTopics();
     getElement("figure", HTMLElement).hidden = true;
     getElement("counters", HTMLElement).replaceChildren();
@@ -201,6 +234,7 @@ topicSelect.addEventListener("change", () =>
 );
 windowSelect.addEventListener("change", () => changeView({ window: windowSelect.value }));
 zoomOutButton.addEventListener("click", zoomOut);
+getElement("find-hot-keys", HTMLButtonElement).addEventListener("click", showHotKeys);
 canvas.addEventListener("mousemove", showTooltip);
 canvas.addEventListener("mouseleave", () => {
   tooltip.hidden = true;

@@ -1,7 +1,7 @@
 // @ts-check
 // The counters, brokers and groups. Names come from users, so they enter the page only as text nodes.
 
-/** @import {Cluster, Finding, Group, Health, KeySpace} from "./api.js" */
+/** @import {Cluster, Delays, Finding, Group, Health, HotKeys, KeySpace} from "./api.js" */
 import { formatCount, formatSeconds, getBrokerColor } from "./format.js";
 
 /** The lag that fills a meter, unless a group has more. */
@@ -9,6 +9,13 @@ const MIN_FULL_METER_SECONDS = 10;
 
 /** Groups with less lag stay in name order, so that their rows do not change places. */
 const MIN_RANKED_LAG_SECONDS = 3;
+
+const CAUSE_NAMES = {
+  pause: "Process paused",
+  cpu: "CPU saturated",
+  disk: "Slow disk",
+  network: "Slow network",
+};
 
 /**
  * @template {keyof HTMLElementTagNameMap} T
@@ -67,8 +74,33 @@ function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost }
   ].join("");
 }
 
+/** @param {string} text */
+function createWarning(text) {
+  return Object.assign(createElement("div", text), { className: "warning" });
+}
+
+/** @param {Delays} delays */
+function formatDelays(delays) {
+  const { mainCause, slowPeers } = delays;
+  const peers = slowPeers.length > 0 ? ` to broker ${slowPeers.join(", ")}` : "";
+  return `${CAUSE_NAMES[mainCause]}${peers}: ${formatCount(delays[`${mainCause}Millis`])} ms`;
+}
+
+/** @param {HotKeys} hotKeys */
+export function createHotKeys({ keys }) {
+  return keys.map(({ key, keyBase64, recordPercent, leader }) =>
+    createElement(
+      "li",
+      createElement("code", key ?? `${keyBase64} (Base64)`),
+      `: ${recordPercent}% of the records`,
+      leader === null ? "" : `, led by broker ${leader}`,
+    ),
+  );
+}
+
 /** @param {Cluster} cluster */
 export function createRacks(cluster) {
+  const maxRate = Math.max(1, ...cluster.brokers.map((broker) => broker.recordsPerSecond));
   const racks = [...Map.groupBy(cluster.brokers, (broker) => broker.rack)];
   racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
   return racks.map(([rack, brokers]) => {
@@ -83,8 +115,12 @@ export function createRacks(cluster) {
         createElement("strong", `Broker ${broker.id}`),
         broker.alive ? "up" : "down",
         broker.mode === "active" ? "" : `, ${broker.mode}`,
+        broker.recordsPerSecond === maxRate ? ", busiest" : "",
         createElement("div", broker.address),
         createElement("div", `Leads ${formatCount(broker.recordsPerSecond)} records/s`),
+        ...cluster.delays
+          .filter((delays) => delays.broker === broker.id)
+          .map((delays) => createWarning(formatDelays(delays))),
       );
       card.className = broker.alive ? "broker" : "broker down";
       card.style.setProperty("--color", getBrokerColor(broker.id));
@@ -115,6 +151,7 @@ export function createGroupRows(groups, includeTopic) {
         createElement(
           "td",
           `${group.workerCount}${group.state === "rebalancing" ? ", rebalancing" : ""}`,
+          group.stuckWorker === null ? "" : createWarning(`Stuck: ${group.stuckWorker}`),
         ),
         createElement(
           "td",

@@ -9,6 +9,18 @@ const MAX_DELAY_MILLIS = 10_000;
 const STALE_TIMEOUT_MILLIS = 3000;
 const REQUEST_TIMEOUT_MILLIS = 40_000;
 
+/** @param {AbortSignal} signal */
+export function addRequestTimeout(signal) {
+  return AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]);
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  return error instanceof ApiError
+    ? error.message
+    : "The broker of this page does not answer; open the console of another broker";
+}
+
 /**
  * Calls `update` repeatedly while the page is visible. The style sheet fades the figures in the
  * panel of `errorElement` while it has text. Returns a function that aborts the current request or
@@ -36,7 +48,7 @@ export function startPolling(errorElement, minDelayMillis, update) {
     let delayMillis = 0;
     try {
       if (!document.hidden) {
-        await update(AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]));
+        await update(addRequestTimeout(signal));
         errorElement.textContent = "";
         updateTime = new Date().toLocaleTimeString("sv");
         delayMillis = Math.min(
@@ -46,11 +58,7 @@ export function startPolling(errorElement, minDelayMillis, update) {
       }
     } catch (error) {
       if (!signal.aborted) {
-        showError(
-          error instanceof ApiError
-            ? error.message
-            : "The broker of this page does not answer; open the console of another broker",
-        );
+        showError(formatError(error));
       }
     }
     clearTimeout(staleTimer);
