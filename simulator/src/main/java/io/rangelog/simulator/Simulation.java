@@ -121,9 +121,12 @@ public final class Simulation {
     for (int index = scenario.founderCount(); index < scenario.brokerCount(); index++) {
       scheduler.schedule(random.nextLong(scenario.durationNanos()), cluster::addBroker);
     }
-    faultSchedule.start(scenario.durationNanos());
-    lossOperator.start(scenario.durationNanos());
-    scheduler.runFor(scenario.durationNanos());
+    runFaults(scenario.durationNanos());
+    // The recoveries that a declaration starts must tolerate faults too.
+    if (random.nextBoolean() && lossOperator.runUntilDeclarations(random.nextInt(1, 4))) {
+      addCount("runs with faults after a declaration", 1);
+      runFaults(Draws.drawNanos(random, 5_000, 40_000));
+    }
     printTrace("CONVERGENCE");
     convergence.awaitAllStages();
     checkers.checkFinalState();
@@ -133,6 +136,12 @@ public final class Simulation {
       availabilityChecker.checkProbe(probe.records(), probe.read());
     }
     addCount("probe deadlines during faults", availabilityChecker.getCheckedDuringFaultCount());
+  }
+
+  private void runFaults(long durationNanos) {
+    faultSchedule.start(durationNanos);
+    lossOperator.onFaultsStarted(durationNanos);
+    scheduler.runFor(durationNanos);
   }
 
   private void handleStep(ProtocolStep step, List<Integer> brokerIds) {

@@ -128,10 +128,15 @@ public final class AvailabilityChecker {
     Set<String> brokerHosts = new HashSet<>();
     for (Impairment impairment :
         findImpairments(sendNanos - RECOVERY_NANOS, sendNanos + FAILOVER_DEADLINE_NANOS)) {
-      if (!impairment.peerHosts().isEmpty() || impairment.hosts().contains(probeHost)) {
+      // Faulty links that all have one end at the same host are a fault of that host.
+      List<String> hosts = impairment.hosts();
+      if (impairment.peerHosts().size() == 1 && (hosts.size() > 1 || hosts.contains(probeHost))) {
+        hosts = impairment.peerHosts();
+      }
+      if ((!impairment.peerHosts().isEmpty() && hosts.size() > 1) || hosts.contains(probeHost)) {
         return false;
       }
-      impairment.hosts().stream().filter(Hosts::isBrokerHost).forEach(brokerHosts::add);
+      hosts.stream().filter(Hosts::isBrokerHost).forEach(brokerHosts::add);
     }
     unverifiedPeriods.stream()
         .filter(period -> period.overlaps(sendNanos, sendNanos + FAILOVER_DEADLINE_NANOS))

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.cluster;
 
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.simulated.SimulatedDisk;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** A machine with one disk and one clock, which runs one broker process at a time. */
 public final class BrokerHost {
   private final SimulatedCluster cluster;
-  private final BrokerConfig config;
   private final SimulatedDisk disk;
   private final long clockSkewNanos;
+  private BrokerConfig config;
   private @Nullable SimulatedProcess process;
   private @Nullable RunningBroker running;
   private Runnable diskFailureListener = () -> {};
@@ -120,6 +121,33 @@ public final class BrokerHost {
     wipeDisk();
     destroyed = true;
     cluster.getModel().getHistory().addDestruction(getHost(), cluster.getModel().getNowNanos());
+  }
+
+  /** Starts a new machine with an empty disk, and the ID and address of the destroyed one. */
+  public void replaceMachine() {
+    destroyed = false;
+    cluster.getModel().getHistory().endDestruction(getHost(), cluster.getModel().getNowNanos());
+    start();
+  }
+
+  /** Returns whether the broker runs, but belongs to no cluster. */
+  public boolean isWaitingForCluster() {
+    RunningBroker current = getRunningBroker();
+    return current != null && current.broker().getClusterId() == ClusterIds.NONE;
+  }
+
+  /** Restarts the broker with the setting {@code cluster-id}, unless it has that already. */
+  public void configureClusterId() {
+    if (config.cluster().clusterId() == ClusterIds.NONE) {
+      config =
+          new BrokerConfig(
+              config.cluster().withClusterId(cluster.findClusterId()),
+              config.coordinator(),
+              config.storage(),
+              config.dataPlane());
+      crash();
+      start();
+    }
   }
 
   /** Kills the process and returns the disk to an earlier state. */

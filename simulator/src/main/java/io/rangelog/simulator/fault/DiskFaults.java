@@ -47,8 +47,17 @@ final class DiskFaults {
     this.random = scheduler.splitRandom();
   }
 
-  /** Takes backups of all disks, now and at random times until {@code endNanos}. */
+  /**
+   * Takes backups of all disks, now and at random times until {@code endNanos}. It discards the
+   * earlier ones, because a broker refuses to start on a disk that has been declared lost since.
+   */
   void takeBackups(long endNanos) {
+    backupsByBrokerId.clear();
+    nextBackupsByBroker.clear();
+    addBackups(endNanos);
+  }
+
+  private void addBackups(long endNanos) {
     for (BrokerHost broker : cluster.getBrokers()) {
       List<SimulatedDisk.Snapshot> backups = getBackups(broker);
       if (backups.size() == MAX_BACKUP_COUNT) {
@@ -57,7 +66,7 @@ final class DiskFaults {
       backups.add(broker.getDisk().takeSnapshot());
     }
     if (scheduler.getNowNanos() < endNanos) {
-      scheduler.schedule(Draws.drawNanos(random, 1_000, 30_000), () -> takeBackups(endNanos));
+      scheduler.schedule(Draws.drawNanos(random, 1_000, 30_000), () -> addBackups(endNanos));
     }
   }
 

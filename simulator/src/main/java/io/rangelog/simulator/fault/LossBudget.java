@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LossBudget {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int MIN_BROKER_COUNT = 3;
 
   /** Leaves one of the three or more seeds that clients know. */
   private static final int MAX_DESTROYED_COUNT = 2;
@@ -97,9 +96,7 @@ public final class LossBudget {
   /** Returns the broker that a loss may affect instead of {@code target}, or null if none may. */
   @Nullable BrokerHost selectTarget(FaultKind kind, BrokerHost target) {
     long destroyedCount = cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).count();
-    long remainingCount = cluster.getBrokers().size() - destroyedCount;
-    if (kind == FaultKind.BROKER_LOSS
-        && (remainingCount <= MIN_BROKER_COUNT || destroyedCount == MAX_DESTROYED_COUNT)) {
+    if (kind == FaultKind.BROKER_LOSS && destroyedCount == MAX_DESTROYED_COUNT) {
       return null;
     }
     return Stream.concat(

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.fault;
 
+import io.rangelog.simulated.Scheduler;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulator.cluster.BrokerHost;
@@ -14,7 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Runs {@code broker declare-lost} for the destroyed disks that the cluster's health names. It
- * accepts a data loss only after a refusal, which {@link LossDemandChecker} judges.
+ * accepts a data loss only after a refusal, which {@link LossDemandChecker} judges. After the faults, it
+ * also replaces the destroyed machines without which fewer than three brokers remain.
  */
 public final class LossOperator {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -24,6 +26,8 @@ public final class LossOperator {
    */
   private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  private static final int MIN_BROKER_COUNT = 3;
+
   private final ClientSession session;
   private final SimulatedCluster cluster;
   private final LossBudget budget;
@@ -31,10 +35,13 @@ public final class LossOperator {
   private final History history;
   private final RandomGenerator random;
 
-  /** Whether it also declares a destroyed broker lost for which nothing waits. */
+  /**
+   * Whether it also declares a destroyed broker lost for which nothing waits, and accepts that
+   * broker's loss amid the faults.
+   */
   private final boolean eager;
 
-  private long settledNanos;
+  private long settledNanos = History.NEVER;
   private int declarationCount;
   private int acceptanceCount;
 
@@ -47,12 +54,25 @@ public final class LossOperator {
     this.history = model.getHistory();
     this.random = session.scheduler().splitRandom();
     this.eager = Draws.drawChance(random, 0.3);
+    schedulePoll();
   }
 
-  /** Polls from now on. All faults end within {@code durationNanos}. */
-  public void start(long durationNanos) {
+  /** Takes the start of a period of faults, which all end within {@code durationNanos}. */
+  public void onFaultsStarted(long durationNanos) {
     settledNanos = session.scheduler().getNowNanos() + durationNanos + SETTLE_NANOS;
-    schedulePoll();
+  }
+
+  /**
+   * Runs until {@code count} further declarations have succeeded after the faults, and returns
+   * whether they did. No command is in flight then.
+   */
+  public boolean runUntilDeclarations(int count) {
+    Scheduler scheduler = session.scheduler();
+    scheduler.runUntil(() -> isSettled() || budget.getDamagedBrokerCount() == 0, SETTLE_NANOS);
+    int expectedCount = declarationCount + count;
+    scheduler.runUntil(
+        () -> declarationCount == expectedCount || budget.getDamagedBrokerCount() == 0, 2 * SETTLE_NANOS);
+    return declarationCount == expectedCount;
   }
 
   public int getDeclarationCount() {
@@ -81,6 +101,9 @@ public final class LossOperator {
       return;
     }
     boolean settled = isSettled();
+    if (settled) {
+      configureClusterIds();
+    }
     session.handleResult(
         session.client().getAdmin().getHealthWithoutAsync(List.of()),
         health -> {
@@ -89,6 +112,9 @@ public final class LossOperator {
                   .filter(broker -> isDeclarationDue(broker, health, settled))
                   .toList();
           if (candidates.isEmpty()) {
+            if (settled) {
+              replaceMachines();
+            }
             schedulePoll();
           } else {
             declareLost(Draws.drawElement(random, candidates), false);
@@ -98,6 +124,24 @@ public final class LossOperator {
           ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
           schedulePoll();
         });
+  }
+
+  /** If no seed is left in the cluster, the log of an empty broker asks for this setting. */
+  private void configureClusterIds() {
+    if (cluster.getBrokers().stream()
+        .limit(cluster.getScenario().founderCount())
+        .allMatch(seed -> seed.isDestroyed() || seed.isWaitingForCluster())) {
+      cluster.getBrokers().stream()
+          .filter(BrokerHost::isWaitingForCluster)
+          .forEach(BrokerHost::configureClusterId);
+    }
+  }
+
+  private void replaceMachines() {
+    List<BrokerHost> destroyed = cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
+    if (cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT) {
+      destroyed.forEach(BrokerHost::replaceMachine);
+    }
   }
 
   /** The command would retire the intact disk of a broker that is only unreachable. */
@@ -126,7 +170,7 @@ public final class LossOperator {
         session.client().getAdmin().declareBrokerLostAsync(broker.getBrokerId(), acceptDataLoss),
         _ -> {
           declarationCount++;
-          history.addDeclaration(broker.getHost(), session.scheduler().getNowNanos());
+          history.endDestruction(broker.getHost(), session.scheduler().getNowNanos());
           schedulePoll();
         },
         failure -> {
@@ -136,8 +180,12 @@ public final class LossOperator {
               ErrorCode.TIMEOUT,
               ErrorCode.INVALID_ARGUMENT,
               ErrorCode.DATA_LOSS_NOT_ACCEPTED);
-          if (settled && ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED)) {
+          boolean refused = ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED);
+          // Amid faults, a coordinator cannot tell an unreachable disk from a missing one.
+          if (refused && settled) {
             demandChecker.checkRefusal(failure, justifiedSubjects);
+          }
+          if (refused && (settled || eager)) {
             acceptanceCount++;
             declareLost(broker, true);
           } else {

@@ -83,8 +83,8 @@ public final class History {
         host, new Impairment("UNDECLARED_LOSS", List.of(host), List.of(), nowNanos, NEVER));
   }
 
-  /** Logs that an operator has declared a destroyed broker lost. */
-  public void addDeclaration(String host, long nowNanos) {
+  /** Logs that an operator has declared a destroyed broker lost, or has replaced its machine. */
+  public void endDestruction(String host, long nowNanos) {
     undeclaredLossesByHost.computeIfPresent(
         host,
         (_, loss) ->
@@ -92,7 +92,7 @@ public final class History {
                 loss.description(), loss.hosts(), List.of(), loss.startNanos(), nowNanos));
   }
 
-  /** Returns the periods from the destruction of each broker to its last declaration. */
+  /** Returns the periods from the destruction of each broker to its last declaration or replacement. */
   public Collection<Impairment> getUndeclaredLosses() {
     return undeclaredLossesByHost.values();
   }
