@@ -9,6 +9,8 @@ import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +28,11 @@ final class DiskFaults {
 
   private record ArmedFailure(int brokerId) {}
 
-  private record ByteLocation(String fileName, long offset) {}
+  private record ByteLocation(String fileName, long offset) {
+    long drawBitIndex(RandomGenerator random) {
+      return offset * Byte.SIZE + random.nextInt(Byte.SIZE);
+    }
+  }
 
   private record DamagedProcess(BrokerHost broker, SimulatedProcess process) {}
 
@@ -37,6 +43,7 @@ final class DiskFaults {
   private final RandomGenerator random;
   private final Map<Integer, List<SimulatedDisk.Snapshot>> backupsByBrokerId = new HashMap<>();
   private final Map<BrokerHost, SimulatedDisk.Snapshot> nextBackupsByBroker = new HashMap<>();
+  private final Map<BrokerHost, Set<String>> flippedFileNamesByBroker = new HashMap<>();
   private @Nullable DamagedProcess damagedProcess;
 
   DiskFaults(Scheduler scheduler, SimulatedCluster cluster, Holds holds, LossBudget budget) {
@@ -200,11 +207,28 @@ final class DiskFaults {
     for (int count = Draws.drawCount(random, 1, 6); count > 0; count--) {
       drawByte(disk)
           .ifPresent(
-              location ->
-                  disk.flipBit(
-                      location.fileName(),
-                      location.offset() * Byte.SIZE + random.nextInt(Byte.SIZE)));
+              location -> {
+                long bitIndex = location.drawBitIndex(random);
+                if (Draws.drawChance(random, 0.75)) {
+                  disk.flipBurst(location.fileName(), bitIndex);
+                } else {
+                  getFlippedFileNames(target).add(location.fileName());
+                  disk.flipBit(location.fileName(), bitIndex);
+                }
+              });
     }
+  }
+
+  /** Flips a bit of a stopped broker, unless it is in a data file or its file's second flip. */
+  void flipCorrectableBit(BrokerHost target) {
+    drawByte(target.getDisk())
+        .filter(location -> !location.fileName().endsWith(".data"))
+        .filter(location -> getFlippedFileNames(target).add(location.fileName()))
+        .ifPresent(location -> target.getDisk().flipBit(location.fileName(), location.drawBitIndex(random)));
+  }
+
+  private Set<String> getFlippedFileNames(BrokerHost broker) {
+    return flippedFileNamesByBroker.computeIfAbsent(broker, _ -> new HashSet<>());
   }
 
   /** Half of the draws are in the last synced write, where damage looks like a torn write. */

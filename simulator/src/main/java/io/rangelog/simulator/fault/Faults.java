@@ -128,6 +128,11 @@ public final class Faults {
       case RACK_POWER_LOSS -> stopBrokers(findRack(target), true, durationNanos);
       case CLUSTER_POWER_LOSS -> stopBrokers(cluster.getBrokers(), true, durationNanos);
       case CLUSTER_CRASH -> stopBrokers(cluster.getBrokers(), false, durationNanos);
+      case CLUSTER_BIT_FLIP -> {
+        Scope scope = stopBrokers(cluster.getBrokers(), random.nextBoolean(), durationNanos);
+        cluster.getBrokers().forEach(diskFaults::flipCorrectableBit);
+        yield scope;
+      }
       case REPEATED_RESTART -> impairHost(host, () -> restartRepeatedly(target, durationNanos));
       case PAUSE -> pauseProcess(host, target.getProcess(), durationNanos);
       case ISOLATION -> {

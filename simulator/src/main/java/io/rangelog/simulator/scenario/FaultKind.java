@@ -41,6 +41,8 @@ public enum FaultKind {
   /** Returns a disk to a backup that is between a millisecond and the whole run old. */
   OLD_DISK,
   BIT_FLIP,
+  /** Stops all brokers, and flips a bit on each, in a file that has error correction. */
+  CLUSTER_BIT_FLIP,
   /** Cuts off synced bytes of one file. */
   TRUNCATED_FILE,
   /** A broker that never returns. */
