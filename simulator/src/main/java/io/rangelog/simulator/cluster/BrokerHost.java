@@ -1,8 +1,8 @@
 package io.rangelog.simulator.cluster;
 
-import io.rangelog.protocol.ClusterIds;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.MemberStatus;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.observation.Hosts;

@@ -10,10 +10,10 @@ import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -224,7 +224,9 @@ final class DiskFaults {
     drawByte(target.getDisk())
         .filter(location -> !location.fileName().endsWith(".data"))
         .filter(location -> getFlippedFileNames(target).add(location.fileName()))
-        .ifPresent(location -> target.getDisk().flipBit(location.fileName(), location.drawBitIndex(random)));
+        .ifPresent(
+            location ->
+                target.getDisk().flipBit(location.fileName(), location.drawBitIndex(random)));
   }
 
   private Set<String> getFlippedFileNames(BrokerHost broker) {

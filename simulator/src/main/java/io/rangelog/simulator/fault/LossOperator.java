@@ -1,8 +1,8 @@
 package io.rangelog.simulator.fault;
 
-import io.rangelog.simulated.Scheduler;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
@@ -15,8 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Runs {@code broker declare-lost} for the destroyed disks that the cluster's health names. It
- * accepts a data loss only after a refusal, which {@link LossDemandChecker} judges. After the faults, it
- * also replaces the destroyed machines without which fewer than three brokers remain.
+ * accepts a data loss only after a refusal, which {@link LossDemandChecker} judges. After the
+ * faults, it also replaces the destroyed machines without which fewer than three brokers remain.
  */
 public final class LossOperator {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -71,7 +71,8 @@ public final class LossOperator {
     scheduler.runUntil(() -> isSettled() || budget.getDamagedBrokerCount() == 0, SETTLE_NANOS);
     int expectedCount = declarationCount + count;
     scheduler.runUntil(
-        () -> declarationCount == expectedCount || budget.getDamagedBrokerCount() == 0, 2 * SETTLE_NANOS);
+        () -> declarationCount == expectedCount || budget.getDamagedBrokerCount() == 0,
+        2 * SETTLE_NANOS);
     return declarationCount == expectedCount;
   }
 
@@ -138,7 +139,8 @@ public final class LossOperator {
   }
 
   private void replaceMachines() {
-    List<BrokerHost> destroyed = cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
+    List<BrokerHost> destroyed =
+        cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
     if (cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT) {
       destroyed.forEach(BrokerHost::replaceMachine);
     }

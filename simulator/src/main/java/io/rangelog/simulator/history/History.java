@@ -92,7 +92,9 @@ public final class History {
                 loss.description(), loss.hosts(), List.of(), loss.startNanos(), nowNanos));
   }
 
-  /** Returns the periods from the destruction of each broker to its last declaration or replacement. */
+  /**
+   * Returns the periods from the destruction of each broker to its last declaration or replacement.
+   */
   public Collection<Impairment> getUndeclaredLosses() {
     return undeclaredLossesByHost.values();
   }
