@@ -27,12 +27,31 @@ Clients forget their spans when the topic's loss epoch rises, and a leader ignor
 `LostRecordRetryIT` destroys two of three disks under a live outbox. After a handoff, its 1,000 surviving records
 are duplicates and its 1,000 lost ones are stored. After a failover, all are duplicates.
 
+## Retries of expired records
+
+The rebuilt rows lack the records that retention has deleted, so their retries were stored again, in 24 of 61,033 simulated
+runs. A sequence that the old rows have and the rebuilt ones lack is either expired or lost. All options but the last were
+rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Refuse all such sequences | In any topic older than its retention, it refuses the lost records too. |
+| Store those above the highest surviving sequence | Wrong for an outbox that resends an old row. |
+| The leader writes each producer's highest sequence into its blocks | It bounds only the keys that this leader held then, and a quiet producer has no such block. |
+| **Two watermarks per row** | |
+
+A watermark bounds the producer's sequences before a position. They advance every quarter to half of the retention, and merge
+by maximum. A sequence at or above the watermark that follows the deleted history is stored, and any other gets `STALE_SEQUENCE`. They cost 16
+bytes per row, half of which a lazily allocated array won back, and about 10 bytes per checkpoint entry.
+
+## Two smaller faults
+
+- Blocks after a loss in the middle of the history listed lost sequences as reported spans, which two heuristics did not always
+  remove. Reported spans that could be taken for a block's own now go into a second summary of that producer. Old readers accept it.
+- Rebuilt rows counted as new producers, so a loss could fill a topic. Their IDs now have a fixed prefix, and a table counts
+  the larger of its two kinds of rows.
+
 ## What is left
 
-- The rebuild reads the interval's whole retained history, and its keys wait meanwhile. It was not timed. At
-  Morrow's size that is about 2 TB for one of 90 streams.
-- A loss in the middle of the history has blocks after it. Their reported spans are removed by two rules: the
-  block's own sequences are at or above its lowest unresolved one, and a report without records is longer than
-  the block. A short report, or one from a stall at the time of the loss, can pass both, and a retry of those
-  records is then answered `DUPLICATE`. Separating own and reported spans in the block format would close this.
-  This path has no test on real processes.
+The rebuild reads the interval's whole retained history, and its keys wait meanwhile. It was not timed. At
+Morrow's size that is about 2 TB for one of 90 streams.

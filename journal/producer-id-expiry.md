@@ -40,3 +40,23 @@ Three brokers ran with the default 512 MiB heap on a shared machine, and each pr
 
 The first test of a late retry delayed a request on an old connection, and passed without the floor.
 The mutation showed that, and the test now pauses the client.
+
+## Wall clocks and restarts
+
+Eight of about 3,000 simulated runs with expiry failed, for two reasons.
+
+- **A restart made every row young again.** A page stores a row's idle time as of its checkpoint, and removal needed two
+  idle minutes. With a restart every minute, no row was ever removed, and a full topic refused new producers for good.
+- **Send times came from the coordinator's wall clock.** After it stepped back by 20 minutes, a healthy producer's first
+  transmission was below the floor, and failed with `STALE_SEQUENCE`. After a step forward, rows stayed for hours.
+
+| Option | Result |
+|---|---|
+| The client's estimate never decreases | On paper: new clients still fail, and a step forward lasts for the client's life. |
+| The shard's replicated elapsed time | On paper: every broker needs a periodic lower bound of it, and it goes back after an accepted loss. |
+| A logical clock per topic, `SendClock` | Chosen. Each copy runs with its monotonic clock, and copies merge by maximum through sections and pages. |
+
+A row is now removed by its send time alone, and checkpoints store the clock. A leader drops the records of a client
+that is over 30 s behind, and tells it the time and the first dropped serial. Records that no broker can have accepted then
+get a new send time. A new client starts at 0, so its first automatic record to a topic costs one more round trip. An
+ordinary rejection would have been less code, but it takes back other producers' records too, which then report `DUPLICATE`.

@@ -7,11 +7,15 @@ import java.util.random.RandomGenerator;
 
 /**
  * A 128-bit producer ID: the XXH3-128 hash of a caller-chosen name, or an <i>automatic</i> ID,
- * which is a fixed 48-bit prefix and 80 random bits.
+ * which is a fixed 48-bit prefix and 80 random bits. After an accepted data loss, brokers derive
+ * <i>scoped</i> IDs from both kinds, which have fixed prefixes too.
  */
 public record ProducerId(long high, long low) {
   private static final long AUTOMATIC_PREFIX = 0xd1b5_4a32_d192_0000L;
   private static final long PREFIX_MASK = 0xffff_ffff_ffff_0000L;
+  private static final long SCOPED_AUTOMATIC_BIT = 0x1_0000;
+  private static final long SCOPED_NAMED_PREFIX = 0x6c8e_9cf5_0000_0000L;
+  private static final long SCOPED_NAMED_MASK = 0xffff_ffff_0000_0000L;
 
   public static ProducerId createAutomatic(RandomGenerator random) {
     return new ProducerId(AUTOMATIC_PREFIX | (random.nextLong() & ~PREFIX_MASK), random.nextLong());
@@ -25,7 +29,31 @@ public record ProducerId(long high, long low) {
   }
 
   public boolean isAutomatic() {
-    return (high & PREFIX_MASK) == AUTOMATIC_PREFIX;
+    return (high & PREFIX_MASK & ~SCOPED_AUTOMATIC_BIT) == AUTOMATIC_PREFIX;
+  }
+
+  /** One name in 2^32 looks scoped, so only the count of producers may depend on this. */
+  public boolean isScoped() {
+    return isAutomatic()
+        ? (high & SCOPED_AUTOMATIC_BIT) != 0
+        : (high & SCOPED_NAMED_MASK) == SCOPED_NAMED_PREFIX;
+  }
+
+  /** Returns the scoped ID for {@code idMask}, or this ID for 0. Masks combine by XOR. */
+  public ProducerId withMask(long idMask) {
+    if (idMask == 0) {
+      return this;
+    }
+    return new ProducerId(
+        isAutomatic()
+            ? high | SCOPED_AUTOMATIC_BIT
+            : (high & ~SCOPED_NAMED_MASK) | SCOPED_NAMED_PREFIX,
+        low ^ (idMask << Integer.SIZE));
+  }
+
+  /** Returns 48 random bits of this ID that {@link #withMask} preserves. */
+  public long getUnmaskedBits() {
+    return (low << Integer.SIZE) | (high & ~PREFIX_MASK);
   }
 
   public static ProducerId read(WireReader reader) {

@@ -26,10 +26,7 @@ public record ProducerSummary(
   /** Returns this summary for the producer ID that XOR with {@code idMask} gives. */
   public ProducerSummary withIdMask(long idMask) {
     return new ProducerSummary(
-        new ProducerId(producerId.high(), producerId.low() ^ idMask),
-        lowestUnresolvedSequence,
-        sequences,
-        sendTimes);
+        producerId.withMask(idMask), lowestUnresolvedSequence, sequences, sendTimes);
   }
 
   public void write(WireWriter writer) {

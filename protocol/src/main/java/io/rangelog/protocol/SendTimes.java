@@ -2,11 +2,11 @@ package io.rangelog.protocol;
 
 /**
  * Bounds on the <i>send times</i> of an automatic producer's records. A record's send time is the
- * client's estimate of the brokers' Unix time when it was first sent. Deduplication needs only that
- * it is the same in every transmission of the record, and not that it is accurate.
+ * time of the client's {@link SendClock} at its first transmission. Deduplication needs only that
+ * it is the same in every transmission that a broker may accept, and not that it is accurate.
  */
 public record SendTimes(long minSeconds, long maxSeconds) {
-  /** The value for producers with a caller-chosen ID. */
+  /** The value for a caller-chosen ID, and for a client that has not learned the time yet. */
   public static final SendTimes NONE = new SendTimes(0, 0);
 
   static SendTimes read(WireReader reader) {

@@ -41,6 +41,11 @@ public final class SpanSet {
     return bounds[2 * spanIndex + 1];
   }
 
+  /** Returns the highest value plus one, or 0 if the set is empty. */
+  public long getEnd() {
+    return spanCount == 0 ? 0 : getLast(spanCount - 1) + 1;
+  }
+
   public boolean contains(long value) {
     int index = findSpan(value);
     return index < spanCount && getFirst(index) <= value;

@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import java.util.List;
 
 /** Tells a leader the {@link io.rangelog.broker.metadata.ProducerScopes} of an Open. */
@@ -29,6 +30,17 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
             .setRebuilding(
                 changes.stream()
                     .anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING));
+    topic.getFloors().stream()
+        .filter(floor -> floor.interval().overlaps(interval))
+        .mapToLong(IntervalMap.Entry::value)
+        .max()
+        .ifPresent(scope::setExpiredPosition);
+    changes.stream()
+        .mapToLong(ScopeChange::getStartPosition)
+        .distinct()
+        .mapToObj(
+            start -> changes.stream().filter(each -> each.getStartPosition() < start).toList())
+        .forEach(earlier -> scope.addEarlierIdMasks(combineMasks(earlier)));
     if (scope.getRebuilding()) {
       topic.getSealedRuns().stream()
           .filter(run -> !run.lost() && run.interval().overlaps(interval))

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequences in a stream's uncommitted blocks and in its next block. They are not facts yet, so
  * they never enter the producer table from here, and they end with the leader.
+ *
+ * <p>A block also passes on the spans that producers report as acknowledged. Those that reach a
+ * producer's lowest unresolved sequence go into a second summary, so that the block's own sequences
+ * can be told apart after a data loss.
  */
 final class PendingSequences {
   /** An upper bound of the encoded size of one span. */
@@ -37,12 +41,38 @@ final class PendingSequences {
     final ProducerId producerId;
     final Queue<SpanSet> uncommittedSequences = new ArrayDeque<>(1);
     @Nullable SpanSet nextBlockSequences;
+    @Nullable SpanSet reportedSequences;
     long lowestUnresolvedSequence;
     long highestSequence = -1;
     SendTimes sendTimes = SendTimes.NONE;
 
     Producer(ProducerId producerId) {
       this.producerId = producerId;
+    }
+
+    void addReportedSpans(SpanSet spans) {
+      if (reportedSequences == null) {
+        reportedSequences = new SpanSet(spans);
+      } else {
+        reportedSequences.addAll(spans);
+      }
+    }
+
+    void finishBlock(List<ProducerSummary> summaries) {
+      SpanSet sequences = Objects.requireNonNull(nextBlockSequences);
+      // A report alone says nothing about unresolved sequences, so it must not raise the floor.
+      long lowestSequence = sequences.isEmpty() ? 0 : lowestUnresolvedSequence;
+      summaries.add(new ProducerSummary(producerId, lowestSequence, sequences, sendTimes));
+      uncommittedSequences.add(sequences);
+      if (reportedSequences != null && reportedSequences.getEnd() <= lowestSequence) {
+        sequences.addAll(reportedSequences);
+      } else if (reportedSequences != null) {
+        summaries.add(
+            new ProducerSummary(producerId, lowestSequence, reportedSequences, sendTimes));
+        uncommittedSequences.add(reportedSequences);
+      }
+      nextBlockSequences = null;
+      reportedSequences = null;
     }
 
     boolean contains(long sequence) {
@@ -78,7 +108,7 @@ final class PendingSequences {
       // Followers see only blocks, and need both facts to keep their tables small.
       if (section != mergedSection) {
         mergedSection = section;
-        sequences.addAll(section.sequences());
+        producer.addReportedSpans(section.sequences());
         nextBlockSummaryBytes += section.sequences().getSpanCount() * SPAN_BYTES;
       }
       producer.lowestUnresolvedSequence =
@@ -95,7 +125,8 @@ final class PendingSequences {
   /** Adds the acknowledged spans of a section without records to the next block. */
   void addReport(ProducerSummary report) {
     Producer producer = producers.computeIfAbsent(report.producerId(), Producer::new);
-    getNextBlockSequences(producer, report).addAll(report.sequences());
+    getNextBlockSequences(producer, report);
+    producer.addReportedSpans(report.sequences());
     nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
   }
 
@@ -108,17 +139,7 @@ final class PendingSequences {
   List<ProducerSummary> finishBlock() {
     List<ProducerSummary> summaries = new ArrayList<>(nextBlockProducers.size());
     for (Producer producer : nextBlockProducers) {
-      SpanSet sequences = Objects.requireNonNull(producer.nextBlockSequences);
-      // A report alone says nothing about unresolved sequences, so it must not raise the floor.
-      long lowestUnresolvedSequence =
-          producer.lowestUnresolvedSequence == Long.MAX_VALUE
-              ? 0
-              : producer.lowestUnresolvedSequence;
-      summaries.add(
-          new ProducerSummary(
-              producer.producerId, lowestUnresolvedSequence, sequences, producer.sendTimes));
-      producer.uncommittedSequences.add(sequences);
-      producer.nextBlockSequences = null;
+      producer.finishBlock(summaries);
     }
     nextBlockProducers.clear();
     nextBlockSummaryBytes = 0;

@@ -1,5 +1,6 @@
 package io.rangelog.broker.leader;
 
+import io.rangelog.broker.producerstate.ProducerTable;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -26,6 +27,24 @@ final class ScopeMap {
       scopes.put(
           HashInterval.fromProto(scope.getInterval()), scope.toBuilder().clearSources().build());
     }
+  }
+
+  /**
+   * Returns whether retention may have deleted {@code record} before the rows of its scope were
+   * rebuilt. Only the rows of earlier scopes then know that it was stored.
+   *
+   * @param minExpiredPosition covers what expired after the scope was described, during its rebuild
+   */
+  boolean mayHaveExpired(IncomingRecord record, ProducerTable table, long minExpiredPosition) {
+    ProducerScope scope = scopes == null ? null : scopes.get(record.keyHash);
+    if (scope == null) {
+      return false;
+    }
+    long expiredPosition = Math.max(minExpiredPosition, scope.getExpiredPosition());
+    return expiredPosition > 0
+        && scope.getEarlierIdMasksList().stream()
+            .map(record.getProducerId()::withMask)
+            .anyMatch(id -> table.mayBeStoredThrough(id, record.sequence, expiredPosition));
   }
 
   @SuppressWarnings("ReferenceEquality") // The cache is per section, not per equal summary.

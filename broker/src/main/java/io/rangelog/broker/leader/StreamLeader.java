@@ -2,6 +2,7 @@ package io.rangelog.broker.leader;
 
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.broker.producerstate.ProducerTable;
 import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
 import io.rangelog.broker.producerstate.ScopeRebuilder;
@@ -139,6 +140,10 @@ public final class StreamLeader implements ReplicaRole {
     return stalled;
   }
 
+  public ProducerState getProducerState() {
+    return replica.getProducerState();
+  }
+
   public boolean isStopped() {
     return stopped;
   }
@@ -163,7 +168,7 @@ public final class StreamLeader implements ReplicaRole {
   public boolean refusesRecord(IncomingRecord record) {
     ProducerSummary section = operations.getScopes().getSection(record);
     SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
-    return findRefusal(section, record.sequence, status) != null;
+    return findRefusal(record, section, status) != null;
   }
 
   /**
@@ -173,7 +178,7 @@ public final class StreamLeader implements ReplicaRole {
   public boolean appendRecord(RecordSender sender, IncomingRecord record) {
     ProducerSummary section = operations.getScopes().getSection(record);
     SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
-    ProduceOutcome refusal = findRefusal(section, record.sequence, status);
+    ProduceOutcome refusal = findRefusal(record, section, status);
     if (refusal != null) {
       sender.acknowledge(refusal, record.serial);
       return false;
@@ -353,20 +358,26 @@ public final class StreamLeader implements ReplicaRole {
     }
   }
 
-  /** Returns the outcome that refuses {@code sequence}, or null if it is accepted. */
+  /** Returns the outcome that refuses {@code record}, or null if it is accepted. */
   private @Nullable ProduceOutcome findRefusal(
-      ProducerSummary section, long sequence, SequenceStatus status) {
+      IncomingRecord record, ProducerSummary section, SequenceStatus status) {
     if (status == SequenceStatus.STORED) {
       return null;
     }
-    if (status == SequenceStatus.STALE || producerTable.isExpired(section)) {
+    if (status == SequenceStatus.STALE
+        || producerTable.isExpired(section)
+        || operations
+            .getScopes()
+            .mayHaveExpired(record, producerTable, scopeRebuilder.getExpiredPosition())) {
       return ProduceOutcome.STALE_SEQUENCE;
     }
-    if (isRefusingRecords() && !pendingSequences.contains(section.producerId(), sequence)) {
+    if (isRefusingRecords() && !pendingSequences.contains(section.producerId(), record.sequence)) {
       return ProduceOutcome.DISK_FULL;
     }
     if (status == SequenceStatus.UNKNOWN_PRODUCER
-        && !canAdmitProducer(/* established= */ !section.sequences().isEmpty())
+        && !canAdmitProducer(
+            /* established= */ !section.sequences().isEmpty()
+                || producerTable.containsProducer(record.getProducerId()))
         && !pendingSequences.containsProducer(section.producerId())) {
       return ProduceOutcome.TOO_MANY_PRODUCERS;
     }

@@ -53,6 +53,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private boolean hasUnsentRefusal;
   private long rejectionCount;
   private long lastAttempt;
+
+  // The attempt that the latest send time correction started. Requests below it are dropped.
+  private long correctedAttempt;
   private long nextSerial;
   private long idleNanos;
   private boolean closed;
@@ -168,10 +171,13 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       if (!request.hasNextRecord() && router != null) {
         router.addReport(summary);
       }
+      if (request.hasNextRecord() && router != null && lastAttempt >= correctedAttempt) {
+        correctSendTimes(topicId, router.findMissingSendSeconds(summary));
+      }
       IncomingRecord record = new IncomingRecord(summary, request.getLossEpoch(), payload);
       while (request.readRecord()) {
         record.set(nextSerial++, request.getSequence(), request.getRecord());
-        if (isRejected(topicId, record.getKeyHash())) {
+        if (lastAttempt < correctedAttempt || isRejected(topicId, record.getKeyHash())) {
           continue;
         }
         if (router == null) {
@@ -182,6 +188,21 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       }
     }
     service.applyBackpressure(connection);
+  }
+
+  private void correctSendTimes(long topicId, long sendSeconds) {
+    if (sendSeconds == 0) {
+      return;
+    }
+    // The new attempt confirms all earlier refusals.
+    sendAcknowledgements();
+    correctedAttempt = ++rejectionCount;
+    ProduceRejection.Builder rejection = ProduceRejection.newBuilder().setTopicId(topicId);
+    rejection
+        .getSendTimeCorrectionBuilder()
+        .setFirstDroppedSerial(nextSerial)
+        .setSendSeconds(sendSeconds);
+    connection.send(FrameType.PRODUCE_REJECTION, rejection.build());
   }
 
   private void startRequest(long attempt) {

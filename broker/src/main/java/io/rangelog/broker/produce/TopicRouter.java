@@ -5,6 +5,7 @@ import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.LeaderListener;
 import io.rangelog.broker.leader.RecordSender;
 import io.rangelog.broker.leader.StreamLeader;
+import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -56,6 +57,17 @@ final class TopicRouter implements LeaderListener {
 
   void addReport(ProducerSummary report) {
     leaders.forEach(leader -> leader.addReport(report));
+  }
+
+  /** Returns the time that the sender of {@code section} has to learn first, or 0. */
+  long findMissingSendSeconds(ProducerSummary section) {
+    if (!section.producerId().isAutomatic() || leaders.isEmpty()) {
+      return 0;
+    }
+    ProducerState state = leaders.iterator().next().getProducerState();
+    return state.synchronizeSendClock(section.sendTimes().maxSeconds())
+        ? state.getSendSeconds()
+        : 0;
   }
 
   void appendBarriers(ObjLongConsumer<IntervalSet> onCommitted) {

@@ -2,34 +2,35 @@ package io.rangelog.broker.producerstate;
 
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
-import io.rangelog.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
-
-/** Removes the idle automatic producers of one table, in bounded steps. */
+/**
+ * Removes the idle automatic producers of one table, in bounded steps. It goes by the topic's send
+ * clock, which unlike a row's idle time is not reset by a restart or by the replay of blocks.
+ */
 final class AutomaticIdSweeper {
   private static final int SWEEPS_PER_TIMEOUT = 16;
 
   private final ProducerTable table;
-  private final EventLoop loop;
   private int lastSweptRow = NO_ROW;
-  private long lastStepNanos;
+  private long lastSweepSeconds;
+  private long sweepCount;
 
-  AutomaticIdSweeper(ProducerTable table, EventLoop loop) {
+  AutomaticIdSweeper(ProducerTable table) {
     this.table = table;
-    this.loop = loop;
-    this.lastStepNanos = loop.getMonotonicNanos();
   }
 
-  void advanceSweep(long timeoutNanos) {
-    long nowNanos = loop.getMonotonicNanos();
-    if (lastSweptRow == NO_ROW && nowNanos - lastStepNanos < timeoutNanos / SWEEPS_PER_TIMEOUT) {
+  long getSweepCount() {
+    return sweepCount;
+  }
+
+  void advanceSweep(long sendSeconds, long timeoutSeconds) {
+    if (lastSweptRow == NO_ROW
+        && sendSeconds - lastSweepSeconds < timeoutSeconds / SWEEPS_PER_TIMEOUT) {
       return;
     }
-    lastStepNanos = nowNanos;
-    // Both clocks must agree, so that neither a send time in the future nor a jump of the wall
-    // clock raises the floor above the send times of other producers.
-    long endSeconds = TimeUnit.NANOSECONDS.toSeconds(loop.getWallClockNanos() - timeoutNanos);
-    lastSweptRow =
-        table.removeAutomaticProducers(lastSweptRow, endSeconds, nowNanos - timeoutNanos);
+    lastSweptRow = table.removeAutomaticProducers(lastSweptRow, sendSeconds - timeoutSeconds);
+    if (lastSweptRow == NO_ROW) {
+      lastSweepSeconds = sendSeconds;
+      sweepCount++;
+    }
   }
 }

@@ -98,6 +98,22 @@ public final class CoverageFetcher {
     request.scheduleRetry(Math.min(delayNanos, MAX_RETRY_DELAY_NANOS));
   }
 
+  /** Imports the whole table of one broker. Runs {@code onEnded} also if that fails. */
+  void copyTable(String address, Runnable onEnded) {
+    Source source = sourcesByAddress.computeIfAbsent(address, Source::new);
+    RemoteScanner.PageClient client =
+        (scan, callback) ->
+            source.requestPage(
+                scan,
+                callback.andThen(
+                    response -> {
+                      if (!response.hasPage()) {
+                        onEnded.run();
+                      }
+                    }));
+    new RemoteScanner(context.loop(), client, writer, null).joinScan(_ -> onEnded.run());
+  }
+
   private void completeRequests() {
     requests.removeIf(
         request -> {

@@ -47,6 +47,8 @@ public final class ProducerBudget {
   private final ProducerIdSketch sketch = new ProducerIdSketch();
   private final Set<Long> fullTopicIds = new TreeSet<>();
   private long producerCount;
+  // After a data loss, a producer has a second row. It takes memory, but is not another ID.
+  private long repeatedRowCount;
   private long clusterProducerCount;
   private int replicaSetCount = 1;
   private long sparseProducerCount;
@@ -74,7 +76,7 @@ public final class ProducerBudget {
   }
 
   boolean isExhausted() {
-    return producerCount >= maxProducerCount * ESTABLISHED_LIMIT_FACTOR;
+    return producerCount >= maxProducerCount * ESTABLISHED_LIMIT_FACTOR || !canAcceptHandoff();
   }
 
   /** Above the ID limit, only a table that is smaller than the remaining space gets new IDs. */
@@ -121,11 +123,11 @@ public final class ProducerBudget {
   }
 
   boolean canAcceptHandoff() {
-    return producerCount < maxProducerCount * HANDOFF_LIMIT_FACTOR;
+    return producerCount + repeatedRowCount < maxProducerCount * HANDOFF_LIMIT_FACTOR;
   }
 
   boolean canImportProducers() {
-    return producerCount < maxProducerCount * IMPORT_LIMIT_FACTOR;
+    return producerCount + repeatedRowCount < maxProducerCount * IMPORT_LIMIT_FACTOR;
   }
 
   /** Returns one producer's cap, which is an equal share while the span budget is exceeded. */
@@ -142,6 +144,12 @@ public final class ProducerBudget {
   void addProducer(long idHash, int deltaCount) {
     sketch.addHash(idHash, deltaCount);
     producerCount += deltaCount;
+  }
+
+  /** Declares that {@code deltaCount} of the added producers are further rows of counted ones. */
+  void discountRepeatedRows(int deltaCount) {
+    producerCount -= deltaCount;
+    repeatedRowCount += deltaCount;
   }
 
   void addSparseProducers(long deltaProducerCount, long deltaSpanCount) {

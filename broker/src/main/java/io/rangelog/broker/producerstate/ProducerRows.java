@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table of fixed-size rows by producer ID, at 88 bytes per row. Rows are array elements, so
+ * A hash table of fixed-size rows by producer ID, at 96 bytes per row. Rows are array elements, so
  * the garbage collector has no object per producer to trace. The table grows by linear hashing:
  * each new row adds one bucket and splits one, so no insertion rehashes the table.
  */
@@ -26,8 +26,10 @@ final class ProducerRows {
     LATER_SEQUENCES,
 
     VERSION,
-    /** The highest send time of an automatic producer's records. */
-    SEND_SECONDS,
+    /** An automatic producer's highest send time, or a named one's two watermark times. */
+    TIMES,
+    OLDER_WATERMARK,
+    NEWER_WATERMARK,
     LAST_ACTIVE_NANOS
   }
 
@@ -51,7 +53,7 @@ final class ProducerRows {
     // A separate array, because a scan that a seal waits for reads this value of every row.
     long[] blockVersions = ZEROS;
     final int[] links = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
-    final @Nullable SparseSequences[] sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
+    @Nullable SparseSequences @Nullable [] sparseSequences;
     private int usedRowCount;
 
     void addUsedRow() {
@@ -65,6 +67,7 @@ final class ProducerRows {
       if (--usedRowCount == 0) {
         longs = ZEROS;
         blockVersions = ZEROS;
+        sparseSequences = null;
       }
     }
   }
@@ -199,11 +202,16 @@ final class ProducerRows {
   }
 
   @Nullable SparseSequences getSparseSequences(int row) {
-    return getChunk(row).sparseSequences[row % CHUNK_ROW_COUNT];
+    Chunk chunk = getChunk(row);
+    return chunk.sparseSequences == null ? null : chunk.sparseSequences[row % CHUNK_ROW_COUNT];
   }
 
   void setSparseSequences(int row, @Nullable SparseSequences sequences) {
-    getChunk(row).sparseSequences[row % CHUNK_ROW_COUNT] = sequences;
+    Chunk chunk = getChunk(row);
+    if (chunk.sparseSequences == null) {
+      chunk.sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
+    }
+    chunk.sparseSequences[row % CHUNK_ROW_COUNT] = sequences;
   }
 
   private int allocateRow() {

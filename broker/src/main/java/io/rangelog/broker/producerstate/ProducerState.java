@@ -9,6 +9,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One topic's producer table with its coverage, and their exchange as pages. */
 public final class ProducerState {
-  /** Format 1 differs only in that it has no automatic IDs and no send time floor. */
+  /** Format 1 differs only in that it has no automatic IDs, send time floor or watermarks. */
   private static final int FORMAT_VERSION = 2;
 
   private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
@@ -28,7 +29,11 @@ public final class ProducerState {
    */
   private static final int SEAL_PAGE_SIZE_FACTOR = 4;
 
+  /** A quarter of the shortest time for which an automatic producer is kept. */
+  private static final long MAX_CLIENT_CLOCK_LAG_SECONDS = 30;
+
   private final EventLoop loop;
+  private final SendClock sendClock = new SendClock();
   private final int pageBytes;
   private final long tableId;
   private final ProducerTable table;
@@ -51,7 +56,7 @@ public final class ProducerState {
     this.tableId = loop.getRandom().nextLong();
     this.table = new ProducerTable(budget, topicId, tableId);
     this.budget = budget;
-    this.sweeper = new AutomaticIdSweeper(table, loop);
+    this.sweeper = new AutomaticIdSweeper(table);
     this.onCoverageAdded = onCoverageAdded;
   }
 
@@ -59,9 +64,36 @@ public final class ProducerState {
     return table;
   }
 
+  /** Returns the time of the topic's {@link SendClock}, which is after the send time floor. */
+  public long getSendSeconds() {
+    return mergeSendSeconds(table.getHighestSendSeconds());
+  }
+
+  /**
+   * Compares the send clock with that of an automatic producer's client, and advances it if it is
+   * behind. Returns whether the client is, and has to learn the time before it is served.
+   */
+  public boolean synchronizeSendClock(long clientSeconds) {
+    return clientSeconds < mergeSendSeconds(clientSeconds) - MAX_CLIENT_CLOCK_LAG_SECONDS;
+  }
+
+  private long mergeSendSeconds(long otherSeconds) {
+    long nowNanos = loop.getMonotonicNanos();
+    sendClock.advanceTo(
+        table.getSendTimeFloorSeconds() + MAX_CLIENT_CLOCK_LAG_SECONDS + 1, nowNanos);
+    if (otherSeconds > sendClock.getSeconds(nowNanos)) {
+      // No correct send time reaches the Unix time, so this only keeps a wrong one from
+      // overflowing.
+      long maxSeconds = TimeUnit.NANOSECONDS.toSeconds(loop.getWallClockNanos());
+      sendClock.advanceTo(Math.min(otherSeconds, maxSeconds), nowNanos);
+    }
+    return sendClock.getSeconds(nowNanos);
+  }
+
   /** Adds the sequences of a block that is committed, or at or below a closed stream's end. */
   public void addBlock(Block block) {
-    table.addSummaries(block.readProducerSummaries(), loop.getMonotonicNanos());
+    table.addSummaries(
+        block.readProducerSummaries(), block.getLastPosition(), loop.getMonotonicNanos());
   }
 
   /** Declares that all blocks with records of the interval in these positions were added here. */
@@ -73,8 +105,8 @@ public final class ProducerState {
     onCoverageAdded.run();
   }
 
-  void addSummary(ProducerSummary summary) {
-    table.addSummary(summary, loop.getMonotonicNanos());
+  void addSummary(ProducerSummary summary, long position) {
+    table.addSummary(summary, position, loop.getMonotonicNanos());
   }
 
   /** Declares that the rows of {@code scope} include all its records through {@code position}. */
@@ -106,6 +138,7 @@ public final class ProducerState {
   /** Keeps idle producers for at least this long. A shorter retention never shortens that. */
   public void extendRetention(long topicRetentionMillis) {
     retentionMillis = Math.max(retentionMillis, topicRetentionMillis);
+    table.setRetentionNanos(TimeUnit.MILLISECONDS.toNanos(retentionMillis));
   }
 
   /** Returns the page that a peer's {@link PageCursor} asks for. */
@@ -128,6 +161,7 @@ public final class ProducerState {
         .setFormatVersion(FORMAT_VERSION)
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
+        .setSendClockSeconds(getSendSeconds())
         .setSendTimeFloorSeconds(table.getSendTimeFloorSeconds())
         .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
   }
@@ -162,8 +196,12 @@ public final class ProducerState {
     }
     extendRetention(page.getRetentionMillis());
     table.raiseSendTimeFloor(page.getSendTimeFloorSeconds());
+    sendClock.advanceTo(page.getSendClockSeconds(), loop.getMonotonicNanos());
     table.readEntries(
-        new WireReader(page.getEntries().toByteArray()), changedEntries, loop.getMonotonicNanos());
+        new WireReader(page.getEntries().toByteArray()),
+        /* hasWatermarks= */ page.getFormatVersion() > 1,
+        changedEntries,
+        loop.getMonotonicNanos());
     coverage.addAll(page.getCoverageList());
     onCoverageAdded.run();
   }
@@ -172,9 +210,12 @@ public final class ProducerState {
     return tableId;
   }
 
-  /** Returns a number that increases whenever the table or the coverage changes. */
+  /**
+   * Returns a number that increases whenever the table or the coverage changes. It also counts
+   * sweeps, so that checkpoints store the send clock of an idle table.
+   */
   long getChangeCount() {
-    return table.getVersion() + coverage.getChangeCount();
+    return table.getVersion() + coverage.getChangeCount() + sweeper.getSweepCount();
   }
 
   void removeIdleProducers() {
@@ -182,6 +223,8 @@ public final class ProducerState {
         TimeUnit.MILLISECONDS.toNanos(Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS));
     table.removeIdleProducers(timeoutNanos, loop.getMonotonicNanos());
     sweeper.advanceSweep(
-        Math.min(timeoutNanos, budget.getAutomaticTimeoutNanos(table.getProducerCount())));
+        getSendSeconds(),
+        TimeUnit.NANOSECONDS.toSeconds(
+            Math.min(timeoutNanos, budget.getAutomaticTimeoutNanos(table.getProducerCount()))));
   }
 }

@@ -35,7 +35,7 @@ public final class ProducerStates {
   }
 
   public ScopeRebuilder createScopeRebuilder(long topicId) {
-    return new ScopeRebuilder(transferClient, openTopic(topicId).getState());
+    return new ScopeRebuilder(transferClient, openTopic(topicId));
   }
 
   public @Nullable ProducerState findState(long topicId) {

@@ -1,12 +1,11 @@
 package io.rangelog.broker.producerstate;
 
-import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.FIRST_SEQUENCE;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
-import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_SEQUENCE;
-import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LATER_SEQUENCES;
-import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.SEND_SECONDS;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.NEWER_WATERMARK;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.OLDER_WATERMARK;
+import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.TIMES;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.VERSION;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
@@ -50,10 +49,11 @@ public final class ProducerTable {
   private final long topicId;
   private final Hasher64 idHasher;
   private final ProducerRows rows;
-  // Holds the span of a row during one operation. Its floor is always 0.
-  private SparseSequences scratchSequences = new SparseSequences();
-  private long sparseProducerCount;
-  private long sparseSpanCount;
+  private final RowSequences sequenceSets;
+  private int unscopedRowCount;
+  private int scopedRowCount;
+  private long highestSendSeconds;
+  private long retentionNanos;
   private long version;
   private long sendTimeFloorSeconds;
   // Where the sweep for idle producers continues, or NO_ROW between sweeps.
@@ -66,6 +66,7 @@ public final class ProducerTable {
     this.topicId = topicId;
     this.budget = budget;
     this.rows = new ProducerRows(hashSeed);
+    this.sequenceSets = new RowSequences(rows, budget);
   }
 
   public SequenceStatus getStatus(ProducerId producerId, long sequence) {
@@ -73,11 +74,23 @@ public final class ProducerTable {
     if (row == NO_ROW) {
       return SequenceStatus.UNKNOWN_PRODUCER;
     }
-    SparseSequences sequences = loadSequences(row);
+    SparseSequences sequences = sequenceSets.loadSequences(row);
     if (sequences.spans.contains(sequence)) {
       return SequenceStatus.STORED;
     }
     return sequence < sequences.getStaleFloor() ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
+  }
+
+  /** Returns whether a block at or before {@code position} may hold {@code sequence}. */
+  public boolean mayBeStoredThrough(ProducerId producerId, long sequence, long position) {
+    SequenceStatus status = getStatus(producerId, sequence);
+    if (status != SequenceStatus.STORED && status != SequenceStatus.STALE) {
+      return false;
+    }
+    return producerId.isAutomatic()
+        || sequence
+            < getWatermarks(rows.findRow(producerId))
+                .getEndBefore(SequenceWatermarks.toTime(position) + 1, Long.MAX_VALUE);
   }
 
   /** Returns whether the table may have dropped the fact that a record of the section is stored. */
@@ -100,35 +113,56 @@ public final class ProducerTable {
     return sendTimeFloorSeconds;
   }
 
+  long getHighestSendSeconds() {
+    return highestSendSeconds;
+  }
+
   void raiseSendTimeFloor(long floorSeconds) {
     sendTimeFloorSeconds = Math.max(sendTimeFloorSeconds, floorSeconds);
   }
 
-  /** Returns whether the producer has several spans or a floor. */
-  public boolean isSparse(ProducerId producerId) {
-    return rows.getLong(rows.findRow(producerId), LATER_SEQUENCES) != 0;
+  public boolean containsProducer(ProducerId producerId) {
+    return rows.findRow(producerId) != NO_ROW;
   }
 
+  /** Returns whether the producer has several spans or a floor. */
+  public boolean isSparse(ProducerId producerId) {
+    return sequenceSets.isSparse(rows.findRow(producerId));
+  }
+
+  /** A producer may have rows of both kinds, and counts once. */
   int getProducerCount() {
-    return rows.getProducerCount();
+    return Math.max(unscopedRowCount, scopedRowCount);
   }
 
   long getVersion() {
     return version;
   }
 
-  void addSummaries(List<ProducerSummary> summaries, long nowNanos) {
+  /** Sets the retention from which the period of {@link SequenceWatermarks} follows. */
+  void setRetentionNanos(long newRetentionNanos) {
+    retentionNanos = newRetentionNanos;
+  }
+
+  void addSummaries(List<ProducerSummary> summaries, long position, long nowNanos) {
     rows.prefetchRows(summaries);
     for (ProducerSummary summary : summaries) {
-      addSummary(summary, nowNanos);
+      addSummary(summary, position, nowNanos);
     }
   }
 
-  /** Adds a summary from a committed or sealed block. */
-  void addSummary(ProducerSummary summary, long nowNanos) {
+  /** Adds a summary from the committed or sealed block that ends at {@code position}. */
+  void addSummary(ProducerSummary summary, long position, long nowNanos) {
     int row = findOrAddRow(summary.producerId(), nowNanos);
-    mergeSequences(row, summary.sequences(), 0, summary.lowestUnresolvedSequence(), nowNanos);
-    raiseSendTime(row, summary.sendTimes().maxSeconds(), nowNanos);
+    SpanSet spans = summary.sequences();
+    boolean changed =
+        summary.producerId().isAutomatic()
+            ? raiseSendTime(row, summary.sendTimes().maxSeconds())
+            : addToWatermarks(row, spans, position);
+    changed |= sequenceSets.mergeSequences(row, spans, 0, summary.lowestUnresolvedSequence());
+    if (changed) {
+      markChanged(row, nowNanos);
+    }
     // Also if the set is unchanged: an import may have supplied the block's sequences earlier.
     rows.setBlockVersion(row, ++version);
   }
@@ -149,7 +183,7 @@ public final class ProducerTable {
   }
 
   private void writeEntry(int row, WireWriter writer, long nowNanos) {
-    SparseSequences sequences = loadSequences(row);
+    SparseSequences sequences = sequenceSets.loadSequences(row);
     ProducerId producerId = getProducerId(row);
     producerId.write(writer);
     writer.writeVarint(sequences.getStaleFloor());
@@ -157,7 +191,9 @@ public final class ProducerTable {
         TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
     sequences.spans.write(writer);
     if (producerId.isAutomatic()) {
-      writer.writeVarint(rows.getLong(row, SEND_SECONDS));
+      writer.writeVarint(rows.getLong(row, TIMES));
+    } else {
+      getWatermarks(row).write(writer);
     }
   }
 
@@ -165,7 +201,11 @@ public final class ProducerTable {
    * Forms the union with entries that {@link #writeEntries} wrote, and writes the rows that this
    * changes to {@code changedEntries}.
    */
-  void readEntries(WireReader reader, @Nullable WireWriter changedEntries, long nowNanos) {
+  void readEntries(
+      WireReader reader,
+      boolean hasWatermarks,
+      @Nullable WireWriter changedEntries,
+      long nowNanos) {
     while (reader.hasRemaining()) {
       ProducerId producerId = ProducerId.read(reader);
       long staleFloor = reader.readVarint();
@@ -175,10 +215,21 @@ public final class ProducerTable {
       if (producerId.isAutomatic() && sendSeconds < sendTimeFloorSeconds) {
         continue;
       }
+      SequenceWatermarks watermarks =
+          hasWatermarks && !producerId.isAutomatic()
+              ? SequenceWatermarks.read(reader)
+              : SequenceWatermarks.NONE;
+      long previousVersion = version;
       int row = findOrAddRow(producerId, lastActiveNanos);
-      boolean changed = mergeSequences(row, spans, staleFloor, 0, lastActiveNanos);
-      changed |= raiseSendTime(row, sendSeconds, lastActiveNanos);
-      if (changed && changedEntries != null) {
+      boolean changed =
+          producerId.isAutomatic()
+              ? raiseSendTime(row, sendSeconds)
+              : mergeWatermarks(row, watermarks, Math.max(staleFloor, spans.getEnd()));
+      changed |= sequenceSets.mergeSequences(row, spans, staleFloor, 0);
+      if (changed) {
+        markChanged(row, lastActiveNanos);
+      }
+      if (version != previousVersion && changedEntries != null) {
         writeEntry(row, changedEntries, nowNanos);
       }
     }
@@ -207,21 +258,19 @@ public final class ProducerTable {
   }
 
   /**
-   * Removes the automatic producers whose send times are below {@code endSeconds} and that were
-   * last active before {@code endNanos}, from a bounded number of rows after {@code afterRow}.
-   * Returns the row after which to continue, or {@link ProducerRows#NO_ROW}.
+   * Removes the automatic producers whose send times are below {@code endSeconds}, from a bounded
+   * number of rows after {@code afterRow}. Returns the row after which to continue, or {@link
+   * ProducerRows#NO_ROW}.
    */
-  int removeAutomaticProducers(int afterRow, long endSeconds, long endNanos) {
+  int removeAutomaticProducers(int afterRow, long endSeconds) {
     int row = afterRow;
     for (int count = 0; count < MAX_SWEPT_ROW_COUNT; count++) {
       row = findNextRow(row);
       if (row == NO_ROW) {
         break;
       }
-      long sendSeconds = rows.getLong(row, SEND_SECONDS);
-      if (getProducerId(row).isAutomatic()
-          && sendSeconds < endSeconds
-          && rows.getLong(row, LAST_ACTIVE_NANOS) - endNanos < 0) {
+      long sendSeconds = rows.getLong(row, TIMES);
+      if (getProducerId(row).isAutomatic() && sendSeconds < endSeconds) {
         raiseSendTimeFloor(sendSeconds + 1);
         removeRow(row);
       }
@@ -234,7 +283,7 @@ public final class ProducerTable {
     for (int row = findNextRow(NO_ROW); row != NO_ROW; row = findNextRow(row)) {
       countProducer(row, -1);
     }
-    countSparseProducers(-sparseProducerCount, -sparseSpanCount);
+    sequenceSets.releaseBudget();
     budget.setTopicFull(topicId, false);
   }
 
@@ -243,39 +292,53 @@ public final class ProducerTable {
   }
 
   private void removeRow(int row) {
-    detachSparseSequences(row);
+    sequenceSets.releaseRow(row);
     countProducer(row, -1);
     rows.removeRow(row);
   }
 
   /** Returns whether the row changed. */
-  private boolean raiseSendTime(int row, long sendSeconds, long activeNanos) {
-    if (sendSeconds <= rows.getLong(row, SEND_SECONDS)) {
+  private boolean raiseSendTime(int row, long sendSeconds) {
+    if (sendSeconds <= rows.getLong(row, TIMES)) {
       return false;
     }
-    rows.setLong(row, SEND_SECONDS, sendSeconds);
-    markChanged(row, activeNanos);
+    rows.setLong(row, TIMES, sendSeconds);
+    highestSendSeconds = Math.max(highestSendSeconds, sendSeconds);
     return true;
+  }
+
+  /** Must precede the union with {@code spans}. Returns whether the row changed. */
+  private boolean addToWatermarks(int row, SpanSet spans, long position) {
+    long time = SequenceWatermarks.computeWatermarkTime(position, retentionNanos);
+    long newerTime = rows.getLong(row, TIMES) >>> Integer.SIZE;
+    return (newerTime < time || newerTime > SequenceWatermarks.toTime(position))
+        && mergeWatermarks(row, SequenceWatermarks.createAt(time), spans.getEnd());
+  }
+
+  /**
+   * Must precede the union with the set below {@code otherEnd}. Returns whether the row changed.
+   */
+  private boolean mergeWatermarks(int row, SequenceWatermarks other, long otherEnd) {
+    SequenceWatermarks previous = getWatermarks(row);
+    SequenceWatermarks merged =
+        previous.mergeWith(sequenceSets.loadSequences(row).getEnd(), other, otherEnd);
+    rows.setLong(row, TIMES, (merged.newerTime() << Integer.SIZE) | merged.olderTime());
+    rows.setLong(row, OLDER_WATERMARK, merged.olderEnd());
+    rows.setLong(row, NEWER_WATERMARK, merged.newerEnd());
+    return !merged.equals(previous);
+  }
+
+  private SequenceWatermarks getWatermarks(int row) {
+    long times = rows.getLong(row, TIMES);
+    return new SequenceWatermarks(
+        Integer.toUnsignedLong((int) times),
+        rows.getLong(row, OLDER_WATERMARK),
+        times >>> Integer.SIZE,
+        rows.getLong(row, NEWER_WATERMARK));
   }
 
   private int findNextRow(int afterRow) {
     return rows.findChangedRow(afterRow + 1, 0, /* blocksOnly= */ false);
-  }
-
-  /** Returns whether the row changed. */
-  private boolean mergeSequences(
-      int row, SpanSet spans, long staleFloor, long lowestUnresolvedSequence, long activeNanos) {
-    SparseSequences sequences = loadSequences(row);
-    int maxResolvedSpanCount = budget.getMaxResolvedSpanCount();
-    detachSparseSequences(row);
-    boolean changed = sequences.merge(spans, staleFloor) || rows.getLong(row, VERSION) == 0;
-    if (changed) {
-      // The floor stays at or below the lowest unresolved sequence, which may still be retried.
-      sequences.dropOldestSpans(lowestUnresolvedSequence, maxResolvedSpanCount);
-      markChanged(row, activeNanos);
-    }
-    storeSequences(row, sequences);
-    return changed;
   }
 
   private int findOrAddRow(ProducerId producerId, long activeNanos) {
@@ -288,10 +351,11 @@ public final class ProducerTable {
     }
     lowerOldestActiveTime(activeNanos);
     row = rows.addRow(producerId);
-    rows.setLong(row, FIRST_SEQUENCE, 0);
-    rows.setLong(row, LAST_SEQUENCE, -1);
-    rows.setLong(row, LATER_SEQUENCES, 0);
-    rows.setLong(row, SEND_SECONDS, 0);
+    sequenceSets.initializeRow(row);
+    rows.setLong(row, TIMES, 0);
+    rows.setLong(row, OLDER_WATERMARK, 0);
+    rows.setLong(row, NEWER_WATERMARK, 0);
+    rows.setLong(row, VERSION, ++version);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     countProducer(row, 1);
     return row;
@@ -303,65 +367,16 @@ public final class ProducerTable {
     }
   }
 
-  /** The result is valid until the next call. */
-  private SparseSequences loadSequences(int row) {
-    SparseSequences sequences = findSparseSequences(row);
-    if (sequences != null) {
-      return sequences;
-    }
-    scratchSequences.spans.clear();
-    long lastSequence = rows.getLong(row, LAST_SEQUENCE);
-    if (lastSequence >= 0) {
-      scratchSequences.spans.add(rows.getLong(row, FIRST_SEQUENCE), lastSequence);
-      SequenceBitmap.addLaterSpans(rows.getLong(row, LATER_SEQUENCES), scratchSequences.spans);
-    }
-    return scratchSequences;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A row takes ownership of the scratch object.
-  private void storeSequences(int row, SparseSequences sequences) {
-    SpanSet spans = sequences.spans;
-    long bitmap =
-        spans.isEmpty() || sequences.getStaleFloor() != 0
-            ? SequenceBitmap.OVERFLOW
-            : SequenceBitmap.encodeLaterSpans(spans);
-    rows.setLong(row, LATER_SEQUENCES, bitmap);
-    if (bitmap != SequenceBitmap.OVERFLOW) {
-      rows.setLong(row, FIRST_SEQUENCE, spans.getFirst(0));
-      rows.setLong(row, LAST_SEQUENCE, spans.getLast(0));
-      return;
-    }
-    rows.setSparseSequences(row, sequences);
-    countSparseProducers(1, spans.getSpanCount());
-    if (sequences == scratchSequences) {
-      scratchSequences = new SparseSequences();
-    }
-  }
-
-  private @Nullable SparseSequences findSparseSequences(int row) {
-    return rows.getLong(row, LATER_SEQUENCES) == SequenceBitmap.OVERFLOW
-        ? rows.getSparseSequences(row)
-        : null;
-  }
-
-  private void detachSparseSequences(int row) {
-    SparseSequences sequences = findSparseSequences(row);
-    if (sequences != null) {
-      rows.setSparseSequences(row, null);
-      countSparseProducers(-1, -sequences.spans.getSpanCount());
-    }
-  }
-
   private void countProducer(int row, int deltaCount) {
-    budget.addProducer(
-        idHasher.hashLongLongToLong(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW)),
-        deltaCount);
-  }
-
-  private void countSparseProducers(long deltaProducerCount, long deltaSpanCount) {
-    sparseProducerCount += deltaProducerCount;
-    sparseSpanCount += deltaSpanCount;
-    budget.addSparseProducers(deltaProducerCount, deltaSpanCount);
+    ProducerId producerId = getProducerId(row);
+    int previousCount = getProducerCount();
+    if (producerId.isScoped()) {
+      scopedRowCount += deltaCount;
+    } else {
+      unscopedRowCount += deltaCount;
+    }
+    budget.addProducer(idHasher.hashLongToLong(producerId.getUnmaskedBits()), deltaCount);
+    budget.discountRepeatedRows(deltaCount - (getProducerCount() - previousCount));
   }
 
   private void markChanged(int row, long activeNanos) {

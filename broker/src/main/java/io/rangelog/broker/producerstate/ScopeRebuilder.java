@@ -7,12 +7,19 @@ import io.rangelog.broker.proto.ProducerScope.Source;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Builds, on a stream's leader, the producer rows of its new scopes from the surviving blocks of
@@ -20,18 +27,27 @@ import java.util.Map;
  */
 public final class ScopeRebuilder {
   private final TransferClient transferClient;
+  private final CoverageFetcher fetcher;
   private final ProducerState state;
+  private final Set<String> queriedAddresses = new HashSet<>();
 
   /** The keys have no replicas, because repair may change those. */
   private final Map<Source, Long> readPositionsBySource = new HashMap<>();
 
   private List<Operation> operations = List.of();
   private int replicaIndex;
+  private long expiredPosition;
   private boolean requesting;
 
-  ScopeRebuilder(TransferClient transferClient, ProducerState state) {
+  ScopeRebuilder(TransferClient transferClient, CoverageFetcher fetcher) {
     this.transferClient = transferClient;
-    this.state = state;
+    this.fetcher = fetcher;
+    this.state = fetcher.getState();
+  }
+
+  /** Returns the position up to which retention had deleted sources when a rebuild ended. */
+  public long getExpiredPosition() {
+    return expiredPosition;
   }
 
   /**
@@ -50,12 +66,36 @@ public final class ScopeRebuilder {
           scope.getSourcesList().stream()
               .filter(source -> getReadPosition(source) < source.getEndPosition())
               .findFirst()
-              .ifPresentOrElse(
-                  this::sendRequest,
-                  () -> state.addScope(scope, operation.getOpen().getStartPosition()));
+              .ifPresentOrElse(this::sendRequest, () -> finishScope(scope, operation.getOpen()));
         }
       }
     }
+  }
+
+  /**
+   * Only the rows of earlier scopes know the expired records. If this broker lacks them, it asks
+   * each broker that may have them, but does not wait, because the loss may have destroyed them.
+   */
+  private void finishScope(ProducerScope scope, Operation.Open open) {
+    HashInterval interval = HashInterval.fromProto(scope.getInterval());
+    if (state.getCoveredThrough(interval, 0) < scope.getExpiredPosition()) {
+      List<BrokerEndpoint> brokers = new ArrayList<>(open.getSourcesList());
+      brokers.addAll(open.getFallbackSourcesList());
+      for (BrokerEndpoint broker : brokers) {
+        if (queriedAddresses.add(broker.getAddress())) {
+          requesting = true;
+          fetcher.copyTable(
+              broker.getAddress(),
+              () -> {
+                requesting = false;
+                requestBlocks();
+              });
+          return;
+        }
+      }
+    }
+    expiredPosition = Math.max(expiredPosition, scope.getExpiredPosition());
+    state.addScope(scope, open.getStartPosition());
   }
 
   private void sendRequest(Source source) {
@@ -84,11 +124,10 @@ public final class ScopeRebuilder {
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && !operations.isEmpty()) {
       Block block = Block.read(reader);
-      for (ProducerSummary summary : block.readProducerSummaries()) {
-        ProducerSummary stored =
-            source.getAfterLoss() ? removeReportedSpans(summary, block.getRecordCount()) : summary;
-        if (!stored.sequences().isEmpty()) {
-          state.addSummary(stored.withIdMask(source.getIdMask()));
+      for (ProducerSummary summary :
+          source.getAfterLoss() ? readOwnSequences(block) : block.readProducerSummaries()) {
+        if (!summary.sequences().isEmpty()) {
+          state.addSummary(summary.withIdMask(source.getIdMask()), block.getLastPosition());
         }
       }
       readPositionsBySource.put(removeReplicas(source), block.getLastPosition());
@@ -98,10 +137,19 @@ public final class ScopeRebuilder {
 
   /**
    * A block that follows lost records may list their sequences, as the producer reported them. The
-   * block's own records were unresolved. A report without records has no unresolved sequence, and
-   * is recognized by a span that is longer than the block.
+   * block's own are those of each producer's first summary, from its lowest unresolved sequence on.
    */
-  static ProducerSummary removeReportedSpans(ProducerSummary summary, int recordCount) {
+  private static List<ProducerSummary> readOwnSequences(Block block) {
+    Map<ProducerId, ProducerSummary> summariesById = new LinkedHashMap<>();
+    for (ProducerSummary summary : block.readProducerSummaries()) {
+      summariesById.putIfAbsent(
+          summary.producerId(), removeReportedSpans(summary, block.getRecordCount()));
+    }
+    return List.copyOf(summariesById.values());
+  }
+
+  /** A block of version 1 has one summary per producer, in which only its length shows a report. */
+  private static ProducerSummary removeReportedSpans(ProducerSummary summary, int recordCount) {
     SpanSet spans = summary.sequences();
     SpanSet ownSpans = new SpanSet();
     for (int index = 0; index < spans.getSpanCount(); index++) {

@@ -17,6 +17,11 @@ final class SparseSequences {
     return staleFloor;
   }
 
+  /** Returns the lowest value above every sequence that may be stored. */
+  long getEnd() {
+    return Math.max(staleFloor, spans.getEnd());
+  }
+
   /** Forms the union, with the higher floor, and returns whether anything changed. */
   boolean merge(SpanSet otherSpans, long otherFloor) {
     boolean changed = otherFloor > staleFloor;

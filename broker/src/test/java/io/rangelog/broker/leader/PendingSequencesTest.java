@@ -18,7 +18,9 @@ class PendingSequencesTest {
     PendingSequences pending = new PendingSequences();
 
     assertThat(pending.add(section, 5000)).isTrue();
-    assertThat(pending.finishBlock().getFirst().sequences().getSpanCount()).isEqualTo(1001);
+    assertThat(pending.finishBlock())
+        .extracting(each -> each.sequences().toString())
+        .containsExactly("[5000..5000]", acknowledged.toString());
 
     assertThat(pending.add(section, 5001)).isTrue();
     assertThat(pending.getNextBlockSummaryBytes()).isLessThan(100);

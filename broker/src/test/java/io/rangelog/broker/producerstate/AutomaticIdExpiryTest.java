@@ -85,7 +85,8 @@ class AutomaticIdExpiryTest {
     sequences.add(sequence);
     ProducerSummary summary =
         new ProducerSummary(id, sequence, sequences, new SendTimes(seconds, seconds));
-    state.addSummary(summary);
+    state.addSummary(summary, /* position= */ 0);
+    sweepAfter(Duration.ZERO);
     return summary;
   }
 

@@ -339,6 +339,6 @@ class ProducerStateTest {
     sequences.add(sequence);
     state
         .getTable()
-        .addSummary(new ProducerSummary(new ProducerId(0, producerIndex), 0, sequences), 0);
+        .addSummary(new ProducerSummary(new ProducerId(0, producerIndex), 0, sequences), 0, 0);
   }
 }

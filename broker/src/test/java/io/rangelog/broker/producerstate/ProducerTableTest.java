@@ -43,7 +43,7 @@ class ProducerTableTest {
     WireWriter entries = new WireWriter();
     table.writeEntries(FetchProducerState.getDefaultInstance(), entries, Integer.MAX_VALUE, 50_000);
     ProducerTable copy = new ProducerTable(budget, 1, 2);
-    copy.readEntries(new WireReader(entries.toByteArray()), null, 0);
+    copy.readEntries(new WireReader(entries.toByteArray()), /* hasWatermarks= */ true, null, 0);
 
     assertThat(table.getProducerCount()).isEqualTo(model.size());
     for (int index = 0; index < 3000; index++) {
@@ -97,6 +97,6 @@ class ProducerTableTest {
     SpanSet sequences = new SpanSet();
     sequences.add(sequence);
     table.addSummary(
-        new ProducerSummary(new ProducerId(0, producerIndex), sequence, sequences), nowNanos);
+        new ProducerSummary(new ProducerId(0, producerIndex), sequence, sequences), 0, nowNanos);
   }
 }

@@ -19,12 +19,14 @@ import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.SendTimeCorrection;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -297,6 +299,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void handleRejection(ProduceRejection rejection) {
     IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
     attempt++;
+    if (rejection.hasSendTimeCorrection()) {
+      resendDroppedRecords(rejection.getTopicId(), rejection.getSendTimeCorrection());
+    }
     if (intervals.isEmpty()) {
       return;
     }
@@ -305,6 +310,24 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (rejection.getLeaderAddress().isEmpty()) {
       congestionWindow.onDropped(inFlightBytes - window.getSizeBytes());
     }
+  }
+
+  private void resendDroppedRecords(long topicId, SendTimeCorrection correction) {
+    List<PendingRecord> records = new ArrayList<>();
+    window.removeRecords(correction.getFirstDroppedSerial(), record -> true, records::add);
+    Collections.reverse(records);
+    for (PendingRecord record : records) {
+      TopicSender topic = record.producer.topic;
+      if (topic.getTopicId() == topicId) {
+        topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
+      }
+      if (!record.resolved) {
+        record.undoTransmission();
+        unsentRecords.computeIfAbsent(topic, key -> new ArrayDeque<>()).addFirst(record);
+        unsentBytes += record.encodedLength;
+      }
+    }
+    flushTask.request();
   }
 
   private void handleAcknowledgement(WireReader reader) {
@@ -404,12 +427,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         unsentBytes -= record.encodedLength;
         requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
       }
-      int recordCount = records.size() - sectionStart;
+      List<PendingRecord> section = records.subList(sectionStart, records.size());
       ProduceRequest.writeSection(
-          writer, producer.createSummary(recordCount, nowNanos, context.loop()), recordCount);
-      for (int i = sectionStart; i < records.size(); i++) {
-        writeRecord(records.get(i));
-      }
+          writer, producer.createSummary(section, nowNanos, context.loop()), section.size());
+      section.forEach(this::writeRecord);
     }
     window.addRequest(records, nowNanos);
     if (channel == null) {

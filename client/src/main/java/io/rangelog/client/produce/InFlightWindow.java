@@ -91,12 +91,18 @@ final class InFlightWindow {
 
   /** Removes the matching records, in transmission order. */
   void removeRecords(Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
+    removeRecords(0, filter, action);
+  }
+
+  /** Removes the matching records from {@code firstSerial} on, in transmission order. */
+  void removeRecords(
+      long firstSerial, Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
     Iterator<Request> requests = requestsByLastSerial.values().iterator();
     while (requests.hasNext()) {
       Request request = requests.next();
       for (int index = 0; index < request.records.length; index++) {
         PendingRecord record = request.records[index];
-        if (record != null && filter.test(record)) {
+        if (record != null && request.firstSerial + index >= firstSerial && filter.test(record)) {
           clearSlot(request, index, record);
           action.accept(record);
         }

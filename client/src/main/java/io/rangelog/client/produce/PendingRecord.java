@@ -27,6 +27,10 @@ final class PendingRecord {
   long sendIndex;
 
   long sendNanos;
+
+  /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */
+  long sendSeconds;
+
   int transmissionCount;
   boolean resolved;
 
@@ -58,6 +62,13 @@ final class PendingRecord {
 
   int getBufferBytes() {
     return encodedLength + OVERHEAD_BYTES;
+  }
+
+  /** Forgets the latest transmission, which its broker has certainly dropped. */
+  void undoTransmission() {
+    if (--transmissionCount == 0) {
+      sendSeconds = 0;
+    }
   }
 
   /** A failed record stays in its connection's window until it is answered, without its bytes. */

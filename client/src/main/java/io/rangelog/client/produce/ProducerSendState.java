@@ -7,8 +7,8 @@ import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
@@ -34,9 +34,6 @@ final class ProducerSendState {
   private long nextAutomaticSequence;
   private long recordsSinceReport;
 
-  /** Constant while any record is unresolved, so that a record's send time never changes. */
-  private long clockOffsetNanos;
-
   private long lossEpoch;
   private @Nullable ArrayDeque<Flush> flushes;
   private @Nullable SendException unreportedFailure;
@@ -51,9 +48,6 @@ final class ProducerSendState {
   void addRecord(PendingRecord record) {
     if (automatic) {
       record.sequence = nextAutomaticSequence++;
-      if (sequences.getRecordCount() == 0) {
-        clockOffsetNanos = topic.getClock().getOffsetNanos(record.sendNanos);
-      }
     }
     sequences.addRecord(record);
     recordsSinceReport++;
@@ -63,8 +57,8 @@ final class ProducerSendState {
     sequences.removeRecord(record, acknowledged);
   }
 
-  /** Returns the summary for a section of {@code sectionRecordCount} unresolved records. */
-  ProducerSummary createSummary(int sectionRecordCount, long nowNanos, EventLoop loop) {
+  /** Returns the summary for a section of unresolved {@code records}. */
+  ProducerSummary createSummary(List<PendingRecord> records, long nowNanos, EventLoop loop) {
     PendingRecord oldest = sequences.getOldestRecord();
     // A random draw replaces a counter per pair of producer and connection.
     boolean includeAll =
@@ -72,17 +66,22 @@ final class ProducerSendState {
             && nowNanos - oldest.sendNanos > STALL_NANOS
             && loop.getRandom()
                     .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
-                < sectionRecordCount;
-    SendTimes sendTimes =
-        automatic && oldest != null
-            ? new SendTimes(toSendSeconds(oldest.sendNanos), toSendSeconds(nowNanos))
-            : SendTimes.NONE;
+                < records.size();
+    SendTimes sendTimes = automatic ? assignSendTimes(records, nowNanos) : SendTimes.NONE;
     return new ProducerSummary(
         id, sequences.getLowestSequence(), collectSpans(includeAll), sendTimes);
   }
 
-  private long toSendSeconds(long monotonicNanos) {
-    return Math.max(0, TimeUnit.NANOSECONDS.toSeconds(monotonicNanos + clockOffsetNanos));
+  private SendTimes assignSendTimes(List<PendingRecord> records, long nowNanos) {
+    long nowSeconds = topic.getClock().getSeconds(nowNanos);
+    long minSeconds = nowSeconds;
+    for (PendingRecord record : records) {
+      if (record.sendSeconds == 0) {
+        record.sendSeconds = nowSeconds;
+      }
+      minSeconds = Math.min(minSeconds, record.sendSeconds);
+    }
+    return new SendTimes(minSeconds, nowSeconds);
   }
 
   /** Records that were acknowledged before the topic's latest data loss may not be stored. */

@@ -10,6 +10,7 @@ import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
@@ -40,12 +41,12 @@ final class TopicSender {
   private final String name;
   private final long topicId;
   private final RouteTable routes = new RouteTable();
+  private final SendClock clock = new SendClock();
   private final Backoff refreshBackoff;
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
   private final WaitingRecords waitingRecords = new WaitingRecords();
   private long lossEpoch;
-  private BrokerClock clock;
   private boolean refreshing;
   private long refreshStartNanos;
 
@@ -66,7 +67,6 @@ final class TopicSender {
     this.name = name;
     this.topicId = initialRoutes.getTopicId();
     this.lossEpoch = initialRoutes.getLossEpoch();
-    this.clock = new BrokerClock(loop, initialRoutes.getWallClockNanos());
     this.refreshBackoff = Backoff.createForRequests(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
     routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
@@ -80,7 +80,7 @@ final class TopicSender {
     return lossEpoch;
   }
 
-  BrokerClock getClock() {
+  SendClock getClock() {
     return clock;
   }
 
@@ -274,7 +274,6 @@ final class TopicSender {
   private void applyRoutes(Routes freshRoutes) {
     refreshing = false;
     lossEpoch = Math.max(lossEpoch, freshRoutes.getLossEpoch());
-    clock = new BrokerClock(loop, freshRoutes.getWallClockNanos());
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
   }

@@ -69,7 +69,7 @@ class ProducerStatePageFuzzTest {
     SpanSet sequences = new SpanSet();
     sequences.add(0, 5);
     sequences.add(100, 200);
-    state.getTable().addSummary(new ProducerSummary(new ProducerId(0, 1), 6, sequences), 0);
+    state.getTable().addSummary(new ProducerSummary(new ProducerId(0, 1), 6, sequences), 0, 0);
     state.addCoverage(HashInterval.ALL.getLowerHalf(), 0, 1000);
     return state;
   }

@@ -17,7 +17,7 @@ final class AnswerChecker {
 
   static void checkHistory(History history, KeyLogs logs) {
     for (SentRecord record : history.getRecords()) {
-      checkFailures(record, logs);
+      checkFailures(record, logs, history.isLossAccepted());
     }
     for (Read read : history.getReads()) {
       for (Read.End end : read.getEnds()) {
@@ -26,7 +26,7 @@ final class AnswerChecker {
     }
   }
 
-  private static void checkFailures(SentRecord record, KeyLogs logs) {
+  private static void checkFailures(SentRecord record, KeyLogs logs, boolean lossAccepted) {
     List<SentRecord.Send> sends = record.getSends();
     if (logs.contains(record)
         && sends.stream().allMatch(send -> send.outcome() == SentRecord.Outcome.NOT_STORED)) {
@@ -35,7 +35,9 @@ final class AnswerChecker {
     // Until a send has ended, the producer's lowest unresolved sequence protects the record.
     boolean resolved = false;
     for (SentRecord.Send send : sends) {
-      if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE && !resolved) {
+      // After an accepted loss, a broker cannot tell an expired record from a lost one.
+      boolean ambiguous = lossAccepted && record.mayBeExpired(send.endNanos());
+      if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE && !resolved && !ambiguous) {
         throw new Violation(Property.P5, "%s was refused as stale while unresolved", record);
       }
       resolved |= send.outcome() != SentRecord.Outcome.UNRESOLVED;

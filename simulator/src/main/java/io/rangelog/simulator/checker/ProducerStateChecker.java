@@ -35,13 +35,6 @@ final class ProducerStateChecker implements ClusterListener {
   private void checkRecord(SentRecord record) {
     List<Occurrence> occurrences = model.getOccurrences(record);
     if (occurrences.size() > 1 && occurrences.stream().filter(Occurrence::isValid).count() > 1) {
-      if (model.getHistory().isLossAccepted()
-          && occurrences.stream()
-                  .filter(each -> each.isValid() && !each.stream().isRemoved())
-                  .count()
-              == 1) {
-        throw new ExpiredRetryException();
-      }
       throw new Violation(Property.I5, "%s was accepted twice: %s", record, occurrences);
     }
   }

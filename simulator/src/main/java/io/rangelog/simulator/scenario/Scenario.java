@@ -60,8 +60,7 @@ public record Scenario(
     boolean manyLeaders = brokerCount >= 9;
     boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
     boolean expiresProducerIds = Draws.drawChance(new SplittableRandom(~seed), 0.02);
-    // After an accepted loss, each producer ID counts twice, which would exceed the small limit.
-    FaultPlan faults = FaultPlan.draw(random, expiresProducerIds ? 1 : brokerCount);
+    FaultPlan faults = FaultPlan.draw(random, brokerCount);
 
     return new Scenario(
         seed,

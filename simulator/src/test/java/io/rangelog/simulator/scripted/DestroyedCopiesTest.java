@@ -99,6 +99,23 @@ class DestroyedCopiesTest {
     assertThat(readSequences()).isEqualTo(expected);
   }
 
+  @SeededTest
+  void lostRecordIsStoredAlthoughALaterBlockListsItAsAcknowledged(long seed) {
+    startCluster(seed);
+    handOffTopic(replicaIds);
+    sendRecord(3);
+    sendRecord(4);
+    handOffTopic(survivorIds);
+    sendRecord(1);
+    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+
+    acceptLosses(replicaIds);
+
+    assertThat(sendRecord(1)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(sendRecord(3)).isEqualTo(SendResult.APPENDED);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 3);
+  }
+
   private void startCluster(long seed) {
     Scenario scenario = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);

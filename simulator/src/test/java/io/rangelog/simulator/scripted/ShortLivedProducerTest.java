@@ -18,6 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Automatic producer IDs on brokers that have room for few. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -58,6 +60,39 @@ class ShortLivedProducerTest {
 
     assertThat(record.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.STALE_SEQUENCE);
     assertThat(run.getModel().getOccurrences(record)).hasSize(1);
+  }
+
+  @Test
+  void restartsDoNotPostponeTheRemovalOfIdleProducers() {
+    ClientHost host = run.createClient(config -> config);
+    for (int index = 0; index < MAX_PRODUCER_COUNT; index++) {
+      sendAndWait(createSender(host));
+    }
+    for (int round = 0; round < 3; round++) {
+      run.runFor(Duration.ofSeconds(50));
+      List<Integer> replicaIds = run.getReplicaIds(Keys.LOWER);
+      replicaIds.forEach(id -> run.getBroker(id).crash());
+      replicaIds.forEach(id -> run.getBroker(id).start());
+    }
+    run.runFor(Duration.ofSeconds(30));
+
+    sendAndWait(createSender(host));
+
+    assertThat(run.finish()).hasSize(recordCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-6, 6})
+  void wrongClockOfTheCoordinatorFailsNoSend(int offsetHours) {
+    ClientHost host = run.createClient(config -> config);
+    run.handOff(Keys.LOWER, run.selectReplicas(1));
+    runShortLivedProducers(host, MAX_PRODUCER_COUNT);
+    run.getProcess(run.getCoordinatorId())
+        .setWallClockOffsetNanos(Duration.ofHours(offsetHours).toNanos());
+
+    runShortLivedProducers(run.createClient(config -> config), 2 * MAX_PRODUCER_COUNT);
+
+    assertThat(run.finish()).hasSize(recordCount);
   }
 
   @Test

@@ -92,10 +92,7 @@ public final class RouteRequests {
       addresses.put(run.interval(), endpoints.getFirst().getAddress());
     }
     Routes.Builder routes =
-        Routes.newBuilder()
-            .setTopicId(topic.getTopicId())
-            .setLossEpoch(topic.getLossEpoch())
-            .setWallClockNanos(services.loop().getWallClockNanos());
+        Routes.newBuilder().setTopicId(topic.getTopicId()).setLossEpoch(topic.getLossEpoch());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()
