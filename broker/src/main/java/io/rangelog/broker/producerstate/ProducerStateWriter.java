@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * A seal therefore waits for a bounded number of rows, however much was imported before it.
  */
 final class ProducerStateWriter {
-  private static final long MIN_COMPACTION_BYTES = 1 << 20;
+  /** A restart reads the logs of all topics into the heap. */
+  private static final long MIN_COMPACTION_BYTES = 8 << 10;
+
   private static final int COMPACTION_GROWTH_FACTOR = 4;
 
   /** Separates two pages, so that the loop reads its connections between them. */
