@@ -1,6 +1,7 @@
 package io.rangelog.broker;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
@@ -77,7 +78,8 @@ final class LoadSampler {
             producerBudget.encodeSketch(),
             context.storage().getDiskSpace(),
             context.network().isShortOfDescriptors(),
-            BrokerDelays.getDefaultInstance());
+            BrokerDelays.getDefaultInstance(),
+            BrokerUtilization.IDLE);
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -23,7 +23,8 @@ public record BrokerLoad(
     ByteString producerIdSketch,
     DiskSpace diskSpace,
     boolean shortOfDescriptors,
-    BrokerDelays delays) {
+    BrokerDelays delays,
+    BrokerUtilization utilization) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -50,7 +51,8 @@ public record BrokerLoad(
         producerIdSketch,
         DiskSpace.SUFFICIENT,
         /* shortOfDescriptors= */ false,
-        BrokerDelays.getDefaultInstance());
+        BrokerDelays.getDefaultInstance(),
+        BrokerUtilization.IDLE);
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -67,14 +69,19 @@ public record BrokerLoad(
   }
 
   public BrokerLoad withDraining() {
-    return copyLoad(/* isDraining= */ true, delays);
+    return copyLoad(/* isDraining= */ true, delays, utilization);
   }
 
   public BrokerLoad withDelays(BrokerDelays newDelays) {
-    return copyLoad(draining, newDelays);
+    return copyLoad(draining, newDelays, utilization);
   }
 
-  private BrokerLoad copyLoad(boolean isDraining, BrokerDelays newDelays) {
+  public BrokerLoad withUtilization(BrokerUtilization newUtilization) {
+    return copyLoad(draining, delays, newUtilization);
+  }
+
+  private BrokerLoad copyLoad(
+      boolean isDraining, BrokerDelays newDelays, BrokerUtilization newUtilization) {
     return new BrokerLoad(
         ledRecordsPerSecond,
         replicatedBytesPerSecond,
@@ -85,6 +92,7 @@ public record BrokerLoad(
         producerIdSketch,
         diskSpace,
         shortOfDescriptors,
-        newDelays);
+        newDelays,
+        newUtilization);
   }
 }

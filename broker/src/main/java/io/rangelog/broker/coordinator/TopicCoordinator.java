@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.coordinator.placement.Autoscaler;
 import io.rangelog.broker.coordinator.placement.ForcedRequestDriver;
+import io.rangelog.broker.coordinator.placement.HandoffScheduler;
 import io.rangelog.broker.coordinator.placement.Planner;
 import io.rangelog.broker.coordinator.placement.RepairDriver;
 import io.rangelog.broker.coordinator.placement.StreamReplacer;
@@ -55,6 +56,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final RepairDriver repairs;
   private final RetentionDriver retention;
   private final Planner planner;
+  private final HandoffScheduler scheduler;
   private final StreamReplacer replacer;
   private final ForcedRequestDriver forcedRequests;
   private final Autoscaler autoscaler;
@@ -79,12 +81,13 @@ final class TopicCoordinator implements ShardCoordinator {
     lineageChecks = new LineageCheckDriver(services);
     deletions = new DeletionDriver(services);
     truncations = new TruncationDriver(services);
-    repairs = new RepairDriver(services);
     retention = new RetentionDriver(services, assignments);
     planner = new Planner(services, assignments);
-    replacer = new StreamReplacer(services, assignments, recoveries, detector, planner);
+    scheduler = new HandoffScheduler(services, planner);
+    repairs = new RepairDriver(services, scheduler);
+    replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
     forcedRequests = new ForcedRequestDriver(services, planner);
-    autoscaler = new Autoscaler(services, planner);
+    autoscaler = new Autoscaler(services, planner, scheduler);
     routeRequests = new RouteRequests(services);
     adminRequests =
         new AdminRequests(services, new TopicDescriber(planner, retention, closures), deletions);
@@ -206,7 +209,6 @@ final class TopicCoordinator implements ShardCoordinator {
     for (long topicId : effects.changedTopicIds()) {
       Topic topic = metadata.findTopic(topicId);
       if (topic != null) {
-        planner.onTopicChanged(topic);
         startUrgentPlans(topic);
       } else {
         deletions.startDeletions();
@@ -237,17 +239,15 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onInterval() {
     // Loads change without a notification.
     onBrokersChanged();
-    planner.onInterval();
     forcedRequests.removeFinishedRounds();
-    replacer.resetBudgets();
-    for (Topic topic : metadata.getTopics()) {
-      detector.refreshFaults(topic);
-      if (!planner.hasUnappliedPlan(topic)) {
-        forcedRequests.abandonStalledRequests(topic);
-        replacer.replaceStreams(topic);
-        autoscaler.evaluateTopic(topic);
-      }
-    }
+    metadata.getTopics().forEach(detector::refreshFaults);
+    List<Topic> plannableTopics =
+        metadata.getTopics().stream().filter(topic -> !planner.hasUnappliedPlan(topic)).toList();
+    plannableTopics.forEach(forcedRequests::abandonStalledRequests);
+    replacer.recountReplicas();
+    plannableTopics.forEach(replacer::proposeReplacements);
+    scheduler.admitUrgentHandoffs();
+    plannableTopics.forEach(autoscaler::evaluateTopic);
     closures.onInterval();
     lineageChecks.onInterval();
     truncations.onInterval();

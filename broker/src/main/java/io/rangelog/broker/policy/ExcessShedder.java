@@ -58,7 +58,7 @@ final class ExcessShedder {
     Map<Integer, Leader> leadersById = new LinkedHashMap<>();
     int startIndex = 0;
     for (List<RangeLoad> run : LayoutPolicy.groupRuns(ranges)) {
-      Move.Target stream = new Move.ToStream(run.getFirst().streamId());
+      Move.Target stream = Move.ToStream.fromRange(run.getFirst());
       Leader leader =
           leadersById.computeIfAbsent(run.getFirst().leaderId(), _ -> new Leader(stream));
       pieces.add(new Piece(startIndex, startIndex + run.size(), leader, stream));
@@ -91,7 +91,7 @@ final class ExcessShedder {
     List<Move> moves = new ArrayList<>();
     for (Piece piece : pieces) {
       for (RangeLoad range : ranges.subList(piece.startIndex, piece.endIndex)) {
-        if (!piece.target.equals(new Move.ToStream(range.streamId()))) {
+        if (!piece.target.equals(Move.ToStream.fromRange(range))) {
           Move.appendCoalesced(moves, range.interval(), piece.target);
         }
       }

@@ -75,7 +75,7 @@ public final class ForcedPolicy {
     return Plan.ofMoves(
         pairs.stream()
             .limit(limit)
-            .map(pair -> new Move(pair.upper.interval(), new Move.ToStream(pair.lower.streamId())))
+            .map(pair -> new Move(pair.upper.interval(), Move.ToStream.fromRange(pair.lower)))
             .toList());
   }
 
@@ -111,7 +111,7 @@ public final class ForcedPolicy {
     if (!brokerIds.isEmpty()) {
       target = new Move.ToBrokers(brokerIds);
     } else if (runs.size() > 1) {
-      target = new Move.ToStream(runs.get(runIndex + (isLastRun ? -1 : 1)).getFirst().streamId());
+      target = Move.ToStream.fromRange(runs.get(runIndex + (isLastRun ? -1 : 1)).getFirst());
     } else {
       target = new Move.ToBrokers(List.of(run.getFirst().leaderId()));
     }

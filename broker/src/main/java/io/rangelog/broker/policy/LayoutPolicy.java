@@ -94,15 +94,13 @@ public final class LayoutPolicy {
     int rangeIndex = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       for (RangeLoad range : ranges.subList(rangeIndex, rangeIndex + slotSizes[slot])) {
-        if (!targets.get(slot).equals(new Move.ToStream(range.streamId()))) {
+        if (!targets.get(slot).equals(Move.ToStream.fromRange(range))) {
           Move.appendCoalesced(moves, range.interval(), targets.get(slot));
         }
       }
       rangeIndex += slotSizes[slot];
     }
-    return addedIds.isEmpty() && leaderIds.size() > MAX_COMPACT_LEADER_COUNT
-        ? Plan.ofDeferrableMoves(moves)
-        : Plan.ofMoves(moves);
+    return Plan.ofMoves(moves);
   }
 
   /**
@@ -276,7 +274,7 @@ public final class LayoutPolicy {
       int endIndex = i + 1 < keptIndexes.size() ? keptIndexes.get(i + 1) : runs.size();
       slots.add(
           new Slot(
-              new Move.ToStream(runs.get(keptIndexes.get(i)).getFirst().streamId()),
+              Move.ToStream.fromRange(runs.get(keptIndexes.get(i)).getFirst()),
               Arrays.stream(runWeights, i == 0 ? 0 : keptIndexes.get(i), endIndex).sum()));
     }
     for (int leaderId : addedIds) {

@@ -6,17 +6,28 @@ import java.util.List;
 /** A handoff of the whole ranges in {@code interval}. */
 public record Move(HashInterval interval, Target target) {
   /** The stream that takes the interval. Moves of one plan with equal targets share a stream. */
-  public sealed interface Target {}
+  public sealed interface Target {
+    int leaderId();
+  }
 
   /** A stream that is open. */
-  public record ToStream(long streamId) implements Target {}
+  public record ToStream(long streamId, int leaderId) implements Target {
+    static ToStream fromRange(RangeLoad range) {
+      return new ToStream(range.streamId(), range.leaderId());
+    }
+  }
 
   /**
    * A new stream.
    *
    * @param brokerIds the leader and any followers; {@link ReplicaSelector} adds the rest
    */
-  public record ToBrokers(List<Integer> brokerIds) implements Target {}
+  public record ToBrokers(List<Integer> brokerIds) implements Target {
+    @Override
+    public int leaderId() {
+      return brokerIds.getFirst();
+    }
+  }
 
   /** Appends a move to {@code moves}, or extends the last one if the two are adjacent. */
   public static void appendCoalesced(List<Move> moves, HashInterval interval, Target target) {

@@ -2,24 +2,16 @@ package io.rangelog.broker.policy;
 
 import java.util.List;
 
-/**
- * Operations on one topic, to start together. Where two overlap, the earlier move wins.
- *
- * @param deferrable whether the moves may be spread over time, because they add no capacity
- */
-public record Plan(List<Move> moves, List<Repartition> repartitions, boolean deferrable) {
+/** Operations on one topic. Where two overlap, the one that starts first wins. */
+public record Plan(List<Move> moves, List<Repartition> repartitions) {
   public static final Plan EMPTY = ofMoves(List.of());
 
   public static Plan ofMoves(List<Move> moves) {
-    return new Plan(moves, List.of(), false);
-  }
-
-  public static Plan ofDeferrableMoves(List<Move> moves) {
-    return new Plan(moves, List.of(), true);
+    return new Plan(moves, List.of());
   }
 
   public static Plan ofRepartitions(List<Repartition> repartitions) {
-    return new Plan(List.of(), repartitions, false);
+    return new Plan(List.of(), repartitions);
   }
 
   public boolean isEmpty() {

@@ -24,7 +24,8 @@ public final class ScalingPolicy {
   private static final double MERGE_FRACTION = 0.5;
 
   /** Adjacent ranges that a merge would turn into {@code interval}. */
-  private record Group(HashInterval interval, long streamId, double peakRate, int rangeCount) {}
+  private record Group(
+      HashInterval interval, Move.ToStream stream, double peakRate, int rangeCount) {}
 
   private ScalingPolicy() {}
 
@@ -73,7 +74,9 @@ public final class ScalingPolicy {
     List<Move> moves = new ArrayList<>();
     List<Group> groups = new ArrayList<>();
     for (RangeLoad range : ranges) {
-      Group upper = new Group(range.interval(), range.streamId(), range.peakRecordsPerSecond(), 1);
+      Group upper =
+          new Group(
+              range.interval(), Move.ToStream.fromRange(range), range.peakRecordsPerSecond(), 1);
       while (remainingCount > 0 && !groups.isEmpty() && upper.interval.getDepth() > minDepth) {
         Group lower = groups.getLast();
         double peakRate = lower.peakRate + upper.peakRate;
@@ -83,15 +86,15 @@ public final class ScalingPolicy {
             || rangeCount > MAX_MERGED_RANGE_COUNT) {
           break;
         }
-        if (lower.streamId != upper.streamId) {
+        if (!lower.stream.equals(upper.stream)) {
           if (rangeCount == 2 && upper.peakRate <= maxMovedRecordsPerSecond) {
-            moves.add(new Move(upper.interval, new Move.ToStream(lower.streamId)));
+            moves.add(new Move(upper.interval, lower.stream));
             remainingCount--;
           }
           break;
         }
         groups.removeLast();
-        upper = new Group(upper.interval.getParent(), upper.streamId, peakRate, rangeCount);
+        upper = new Group(upper.interval.getParent(), upper.stream, peakRate, rangeCount);
         remainingCount--;
       }
       groups.add(upper);
@@ -101,8 +104,7 @@ public final class ScalingPolicy {
         groups.stream()
             .filter(group -> group.rangeCount > 1)
             .map(group -> Repartition.createMerge(group.interval))
-            .toList(),
-        /* deferrable= */ true);
+            .toList());
   }
 
   /** No split divides the load of one key, so it does not count. */

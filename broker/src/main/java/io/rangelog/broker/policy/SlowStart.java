@@ -1,23 +1,17 @@
 package io.rangelog.broker.policy;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Carries out a plan's moves in steps, each of which doubles the load that has moved. A broker that
  * was idle has no compiled code and no consumer connections, and would stall for hundreds of
- * milliseconds if it took its whole share at once (journal/surge-latency.md). A deferrable plan is
- * carried out in hash order, a few targets at a time.
+ * milliseconds if it took its whole share at once (journal/surge-latency.md).
  */
 public final class SlowStart {
   /** The first step moves 1/16 of the load. */
@@ -30,51 +24,35 @@ public final class SlowStart {
   private static final double SAFE_LOAD_FRACTION = 0.5;
 
   private final List<Move> moves;
-  private final boolean deferrable;
   private final List<Integer> leaderCandidateIds;
-  private final Map<Long, Integer> plannedLeaderIdsByStreamId = new HashMap<>();
   private int remainingStepCount;
-
-  /** The first move that the present step has not yet started. */
-  private int nextMoveIndex;
 
   /** Takes one step only, unless {@code plan} gives a cold leader much of {@code ranges}. */
   public SlowStart(Plan plan, List<RangeLoad> ranges, PlacementConfig config, ClusterView cluster) {
     this.moves = plan.moves();
-    this.deferrable = plan.deferrable();
     this.leaderCandidateIds = cluster.getLeaderCandidateIds();
     this.remainingStepCount = hasColdLeader(indexRanges(ranges), config, cluster) ? STEP_COUNT : 1;
-    ranges.forEach(range -> plannedLeaderIdsByStreamId.put(range.streamId(), range.leaderId()));
   }
 
-  /** Returns false after the last step, and once a broker that the plan relied on has failed. */
-  public boolean hasNextStep(ClusterView cluster) {
-    return remainingStepCount > 0
-        && leaderCandidateIds.stream().allMatch(cluster::isLeaderCandidate);
+  public boolean hasNextStep() {
+    return remainingStepCount > 0;
   }
 
-  /**
-   * Returns the next moves, given the present {@code ranges} in hash order. Those of a deferrable
-   * plan have at most {@code maxTargetCount} targets.
-   */
-  public Plan takeStep(List<RangeLoad> ranges, int maxTargetCount) {
+  /** Returns whether a broker that the plan relied on has failed. */
+  public boolean isObsolete(ClusterView cluster) {
+    return !leaderCandidateIds.stream().allMatch(cluster::isLeaderCandidate);
+  }
+
+  /** Returns the next moves, given the present {@code ranges} in hash order. */
+  public List<Move> takeStep(List<RangeLoad> ranges) {
     NavigableMap<Long, RangeLoad> rangesByFirst = indexRanges(ranges);
-    Map<Integer, Long> streamIdsByLeader = new HashMap<>();
-    ranges.forEach(range -> streamIdsByLeader.put(range.leaderId(), range.streamId()));
-    Set<Long> streamIds = ranges.stream().map(RangeLoad::streamId).collect(Collectors.toSet());
-    Set<Move.Target> targets = new HashSet<>();
     List<Move> stepMoves = new ArrayList<>();
-    for (; nextMoveIndex < moves.size(); nextMoveIndex++) {
-      Move move = moves.get(nextMoveIndex);
-      Move.Target target = resolveTarget(move.target(), streamIds, streamIdsByLeader);
-      if (deferrable && targets.add(target) && targets.size() > maxTargetCount) {
-        return Plan.ofDeferrableMoves(stepMoves);
-      }
+    for (Move move : moves) {
       List<RangeLoad> moveRanges = findRanges(rangesByFirst, move.interval());
       double remainingRate = Math.scalb(sumRates(moveRanges), 1 - remainingStepCount);
       for (RangeLoad range : moveRanges) {
-        if (!target.equals(new Move.ToStream(range.streamId()))) {
-          Move.appendCoalesced(stepMoves, range.interval(), target);
+        if (!isAtTarget(range, move.target())) {
+          Move.appendCoalesced(stepMoves, range.interval(), move.target());
         }
         remainingRate -= range.recordsPerSecond();
         if (remainingRate <= 0 && remainingStepCount > 1) {
@@ -83,8 +61,13 @@ public final class SlowStart {
       }
     }
     remainingStepCount--;
-    nextMoveIndex = 0;
-    return new Plan(stepMoves, List.of(), deferrable);
+    return stepMoves;
+  }
+
+  private static boolean isAtTarget(RangeLoad range, Move.Target target) {
+    return target instanceof Move.ToStream stream
+        ? range.streamId() == stream.streamId()
+        : range.leaderId() == target.leaderId();
   }
 
   private boolean hasColdLeader(
@@ -104,24 +87,6 @@ public final class SlowStart {
             entry ->
                 entry.getValue()
                     > Math.max(safeRate, MAX_LOAD_GROWTH * cluster.getCost(entry.getKey())));
-  }
-
-  /**
-   * A later step joins the stream that the first one has created. A stream that has closed since
-   * the plan was made, perhaps because earlier moves emptied it, stands for its leader.
-   */
-  private Move.Target resolveTarget(
-      Move.Target target, Set<Long> streamIds, Map<Integer, Long> streamIdsByLeader) {
-    Move.Target resolved = target;
-    if (target instanceof Move.ToStream(long streamId) && !streamIds.contains(streamId)) {
-      resolved =
-          new Move.ToBrokers(List.of(requireNonNull(plannedLeaderIdsByStreamId.get(streamId))));
-    }
-    Long streamId =
-        resolved instanceof Move.ToBrokers(List<Integer> brokerIds)
-            ? streamIdsByLeader.get(brokerIds.getFirst())
-            : null;
-    return streamId == null ? resolved : new Move.ToStream(streamId);
   }
 
   private static NavigableMap<Long, RangeLoad> indexRanges(List<RangeLoad> ranges) {

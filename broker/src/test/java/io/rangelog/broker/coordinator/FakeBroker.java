@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
@@ -67,6 +68,7 @@ final class FakeBroker {
   boolean completesPrepares = true;
   long writeDelayNanos = MILLISECONDS.toNanos(1);
   long ledRecordsPerSecond;
+  BrokerUtilization utilization = BrokerUtilization.IDLE;
 
   private final FakeCluster cluster;
   private final Set<Long> deletedStreamIds = new HashSet<>();
@@ -88,7 +90,8 @@ final class FakeBroker {
             .setRack("rack-" + brokerId % 3)
             .build();
     BrokerLoad load =
-        new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY);
+        new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY)
+            .withUtilization(utilization);
     return new BrokerInfo(
         endpoint,
         diskId,

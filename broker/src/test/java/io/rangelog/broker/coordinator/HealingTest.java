@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.TopicSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,20 +129,9 @@ class HealingTest {
     assertThat(cluster.getStream().getLeaderId()).isEqualTo(stream.getLeaderId());
   }
 
-  @Test
-  void streamAboveSizeLimitRollsAfterOneMinute() {
-    FakeCluster cluster = createCluster(3, 1);
-    OpenStream stream = cluster.getStream();
-    cluster.setUniformTraffic(500_000);
-    cluster.runForSeconds(55);
-    assertThat(cluster.isOpen(stream)).isTrue();
-
-    cluster.waitUntilReplaced(stream, 10);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void busyStreamRollsInStepsOntoOneSuccessor(boolean autoscale) {
+  void busyStreamRollsWholeOntoOneSuccessor(boolean autoscale) {
     FakeCluster cluster = new FakeCluster(3);
     cluster.createTopic(
         FakeCluster.TOPIC_NAME,
@@ -148,29 +139,14 @@ class HealingTest {
         TopicSettings.newBuilder().setAutoscale(autoscale).setSplitRecordsPerSecond(100_000));
     cluster.setUniformTraffic(1_500_000);
     OpenStream stream = cluster.getStream();
-    cluster.waitUntil(() -> !cluster.getStream().equals(stream), 65);
-    OpenStream successor = cluster.getStream();
+    List<HashInterval> intervals = stream.getOwnedIntervals();
 
-    // 50,000 records/s are 3.2 ranges.
-    assertThat(successor.getOwnedIntervals())
-        .singleElement()
-        .satisfies(
-            interval -> assertThat(cluster.getTopic().getRanges(interval)).hasSizeBetween(2, 6));
-    cluster.waitUntil(() -> cluster.getTopic().getOpenStreams().size() == 3, 16);
+    cluster.runForSeconds(15);
+
     assertThat(cluster.isOpen(stream)).isFalse();
-    assertThat(cluster.getStream()).isEqualTo(successor);
+    assertThat(cluster.getStream().getOwnedIntervals()).isEqualTo(intervals);
+    assertThat(cluster.getTopic().getOpenStreams()).hasSize(3);
     assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isEqualTo(96);
-  }
-
-  @Test
-  void youngStreamRollsAtSixteenTimesTheSizeLimit() {
-    FakeCluster cluster = createCluster(3, 1);
-    OpenStream stream = cluster.getStream();
-    cluster.setUniformTraffic(8_000_000);
-
-    cluster.waitUntilReplaced(stream, 12);
-
-    assertThat(cluster.getReplica(stream, 0).getCopy(stream).sizeBytes).isGreaterThan(16L << 30);
   }
 
   @Test

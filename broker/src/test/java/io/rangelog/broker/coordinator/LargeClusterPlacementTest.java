@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -145,9 +147,29 @@ class LargeClusterPlacementTest {
     cluster.commandDelayNanos = SLOW_COMMAND_NANOS;
     rack.forEach(FakeBroker::restart);
 
-    assertThat(measureMaxHandoffCount(1.5)).isBetween(1L, 12L);
-    assertThat(measureMaxHandoffCount(0.5)).isBetween(1L, 6L);
-    cluster.runForSeconds(4);
+    assertThat(measureMaxHandoffCount(6)).isBetween(1L, 12L);
+    assertAllStreamsSpanThreeRacks();
+  }
+
+  @Test
+  void saturatedBrokersJoinOneStreamPerSecond() {
+    Topic topic = createBusyTopic();
+    List<FakeBroker> rack = getFirstRack();
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(15);
+
+    rack.forEach(broker -> broker.utilization = new BrokerUtilization(90, 100));
+    rack.forEach(FakeBroker::restart);
+    LongSupplier joinedCount =
+        () ->
+            topic.getOpenStreams().stream()
+                .filter(stream -> stream.getBrokerIds().stream().anyMatch(id -> id % 3 == 0))
+                .count();
+    cluster.waitUntil(() -> joinedCount.getAsLong() > 0, 2);
+    cluster.runForSeconds(0.9);
+
+    assertThat(joinedCount.getAsLong()).isLessThanOrEqualTo(rack.size());
+    cluster.runForSeconds(6);
     assertAllStreamsSpanThreeRacks();
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
@@ -49,7 +50,8 @@ class DiskSpacePolicyTest {
                             ByteString.EMPTY,
                             spaces[id],
                             false,
-                            BrokerDelays.getDefaultInstance())))
+                            BrokerDelays.getDefaultInstance(),
+                            BrokerUtilization.IDLE)))
             .toList();
     ClusterView cluster = new ClusterView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();

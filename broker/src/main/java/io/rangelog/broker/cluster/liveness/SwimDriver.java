@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.liveness;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.BrokerGossip;
 import io.rangelog.broker.cluster.proto.GroupLeader;
@@ -66,6 +67,8 @@ public final class SwimDriver implements SwimHost {
               || gossip.getServing() != published.getServing()
               || load.draining() != published.getLoad().getDraining()
               || load.diskSpace() != published.getLoad().getDiskSpace()
+              || gossip.getLoad().getLeaderWeightReductionPercent()
+                  != published.getLoad().getLeaderWeightReductionPercent()
               || !ledGroups.equals(published.getLedGroupsList());
       published = gossip;
       publishedSlowDisk = slowDisk;
@@ -110,7 +113,9 @@ public final class SwimDriver implements SwimHost {
             load.getProducerIdSketch(),
             load.getDiskSpace(),
             load.getShortOfDescriptors(),
-            load.getDelays()));
+            load.getDelays(),
+            new BrokerUtilization(
+                load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent())));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -126,6 +131,8 @@ public final class SwimDriver implements SwimHost {
                 .setDeliveredBytesPerSecond(load.deliveredBytesPerSecond())
                 .setLedStreamCount(load.ledStreamCount())
                 .setWriteDelayNanos(load.writeDelayNanos())
+                .setUtilizationPercent(load.utilization().percent())
+                .setLeaderWeightReductionPercent(100 - load.utilization().leaderWeightPercent())
                 .setDraining(load.draining())
                 .setDiskSpace(load.diskSpace())
                 .setShortOfDescriptors(load.shortOfDescriptors())

@@ -1,9 +1,11 @@
 package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.LayoutPolicy;
+import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
@@ -49,14 +51,16 @@ public final class Autoscaler {
   private final ScalingConfig scaling;
   private final PlacementConfig placement;
   private final Planner planner;
+  private final HandoffScheduler scheduler;
   private final long startNanos;
   private final Map<Long, TopicState> statesByTopicId = new HashMap<>();
 
-  public Autoscaler(Services services, Planner planner) {
+  public Autoscaler(Services services, Planner planner, HandoffScheduler scheduler) {
     this.services = services;
     this.scaling = services.config().scaling();
     this.placement = services.config().placement();
     this.planner = planner;
+    this.scheduler = scheduler;
     this.startNanos = services.getElapsedNanos();
   }
 
@@ -84,13 +88,18 @@ public final class Autoscaler {
     boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
     if (isForcing
         || holdsLayout
-        || (state.slowStart != null
-            && !state.slowStart.hasNextStep(services.brokers().getView()))) {
+        || (state.slowStart != null && state.slowStart.isObsolete(services.brokers().getView()))) {
+      state.slowStart = null;
+      proposeMoves(topic, Priority.LAYOUT, List.of());
+    }
+    boolean isStepWaiting = scheduler.hasWaitingHandoffs(topic, Priority.LAYOUT);
+    if (state.slowStart != null && !state.slowStart.hasNextStep() && !isStepWaiting) {
       state.slowStart = null;
     }
     boolean mayMove =
         !isForcing
             && !holdsLayout
+            && !isStepWaiting
             && (state.slowStart != null
                 || nowNanos - state.layoutNanos >= placement.layoutIntervalNanos())
             && planner.isSettled(topic);
@@ -109,6 +118,7 @@ public final class Autoscaler {
             && state.slowStart == null
             && planner.isIdle(topic)
             && ranges.size() == topic.getRangeCount()
+            && !scheduler.hasWaitingHandoffs(topic, Priority.MERGE)
             && !planner.hasUnappliedPlan(topic);
     state.finalInput = isFinal ? input : null;
   }
@@ -133,7 +143,12 @@ public final class Autoscaler {
       state.slowStart = new SlowStart(plan, ranges, placement, services.brokers().getView());
     }
     state.balanceNanos = services.getElapsedNanos();
-    planner.submitPlan(topic, state.slowStart.takeStep(ranges, planner.getFreeHandoffCount()), 0);
+    proposeMoves(topic, Priority.LAYOUT, state.slowStart.takeStep(ranges));
+    scheduler.admitUrgentHandoffs();
+  }
+
+  private void proposeMoves(Topic topic, Priority priority, List<Move> moves) {
+    scheduler.proposeHandoffs(topic, priority, RangeTransfer.groupByTarget(topic, moves));
   }
 
   private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
@@ -174,16 +189,16 @@ public final class Autoscaler {
         topic,
         ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount),
         0);
-    if (mayMerge) {
-      Plan merges =
-          ScalingPolicy.planMerges(
-              ranges,
-              splitRate,
-              topic.getCreatedRangeCount(),
-              minRangeCount - topic.getCreatedRangeCount(),
-              LayoutPolicy.getNoiseRecordsPerSecond(placement));
-      planner.submitPlan(
-          topic, holdsLayout ? Plan.ofRepartitions(merges.repartitions()) : merges, 0);
-    }
+    Plan merges =
+        mayMerge
+            ? ScalingPolicy.planMerges(
+                ranges,
+                splitRate,
+                topic.getCreatedRangeCount(),
+                minRangeCount - topic.getCreatedRangeCount(),
+                LayoutPolicy.getNoiseRecordsPerSecond(placement))
+            : Plan.EMPTY;
+    planner.submitPlan(topic, Plan.ofRepartitions(merges.repartitions()), 0);
+    proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : merges.moves());
   }
 }

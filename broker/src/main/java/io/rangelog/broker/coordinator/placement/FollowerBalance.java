@@ -68,7 +68,8 @@ final class FollowerBalance {
   }
 
   /** Returns a replica set without overloaded followers, if it is as good in all other respects. */
-  Optional<List<Integer>> findRelievingReplicas(List<Integer> brokerIds, ReplicaSelector selector) {
+  Optional<List<Integer>> findLessLoadedReplicas(
+      List<Integer> brokerIds, ReplicaSelector selector) {
     List<Integer> keptIds =
         brokerIds.stream()
             .filter(id -> id.equals(brokerIds.getFirst()) || !exceedsLimit(id, 0))

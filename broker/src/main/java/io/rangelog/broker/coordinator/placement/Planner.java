@@ -24,29 +24,22 @@ import java.util.Map;
 public final class Planner {
   private final Services services;
   private final AssignmentDriver assignments;
-  private final HandoffWindow window;
   private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
   private final Map<Long, Integer> proposalCountsByTopicId = new HashMap<>();
 
   public Planner(Services services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
-    this.window = new HandoffWindow(services);
   }
 
-  public void onInterval() {
-    window.onInterval();
+  /** Returns whether the stream is still open, and can be expected to commit a marker. */
+  boolean isAvailable(OpenStream stream) {
+    return services.metadata().findOpenStream(stream.getStreamId()) != null
+        && assignments.isAvailable(stream);
   }
 
-  public void onTopicChanged(Topic topic) {
-    if (!hasUnappliedPlan(topic)) {
-      window.onTopicChanged(topic);
-    }
-  }
-
-  /** Returns how many targets a deferrable plan may have now. Moves to any others are dropped. */
-  int getFreeHandoffCount() {
-    return window.getFreeCount();
+  boolean isAlive(int brokerId) {
+    return services.brokers().getView().isAlive(brokerId);
   }
 
   public void onLoad(Topic topic, LeaderStatus.Load load) {
@@ -134,9 +127,6 @@ public final class Planner {
     ReplicaSelector selector = services.brokers().createSelector(topic);
     movesByTarget.forEach(
         (target, moves) -> {
-          if (plan.deferrable() && !window.tryAddHandoff(topic, moves)) {
-            return;
-          }
           List<Interval> intervals = moves.stream().map(move -> move.interval().toProto()).toList();
           Change.StartHandoff.Builder handoff =
               Change.StartHandoff.newBuilder()
@@ -144,7 +134,7 @@ public final class Planner {
                   .addAllIntervals(intervals)
                   .setForcedKey(forcedKey);
           switch (target) {
-            case Move.ToStream(long streamId) -> handoff.setTargetStreamId(streamId);
+            case Move.ToStream(long streamId, int _) -> handoff.setTargetStreamId(streamId);
             case Move.ToBrokers(List<Integer> requiredIds) -> {
               List<Integer> brokerIds = selector.selectReplicas(requiredIds, List.of(), List.of());
               if (!services.brokers().areRegistered(brokerIds)) {

@@ -29,6 +29,8 @@ import java.util.TreeSet;
 public final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
 
+  private record RunningRepair(List<Integer> receiverIds, long startNanos) {}
+
   private record BrokerCondition(
       ReplicaId replica,
       boolean alive,
@@ -44,18 +46,20 @@ public final class RepairDriver {
 
   private final Services services;
   private final MaintenanceConfig config;
+  private final HandoffScheduler scheduler;
   private final TreeSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingInt(Candidate::survivingCount)
               .thenComparingLong(Candidate::streamId));
-  private final Map<Long, Long> startNanosByStreamId = new LinkedHashMap<>();
+  private final Map<Long, RunningRepair> repairsByStreamId = new LinkedHashMap<>();
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private final PollTimer pollTimer;
 
   /** The history is scanned only when these change. */
   private List<BrokerCondition> scannedConditions = List.of();
 
-  public RepairDriver(Services services) {
+  public RepairDriver(Services services, HandoffScheduler scheduler) {
+    this.scheduler = scheduler;
     this.services = services;
     this.config = services.config().maintenance();
     this.pollTimer = new PollTimer(services.loop(), TASK_INTERVAL_NANOS, this::advanceRepairs);
@@ -66,7 +70,7 @@ public final class RepairDriver {
         stream.replicas().stream()
             .anyMatch(replica -> isAlive(replica) && !stream.completeReplicas().contains(replica));
     if (!isCopying) {
-      startNanosByStreamId.remove(stream.streamId());
+      repairsByStreamId.remove(stream.streamId());
     }
     addIfDegraded(stream);
     if (unscannedStreams.isEmpty()) {
@@ -85,11 +89,11 @@ public final class RepairDriver {
     }
     // A copy that is stuck or was deleted must not hold its slot.
     long minStartNanos = services.getElapsedNanos() - config.repairDelayNanos();
-    startNanosByStreamId
+    repairsByStreamId
         .entrySet()
         .removeIf(
             entry ->
-                entry.getValue() < minStartNanos
+                entry.getValue().startNanos() < minStartNanos
                     || services.metadata().findClosedStream(entry.getKey()) == null);
     startRepairs();
   }
@@ -143,22 +147,40 @@ public final class RepairDriver {
     for (; remainingCount > 0 && !unscannedStreams.isEmpty(); remainingCount--) {
       addIfDegraded(unscannedStreams.remove());
     }
-    while (startNanosByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
+    while (repairsByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
       if (remainingCount-- == 0) {
         return true;
       }
-      ClosedStream stream = services.metadata().findClosedStream(candidates.removeFirst().streamId);
+      Candidate candidate = candidates.removeFirst();
+      ClosedStream stream = services.metadata().findClosedStream(candidate.streamId());
       if (stream == null) {
         continue;
       }
       // A stream that cannot be improved now becomes a candidate again when it or a broker changes.
       List<ReplicaId> replicas = planReplicas(stream);
       if (!replicas.equals(stream.replicas())) {
-        startNanosByStreamId.put(stream.streamId(), services.getElapsedNanos());
+        List<Integer> receiverIds =
+            ReplicaId.getBrokerIds(
+                replicas.stream().filter(each -> !stream.replicas().contains(each)).toList());
+        if (!receiverIds.stream().allMatch(this::mayStartCopy)) {
+          // The next completed copy or interval continues here.
+          candidates.add(candidate);
+          break;
+        }
+        repairsByStreamId.put(
+            stream.streamId(), new RunningRepair(receiverIds, services.getElapsedNanos()));
         services.proposer().propose(Changes.createReplaceReplicas(stream, replicas));
       }
     }
     return !unscannedStreams.isEmpty();
+  }
+
+  private boolean mayStartCopy(int brokerId) {
+    long copyCount =
+        repairsByStreamId.values().stream()
+            .filter(repair -> repair.receiverIds().contains(brokerId))
+            .count();
+    return scheduler.admitsRepair(brokerId, copyCount);
   }
 
   private List<ReplicaId> planReplicas(ClosedStream stream) {

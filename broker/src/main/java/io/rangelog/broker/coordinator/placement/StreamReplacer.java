@@ -1,8 +1,8 @@
 package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.coordinator.MaintenanceConfig;
-import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
@@ -10,33 +10,22 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.HealingPolicy;
-import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
-/** Replaces whole streams by handoffs: to improve a replica set, or at the size or age limit. */
+/** Proposes to replace whole streams: to improve a replica set, or at the size or age limit. */
 public final class StreamReplacer {
   private static final int ROLLS_PER_RETENTION = 4;
-  private static final int MAX_ROLLS_PER_INTERVAL = 64;
 
   /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
   private static final int MIN_AGE_INTERVALS = 2;
-
-  /**
-   * A roll holds a stream's records for several commits. A stream that reaches the size limit in
-   * less than this fraction of the age limit may therefore grow further (journal/throughput.md).
-   */
-  private static final int YOUNG_AGE_DIVISOR = 60;
-
-  private static final int YOUNG_SIZE_FACTOR = 16;
 
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
@@ -50,7 +39,7 @@ public final class StreamReplacer {
   private final RecoveryDriver recoveries;
   private final FailureDetector detector;
   private final Planner planner;
-  private final RollSteps rollSteps;
+  private final HandoffScheduler scheduler;
 
   /** Since when each stream has had a better replica set. */
   private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
@@ -58,15 +47,6 @@ public final class StreamReplacer {
   /** Since when each stream's leader has been draining. */
   private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
 
-  /** When each broker may next join a replacement stream. */
-  private final Map<Integer, Long> nextReplacementNanosByBrokerId = new HashMap<>();
-
-  /** The topics with a replacement that is due, but waits for the pacing or for an operation. */
-  private final Set<Long> deferredTopicIds = new LinkedHashSet<>();
-
-  private final long replacementIntervalNanos;
-  private final PollTimer pollTimer;
-  private int remainingRollCount;
   private FollowerBalance balance;
 
   public StreamReplacer(
@@ -74,28 +54,25 @@ public final class StreamReplacer {
       AssignmentDriver assignments,
       RecoveryDriver recoveries,
       FailureDetector detector,
-      Planner planner) {
+      Planner planner,
+      HandoffScheduler scheduler) {
     this.services = services;
     this.config = services.config().maintenance();
     this.assignments = assignments;
     this.recoveries = recoveries;
     this.detector = detector;
     this.planner = planner;
-    this.rollSteps = new RollSteps(planner, assignments);
-    this.replacementIntervalNanos = config.intervalNanos() / config.maxReplacementsPerInterval();
-    this.pollTimer = new PollTimer(services.loop(), replacementIntervalNanos, this::poll);
+    this.scheduler = scheduler;
     this.balance = new FollowerBalance(services.brokers().getView(), List.of());
   }
 
-  public void resetBudgets() {
-    remainingRollCount = MAX_ROLLS_PER_INTERVAL;
+  public void recountReplicas() {
     balance = new FollowerBalance(services.brokers().getView(), services.metadata().getTopics());
   }
 
   public void onStreamEnded(long streamId) {
     improvableNanosByStreamId.remove(streamId);
     drainNanosByStreamId.remove(streamId);
-    rollSteps.onStreamEnded(streamId);
   }
 
   /** Moves the topic's streams off draining brokers, without delay or pacing. */
@@ -107,44 +84,39 @@ public final class StreamReplacer {
       }
       if (isDrainOverdue(stream)) {
         recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
-      } else if (isReplaceable(stream)) {
+      } else if (assignments.isAvailable(stream) && StreamReplacement.isReady(stream)) {
         findBetterReplicas(stream, services.brokers().createSelector(topic))
-            .ifPresent(brokerIds -> replaceStream(stream, brokerIds, /* deferrable= */ false));
+            .map(brokerIds -> new StreamReplacement(stream, brokerIds).createMoves(planner))
+            .ifPresent(moves -> planner.submitPlan(topic, Plan.ofMoves(moves), 0));
       }
     }
   }
 
-  /** Starts the topic's paced replacements and its rolls. */
-  public void replaceStreams(Topic topic) {
+  public void proposeReplacements(Topic topic) {
     ReplicaSelector selector = services.brokers().createSelector(topic);
+    List<StreamReplacement> healings = new ArrayList<>();
+    List<StreamReplacement> rolls = new ArrayList<>();
+    List<StreamReplacement> followerMoves = new ArrayList<>();
     for (OpenStream stream : topic.getOpenStreams()) {
       selector.addMemberships(stream.getBrokerIds(), -1);
-      Optional<List<Integer>> brokerIds =
-          planHealing(stream, selector).or(() -> planRelief(stream, selector));
-      brokerIds.ifPresent(ids -> replaceStream(stream, ids, /* deferrable= */ true));
-      if (brokerIds.isEmpty()) {
-        brokerIds = planRoll(stream, selector);
-        brokerIds.ifPresent(
-            ids ->
-                submitPlan(stream, ids, Plan.ofDeferrableMoves(rollSteps.planStep(stream, ids))));
-      }
-      selector.addMemberships(brokerIds.orElse(stream.getBrokerIds()), 1);
+      List<Integer> brokerIds =
+          addReplacement(healings, stream, planHealing(stream, selector))
+              .or(() -> addReplacement(rolls, stream, planRoll(stream, selector)))
+              .or(() -> addReplacement(followerMoves, stream, planFollowerMove(stream, selector)))
+              .orElse(stream.getBrokerIds());
+      selector.addMemberships(brokerIds, 1);
+      balance.addReplicas(stream.getBrokerIds(), -1);
+      balance.addReplicas(brokerIds, 1);
     }
+    scheduler.proposeHandoffs(topic, Priority.HEALING, healings);
+    scheduler.proposeHandoffs(topic, Priority.ROLL, rolls);
+    scheduler.proposeHandoffs(topic, Priority.FOLLOWER_BALANCE, followerMoves);
   }
 
-  private boolean poll() {
-    List<Long> topicIds = List.copyOf(deferredTopicIds);
-    deferredTopicIds.clear();
-    for (long topicId : topicIds) {
-      Topic topic = services.metadata().findTopic(topicId);
-      if (topic != null
-          && (planner.hasUnappliedPlan(topic) || planner.getFreeHandoffCount() == 0)) {
-        deferredTopicIds.add(topicId);
-      } else if (topic != null) {
-        replaceStreams(topic);
-      }
-    }
-    return !deferredTopicIds.isEmpty();
+  private static Optional<List<Integer>> addReplacement(
+      List<StreamReplacement> replacements, OpenStream stream, Optional<List<Integer>> brokerIds) {
+    brokerIds.ifPresent(ids -> replacements.add(new StreamReplacement(stream, ids)));
+    return brokerIds;
   }
 
   private Optional<List<Integer>> planHealing(OpenStream stream, ReplicaSelector selector) {
@@ -161,12 +133,7 @@ public final class StreamReplacer {
         || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
       return Optional.empty();
     }
-    if (isReplaceable(stream) && tryReserveBrokers(stream, better.get())) {
-      return better;
-    }
-    deferredTopicIds.add(stream.getTopic().getTopicId());
-    pollTimer.ensureScheduled();
-    return Optional.empty();
+    return better;
   }
 
   private boolean isAwaitingRack(OpenStream stream, List<Integer> brokerIds, long waitedNanos) {
@@ -176,36 +143,16 @@ public final class StreamReplacer {
             .anyMatch(id -> !stream.getBrokerIds().contains(id) && balance.isAheadOfItsRack(id));
   }
 
-  private Optional<List<Integer>> planRelief(OpenStream stream, ReplicaSelector selector) {
+  private Optional<List<Integer>> planFollowerMove(OpenStream stream, ReplicaSelector selector) {
     return balance
-        .findRelievingReplicas(stream.getBrokerIds(), selector)
+        .findLessLoadedReplicas(stream.getBrokerIds(), selector)
         .filter(_ -> !keepsFollowers(stream.getTopic()))
-        .filter(_ -> areAllReplicasWorking(stream) && isReplaceable(stream))
-        .filter(brokerIds -> tryReserveBrokers(stream, brokerIds));
+        .filter(_ -> areAllReplicasWorking(stream));
   }
 
   private boolean areAllReplicasWorking(OpenStream stream) {
     return stream.getBrokerIds().stream().allMatch(services.brokers().getView()::isUsable)
         && detector.getFailedFollowerIds(stream).isEmpty();
-  }
-
-  /**
-   * Paces the brokers that join the replica set, since they copy the producer state. The time to
-   * restore a rack's share of the streams then does not grow with the cluster.
-   */
-  private boolean tryReserveBrokers(OpenStream stream, List<Integer> brokerIds) {
-    List<Integer> joiningIds =
-        brokerIds.stream().filter(id -> !stream.getBrokerIds().contains(id)).toList();
-    List<Integer> pacedIds = joiningIds.isEmpty() ? brokerIds.subList(0, 1) : joiningIds;
-    long nowNanos = services.getElapsedNanos();
-    if (planner.getFreeHandoffCount() == 0
-        || pacedIds.stream()
-            .anyMatch(id -> nextReplacementNanosByBrokerId.getOrDefault(id, nowNanos) > nowNanos)) {
-      return false;
-    }
-    pacedIds.forEach(
-        id -> nextReplacementNanosByBrokerId.put(id, nowNanos + replacementIntervalNanos));
-    return true;
   }
 
   /**
@@ -228,11 +175,10 @@ public final class StreamReplacer {
         Math.min(
             config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
     long ageNanos = getAgeNanos(stream);
-    int sizeFactor = ageNanos < config.rollAgeNanos() / YOUNG_AGE_DIVISOR ? YOUNG_SIZE_FACTOR : 1;
     LeaderStatus status = assignments.getStatus(stream);
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
         || (ageNanos < maxAgeNanos
-            && status.getSizeBytes() / sizeFactor < config.rollSizeBytes()
+            && status.getSizeBytes() < config.rollSizeBytes()
             && status.getSizeBytes() < getRetentionRollSizeBytes(stream.getTopic()))) {
       return Optional.empty();
     }
@@ -241,10 +187,6 @@ public final class StreamReplacer {
       assignments.refreshStatus(stream, maxAgeNanos);
       return Optional.empty();
     }
-    if (remainingRollCount == 0 || planner.getFreeHandoffCount() == 0 || !isReplaceable(stream)) {
-      return Optional.empty();
-    }
-    remainingRollCount--;
     // Choosing the followers anew lets brokers that have joined take their share.
     return Optional.of(
         selector.selectReplicas(
@@ -293,12 +235,6 @@ public final class StreamReplacer {
         >= services.config().seal().quorumTimeoutNanos();
   }
 
-  private boolean isReplaceable(OpenStream stream) {
-    return stream.getOperations().isEmpty()
-        && stream.getOwnedIntervals().stream().noneMatch(stream.getTopic()::hasPendingOperation)
-        && assignments.isAvailable(stream);
-  }
-
   private boolean keepsFollowers(Topic topic) {
     return !topic.getSettings().getAutoscale()
         || ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
@@ -306,18 +242,5 @@ public final class StreamReplacer {
 
   private long getAgeNanos(OpenStream stream) {
     return services.getElapsedNanos() - stream.getOpenElapsedNanos();
-  }
-
-  private void replaceStream(OpenStream stream, List<Integer> brokerIds, boolean deferrable) {
-    Move.Target target = new Move.ToBrokers(brokerIds);
-    List<Move> moves =
-        stream.getOwnedIntervals().stream().map(interval -> new Move(interval, target)).toList();
-    submitPlan(stream, brokerIds, new Plan(moves, List.of(), deferrable));
-  }
-
-  private void submitPlan(OpenStream stream, List<Integer> brokerIds, Plan plan) {
-    balance.addReplicas(stream.getBrokerIds(), -1);
-    balance.addReplicas(brokerIds, 1);
-    planner.submitPlan(stream.getTopic(), plan, 0);
   }
 }

@@ -1,0 +1,23 @@
+package io.rangelog.broker.cluster;
+
+/**
+ * How close a broker is to its limit, and how much leadership it asks for in consequence.
+ *
+ * @param percent the utilization of its data loop, from its busy time and its queueing delay
+ * @param leaderWeightPercent its share of a topic's load, relative to a broker that is not slow. At
+ *     0, the broker should follow no stream either.
+ */
+public record BrokerUtilization(int percent, int leaderWeightPercent) {
+  public static final BrokerUtilization IDLE = new BrokerUtilization(0, 100);
+
+  /** At this utilization, queueing dominates a broker's latency. */
+  public static final int SATURATED_PERCENT = 80;
+
+  /** Healing must finish on a cluster that stays saturated, too. */
+  private static final double MIN_HEADROOM = 0.125;
+
+  /** Returns the fraction of an idle broker's background work that this one can take. */
+  public double getHeadroom() {
+    return Math.max(MIN_HEADROOM, 1 - (double) percent / SATURATED_PERCENT);
+  }
+}

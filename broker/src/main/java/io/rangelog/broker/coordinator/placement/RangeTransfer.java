@@ -1,0 +1,74 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.Move;
+import io.rangelog.protocol.HashInterval;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Hands {@code intervals} to the leader of {@code target}. Streams are opened and closed while it
+ * waits, so it joins whichever stream that broker then leads.
+ */
+record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target target)
+    implements ProposedHandoff {
+  static List<RangeTransfer> groupByTarget(Topic topic, List<Move> moves) {
+    Map<Move.Target, List<HashInterval>> intervalsByTarget = new LinkedHashMap<>();
+    for (Move move : moves) {
+      intervalsByTarget.computeIfAbsent(move.target(), _ -> new ArrayList<>()).add(move.interval());
+    }
+    return intervalsByTarget.entrySet().stream()
+        .map(entry -> new RangeTransfer(topic, entry.getValue(), entry.getKey()))
+        .toList();
+  }
+
+  @Override
+  public boolean isObsolete(Planner planner) {
+    return !planner.isAlive(target.leaderId());
+  }
+
+  /** Ranges that join a stream during its replacement would stay behind on it. */
+  @Override
+  public boolean isReady(Planner planner) {
+    return intervals.stream().noneMatch(topic::hasPendingOperation)
+        && findTargetStream(planner).filter(this::isBeingReplaced).isEmpty();
+  }
+
+  @Override
+  public List<Integer> listReceiverIds() {
+    return List.of(target.leaderId());
+  }
+
+  @Override
+  public List<Move> createMoves(Planner planner) {
+    Move.Target resolved =
+        findTargetStream(planner)
+            .<Move.Target>map(stream -> new Move.ToStream(stream.getStreamId(), target.leaderId()))
+            .orElse(new Move.ToBrokers(List.of(target.leaderId())));
+    return intervals.stream()
+        .filter(interval -> planner.isAvailable(topic.getOwner(interval.first())))
+        .map(interval -> new Move(interval, resolved))
+        .toList();
+  }
+
+  private Optional<OpenStream> findTargetStream(Planner planner) {
+    long plannedId = target instanceof Move.ToStream planned ? planned.streamId() : 0;
+    return topic.getOpenStreams().stream()
+        .filter(stream -> stream.getLeaderId() == target.leaderId() && planner.isAvailable(stream))
+        .max(
+            Comparator.<OpenStream, Boolean>comparing(stream -> stream.getStreamId() == plannedId)
+                .thenComparingLong(OpenStream::getStreamId));
+  }
+
+  private boolean isBeingReplaced(OpenStream stream) {
+    return topic.getOpenStreams().stream()
+        .filter(other -> other.getLeaderId() == stream.getLeaderId())
+        .flatMap(other -> other.getOperations().stream())
+        .anyMatch(operation -> operation.getPrepare().getSourceStreamId() == stream.getStreamId());
+  }
+}
