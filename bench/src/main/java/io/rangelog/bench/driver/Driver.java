@@ -5,6 +5,7 @@ import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The clients of one system under test. Thread-safe; calls block and throw unchecked errors. */
 public interface Driver extends AutoCloseable {
@@ -16,6 +17,11 @@ public interface Driver extends AutoCloseable {
 
   /** Returns the count of brokers that are alive. */
   int getBrokerCount();
+
+  /** Returns how many metadata elections the cluster has held, if it tells. */
+  default OptionalLong countElections() {
+    return OptionalLong.empty();
+  }
 
   @Override
   void close();

@@ -11,6 +11,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -67,6 +68,16 @@ public final class RangelogDriver implements SharedClusterDriver {
   public int getBrokerCount() {
     List<ClusterStatus.Broker> brokers = adminClient.getAdmin().getClusterStatus().getBrokersList();
     return (int) brokers.stream().filter(ClusterStatus.Broker::getAlive).count();
+  }
+
+  @Override
+  public OptionalLong countElections() {
+    try {
+      return OptionalLong.of(adminClient.getAdmin().getClusterStatus().getElectionCount());
+    } catch (RangelogException e) {
+      // A run that has lost its cluster must still write its report.
+      return OptionalLong.empty();
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.KeySpec;
+import io.rangelog.bench.scenario.LoadSpec;
 import io.rangelog.bench.scenario.Scenario;
 import io.rangelog.bench.scenario.TopicSpec;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ public final class LoadGenerator {
   private final Scenario scenario;
   private final GeneratorShare share;
   private final RunClock clock;
+  private final Violations violations;
   private final FailedSendCounter failedSends = new FailedSendCounter();
   private final WeightedChoice topicChoice;
   private final Map<KeySpec.Zipf, WeightedChoice> zipfDistributions = new HashMap<>();
@@ -48,6 +51,7 @@ public final class LoadGenerator {
     this.scenario = scenario;
     this.share = share;
     this.clock = clock;
+    this.violations = violations;
     endNanos = scenario.duration().toNanos();
     topicChoice = new WeightedChoice(topics.size(), index -> scenario.topics().get(index).weight());
     List<SendTracker> trackers =
@@ -73,15 +77,31 @@ public final class LoadGenerator {
                 createProducers(topics.get(i), i, threadIndex, trackers),
                 createKeySources(spec, threadIndex)));
       }
-      SplittableRandom random = seeds.split();
-      LatencySeries.Recorder delays = timeline.getSchedulingDelay().createRecorder();
-      threads.add(
-          Thread.ofPlatform()
-              .name("bench-generator-" + threadIndex)
-              .daemon()
-              .uncaughtExceptionHandler((thread, e) -> violations.addFailure(thread.getName(), e))
-              .unstarted(() -> sendRecords(senders, random, delays)));
+      addThread(
+          scenario.load(), random -> senders.get(topicChoice.drawIndex(random)), seeds, timeline);
+      for (int i = 0; i < topics.size(); i++) {
+        TopicLoadSender sender = senders.get(i);
+        Double rate = scenario.topics().get(i).recordsPerSecond();
+        if (rate != null) {
+          addThread(scenario.load().withConstantRate(rate), _ -> sender, seeds, timeline);
+        }
+      }
     }
+  }
+
+  private void addThread(
+      LoadSpec load,
+      Function<SplittableRandom, TopicLoadSender> senderChoice,
+      SplittableRandom seeds,
+      Timeline timeline) {
+    SplittableRandom random = seeds.split();
+    LatencySeries.Recorder delays = timeline.getSchedulingDelay().createRecorder();
+    threads.add(
+        Thread.ofPlatform()
+            .name("bench-generator-" + threads.size())
+            .daemon()
+            .uncaughtExceptionHandler((thread, e) -> violations.addFailure(thread.getName(), e))
+            .unstarted(() -> sendRecords(load, senderChoice, random, delays)));
   }
 
   public void start() {
@@ -113,10 +133,13 @@ public final class LoadGenerator {
   }
 
   private void sendRecords(
-      List<TopicLoadSender> senders, SplittableRandom random, LatencySeries.Recorder delays) {
+      LoadSpec load,
+      Function<SplittableRandom, TopicLoadSender> senderChoice,
+      SplittableRandom random,
+      LatencySeries.Recorder delays) {
     ArrivalSchedule schedule =
         new ArrivalSchedule(
-            scenario.load(),
+            load,
             scenario.load().threadCount() * share.count(),
             scenario.duration().toNanos(),
             random.split());
@@ -128,8 +151,11 @@ public final class LoadGenerator {
         LockSupport.parkNanos(Math.min(MAX_PARK_NANOS, scheduledNanos - nowNanos));
         continue;
       }
+      if (load.dropsBacklog() && nowNanos > scenario.duration().toNanos()) {
+        break;
+      }
       delays.recordLatency(nowNanos, scheduledNanos);
-      sizeBytes += senders.get(topicChoice.drawIndex(random)).sendRecord(scheduledNanos, random);
+      sizeBytes += senderChoice.apply(random).sendRecord(scheduledNanos, random);
       scheduledNanos = schedule.drawNextNanos();
     }
     sentBytes.add(sizeBytes);
@@ -143,14 +169,26 @@ public final class LoadGenerator {
     int producerCount = Math.max(threadCount, share.divideCount(totalCount));
     // Topics with few producers would otherwise all use the first clients.
     int firstClientIndex = producerCount < trackers.size() ? topicIndex * producerCount : 0;
+    int[] clientIndexes = selectClients(scenario.topics().get(topicIndex), trackers.size());
     // Each creation waits for its client's thread, so 500,000 in sequence take minutes.
     return IntStream.range(0, producerCount)
         .parallel()
         .filter(id -> id % threadCount == threadIndex)
-        .map(id -> (firstClientIndex + id) % trackers.size())
+        .map(id -> clientIndexes[(firstClientIndex + id) % clientIndexes.length])
         .mapToObj(
             index -> new TopicLoadSender.Sender(topic.createProducer(index), trackers.get(index)))
         .toList();
+  }
+
+  /** Of several clients, the last is reserved for the topics with their own rate, if any exist. */
+  private int[] selectClients(TopicSpec topic, int clientCount) {
+    if (topic.recordsPerSecond() != null) {
+      return new int[] {clientCount - 1};
+    }
+    boolean isLastReserved =
+        clientCount > 1
+            && scenario.topics().stream().anyMatch(other -> other.recordsPerSecond() != null);
+    return IntStream.range(0, isLastReserved ? clientCount - 1 : clientCount).toArray();
   }
 
   private List<KeySource> createKeySources(TopicSpec topic, int threadIndex) {

@@ -26,6 +26,7 @@ public record Report(
     long mergeCount,
     long handoffCount,
     long recoveryCount,
+    @Nullable Long electionCount,
     long maxSplitsIn120Seconds,
     int maxRangeCount,
     int finalRangeCount,

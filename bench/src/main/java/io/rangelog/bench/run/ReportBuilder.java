@@ -47,6 +47,7 @@ record ReportBuilder(
 
   Report buildReport(
       double brokerCpuSeconds,
+      @Nullable Long electionCount,
       @Nullable Long highestRate,
       StallMeter.@Nullable Result stalls,
       List<Report.EventResult> eventResults,
@@ -76,6 +77,7 @@ record ReportBuilder(
         counts.mergeCount(),
         counts.handoffCount(),
         counts.recoveryCount(),
+        electionCount,
         ranges.getMaxSplitsIn120Seconds(),
         ranges.getMaxRangeCount(),
         counts.rangeCount(),

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class ScenarioRun {
   private static final long MAX_BOUNDARY_LOG_BYTES = 512 << 20;
 
   private final Scenario scenario;
+  private final Driver driver;
   private final @Nullable BrokerControl brokers;
   private final ProgressPrinter progress;
   private final GeneratorGroup group;
@@ -100,6 +102,7 @@ public final class ScenarioRun {
       @Nullable BrokerControl brokers,
       ProgressPrinter progress) {
     this.scenario = scenario;
+    this.driver = driver;
     this.group = group;
     clock = group.getClock();
     GeneratorShare share = group.getShare();
@@ -150,6 +153,7 @@ public final class ScenarioRun {
 
   /** Runs the load and the drain in generator 0. It may be called once. */
   public Report run(List<URI> metricsUrls) throws IOException, InterruptedException {
+    OptionalLong initialElectionCount = driver.countElections();
     ResourceUsage usage = runLoadAndDrain(metricsUrls);
     group.startRound(true);
     waitUntil(group::isRoundComplete, Long.MAX_VALUE);
@@ -169,6 +173,7 @@ public final class ScenarioRun {
     for (String failure : Objects.requireNonNull(group.getCoordinator()).getFailures()) {
       violations.add(Violations.Kind.OPERATION_FAILED, () -> failure);
     }
+    OptionalLong finalElectionCount = driver.countElections();
     return new ReportBuilder(
             scenario,
             brokers,
@@ -181,6 +186,9 @@ public final class ScenarioRun {
             results)
         .buildReport(
             usage.brokerCpuSeconds(),
+            initialElectionCount.isPresent() && finalElectionCount.isPresent()
+                ? finalElectionCount.getAsLong() - initialElectionCount.getAsLong()
+                : null,
             windows.getHighestRate(),
             stalls == null ? null : stalls.summarizeStalls(),
             events.getResults(),

@@ -7,6 +7,7 @@ import java.util.List;
  * When records are sent, and by how many threads, clients and producer IDs.
  *
  * @param producerIdCount the count of producer IDs per topic
+ * @param dropsBacklog whether records that are still unsent at the end of the load are dropped
  */
 public record LoadSpec(
     List<RatePoint> ratePoints,
@@ -15,7 +16,8 @@ public record LoadSpec(
     int threadCount,
     int clientCount,
     int producerIdCount,
-    Duration sendTimeout) {
+    Duration sendTimeout,
+    boolean dropsBacklog) {
 
   public static final int MAX_PRODUCER_ID_COUNT = 1 << 22;
 
@@ -71,7 +73,20 @@ public record LoadSpec(
         clientCount,
         fields.readInt(
             "producerIds", minProducerIdCount, minProducerIdCount, MAX_PRODUCER_ID_COUNT),
-        fields.readPositiveDuration("sendTimeout", Duration.ofSeconds(60)));
+        fields.readPositiveDuration("sendTimeout", Duration.ofSeconds(60)),
+        fields.readBoolean("dropBacklog", false));
+  }
+
+  public LoadSpec withConstantRate(double recordsPerSecond) {
+    return new LoadSpec(
+        List.of(new RatePoint(Duration.ZERO, recordsPerSecond)),
+        List.of(),
+        arrivals,
+        threadCount,
+        clientCount,
+        producerIdCount,
+        sendTimeout,
+        dropsBacklog);
   }
 
   /** Returns the rate of all threads together at {@code timeNanos}, bursts included. */

@@ -17,6 +17,7 @@ public record TopicSpec(
     String name,
     String groupName,
     double weight,
+    @Nullable Double recordsPerSecond,
     @Nullable Integer rangeCount,
     boolean autoscale,
     @Nullable Double splitRecordsPerSecond,
@@ -56,7 +57,15 @@ public record TopicSpec(
   static List<TopicSpec> parse(JsonFields fields) {
     String name = fields.readString("name", null);
     int count = fields.readInt("count", 1, 1, 10_000);
-    double weight = fields.readWeight();
+    Double rate =
+        fields.hasField("recordsPerSecond")
+            ? fields.readDouble("recordsPerSecond", null, 1e-3, 1e8)
+            : null;
+    fields.check(
+        rate == null || (count == 1 && !fields.hasField("weight")),
+        "recordsPerSecond",
+        "cannot be combined with count or weight");
+    double weight = rate == null ? fields.readWeight() : 0;
     Integer rangeCount =
         fields.hasField("ranges") ? fields.readInt("ranges", null, 1, 1_000_000) : null;
     boolean autoscale = fields.readBoolean("autoscale", true);
@@ -93,6 +102,7 @@ public record TopicSpec(
               count == 1 ? name : name + "-" + i,
               name,
               weight / count,
+              rate,
               rangeCount,
               autoscale,
               splitRate,

@@ -40,7 +40,8 @@ class GeneratorTest {
             2,
             2,
             2,
-            Duration.ofSeconds(1));
+            Duration.ofSeconds(1),
+            /* dropsBacklog= */ false);
     long[] times = drawTimes(load);
 
     assertThat(times).isSorted().isEqualTo(drawTimes(load));
@@ -95,6 +96,7 @@ class GeneratorTest {
                 "t",
                 "t",
                 1,
+                null,
                 null,
                 true,
                 null,
