@@ -187,7 +187,10 @@ class ScatteredDamageTest {
   /** No broker can prove what its destroyed writes held. */
   private void acceptPossibleLoss() {
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
-      run.declareLost(brokerId, /* acceptDataLoss= */ true);
+      if (run.listAwaitedBrokerIds().contains(brokerId)) {
+        run.declareLost(brokerId, /* acceptDataLoss= */ true);
+        run.runFor(Duration.ofSeconds(5));
+      }
     }
   }
 
