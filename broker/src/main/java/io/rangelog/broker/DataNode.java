@@ -190,7 +190,7 @@ final class DataNode {
           leader.onAssign(command.getAssign());
         }
       }
-      case FENCE -> replica.fence();
+      case FENCE -> replica.fenceForRound(command.getFence().getRoundId());
       case COPY -> replica.copyThrough(command.getCopy().getThroughPosition());
       case CLOSE -> replica.close(stream, command.getClose().getClosure());
       case DELETE, FENCE_SHARD, KIND_NOT_SET -> {}

@@ -59,7 +59,11 @@ public final class CommandSender {
   }
 
   public void sendFence(int brokerId, OpenStream stream) {
-    StreamCommand.Fence fence = StreamCommand.Fence.getDefaultInstance();
+    sendFence(brokerId, stream, /* roundId= */ 0);
+  }
+
+  public void sendFence(int brokerId, OpenStream stream, long roundId) {
+    StreamCommand.Fence.Builder fence = StreamCommand.Fence.newBuilder().setRoundId(roundId);
     send(brokerId, stream, StreamCommand.newBuilder().setFence(fence));
   }
 

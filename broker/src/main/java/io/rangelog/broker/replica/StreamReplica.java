@@ -35,6 +35,7 @@ public final class StreamReplica {
   private StoredStream metadata;
   private ReplicaState state = new Created();
   private @Nullable BlockRepair repair;
+  private long fenceRoundId;
   private int runningReplayCount;
   private boolean syncRequested;
 
@@ -197,6 +198,14 @@ public final class StreamReplica {
     }
   }
 
+  /** Fences the copy, and names {@code roundId} in its later statuses unless that is 0. */
+  public void fenceForRound(long roundId) {
+    fence();
+    if (roundId != 0) {
+      fenceRoundId = roundId;
+    }
+  }
+
   /** Fences the copy, and fetches the blocks through {@code position} that it lacks. */
   public void copyThrough(long position) {
     fence();
@@ -242,6 +251,7 @@ public final class StreamReplica {
       status
           .setLastPosition(position)
           .setLastRecordPosition(Math.min(position, durableRecordPosition))
+          .setFenceRoundId(fenceRoundId)
           .setRolledBack(context.storage().getLineage().isRolledBack())
           .setLineageId(context.storage().getLineage().getId());
     } else {

@@ -45,6 +45,7 @@ final class FakeBroker {
     long lastPosition;
     long lastRecordPosition;
     boolean fenced;
+    long fenceRoundId;
     boolean damaged;
     StreamClosure closure;
     StreamCommand.Assign assignment;
@@ -187,6 +188,9 @@ final class FakeBroker {
       return;
     }
     copy.fenced = true;
+    if (command.getFence().getRoundId() != 0) {
+      copy.fenceRoundId = command.getFence().getRoundId();
+    }
     if (command.hasClose()) {
       copy.descriptor = command.getStream();
       copy.closure = command.getClose().getClosure();
@@ -368,6 +372,7 @@ final class FakeBroker {
     sendStatus(
         createStatus(copy, state)
             .setLineageId(lineageId)
+            .setFenceRoundId(copy.fenceRoundId)
             .setLastPosition(copy.lastPosition)
             .setLastRecordPosition(copy.lastRecordPosition));
   }

@@ -2,7 +2,9 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.FrameType;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +59,48 @@ class StalledRecoveryTest {
     followerIds.forEach(id -> run.declareLost(id, false));
 
     assertPromptRecovery(run, stream);
+  }
+
+  /** The record's only copy ends up on the replica whose last reply lacked it. */
+  @SeededTest
+  void blockThatWasFetchedAfterAReplyIsNotDropped(long seed) {
+    ScriptedRun run = new RunBuilder(seed).start();
+    List<Integer> replicaIds = run.selectReplicas(1);
+    StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
+    BrokerHost leader = run.getBroker(replicaIds.get(0));
+    BrokerHost follower = run.getBroker(replicaIds.get(1));
+    BrokerHost fetcher = run.getBroker(replicaIds.get(2));
+    run.runFor(Duration.ofSeconds(1));
+    Runnable restoreLeader = Rollback.RESTORE.prepareLoss(run, leader);
+    Runnable restoreFollower = Rollback.RESTORE.prepareLoss(run, follower);
+    FrameRules rules = run.getFrameRules();
+    FrameRules.Rule appends =
+        rules.hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isTo(fetcher.getBrokerId())));
+    FrameRules.Rule fetches =
+        rules.hold(Frames.fetchesBlocks(stream).and(Frames.isFrom(follower.getBrokerId())));
+    SentRecord record = run.startProducer("producer").sendAndWait(Keys.UPPER);
+    long position = stream.getDurablePosition(follower.getBrokerId());
+
+    leader.crash();
+    follower.losePower();
+    restoreFollower.run();
+    leader.start();
+    follower.start();
+    run.waitUntil("the copy", () -> stream.getDurablePosition(fetcher.getBrokerId()) >= position);
+    fetcher.losePower();
+    // Lets the Raft groups replace the rebooted follower.
+    run.runFor(Duration.ofSeconds(5));
+    leader.losePower();
+    restoreLeader.run();
+    leader.start();
+    run.runFor(Duration.ofSeconds(10));
+
+    assertThat(run.listAwaitedBrokerIds()).containsExactly(fetcher.getBrokerId());
+    appends.release();
+    fetches.release();
+    fetcher.start();
+    run.waitUntil("the recovery", stream::isClosed);
+    assertThat(run.finish()).containsExactly(record);
   }
 
   /** Only the leader has the last block, and both followers have rebooted. */

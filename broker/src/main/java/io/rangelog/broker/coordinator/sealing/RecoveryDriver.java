@@ -58,6 +58,7 @@ public final class RecoveryDriver {
     final OpenStream stream;
     final long startNanos;
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
+    final FenceRound fenceRound = new FenceRound();
     long warningDelayNanos = FIRST_WARNING_DELAY_NANOS;
     long sentNanos;
     long copyPosition;
@@ -128,10 +129,12 @@ public final class RecoveryDriver {
     if (recovery == null || recovery.proposed) {
       return;
     }
+    Reply reply = new Reply(sender, status);
+    recovery.fenceRound.onReply(reply);
     // Replies may be reordered. Only a restart or damage shortens a log.
     recovery.repliesByBrokerId.merge(
         sender.getBrokerId(),
-        new Reply(sender, status),
+        reply,
         (old, next) ->
             old.sender().equals(sender)
                     && old.isIntact()
@@ -186,7 +189,11 @@ public final class RecoveryDriver {
         .values()
         .removeIf(
             reply -> services.brokers().isDeclaredLost(ReplicaId.fromIdentity(reply.sender())));
-    if (!(decideEnd(recovery) instanceof End(ReplicaStatus longest, boolean possibleLoss))) {
+    if (!(decideEnd(recovery)
+        instanceof End(ReplicaStatus longest, boolean possibleLoss, boolean proven))) {
+      return;
+    }
+    if (!proven && !confirmReplies(recovery)) {
       return;
     }
     long endPosition = longest.getLastPosition();
@@ -221,6 +228,17 @@ public final class RecoveryDriver {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
+  }
+
+  /**
+   * Returns whether a second round has confirmed the replies, and otherwise makes sure one runs.
+   */
+  private boolean confirmReplies(Recovery recovery) {
+    if (recovery.fenceRound.startIfOutdated(
+        recovery.repliesByBrokerId.values(), services.loop().getRandom())) {
+      sendCommands(recovery);
+    }
+    return recovery.fenceRound.isComplete();
   }
 
   /** Lists the brokers that have not replied, and still can. */
@@ -331,8 +349,9 @@ public final class RecoveryDriver {
       Reply reply = recovery.repliesByBrokerId.get(brokerId);
       // A later process may have less than the one that replied.
       if (reply == null
+          || recovery.fenceRound.isAwaited(reply.sender())
           || reply.sender().getIncarnation() != services.brokers().getIncarnation(brokerId)) {
-        services.sender().sendFence(brokerId, recovery.stream);
+        services.sender().sendFence(brokerId, recovery.stream, recovery.fenceRound.getRoundId());
       }
       if (reply != null && reply.getLastPosition() < recovery.copyPosition) {
         services.sender().sendCopy(brokerId, recovery.stream, recovery.copyPosition);

@@ -37,8 +37,12 @@ final class RecoveryRule {
 
   sealed interface Decision {}
 
-  /** The stream ends with the log of {@code status}, which is empty if no copy is left. */
-  record End(ReplicaStatus status, boolean possibleLoss) implements Decision {}
+  /**
+   * The stream ends with the log of {@code status}, which is empty if no copy is left.
+   *
+   * @param proven whether verified copies prove it. Otherwise it needs a {@link FenceRound}.
+   */
+  record End(ReplicaStatus status, boolean possibleLoss, boolean proven) implements Decision {}
 
   /** An acknowledged block may be on a disk that has not replied, or may be destroyed. */
   record Undecided(DiskWait diskWait) implements Decision {}
@@ -67,7 +71,8 @@ final class RecoveryRule {
   static Decision decideEnd(OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
     RecoveryRule rule = new RecoveryRule(stream, replies, losses);
     return rule.findProvenEnd()
-        .<Decision>map(reply -> new End(reply.status(), false))
+        .<Decision>map(
+            reply -> new End(reply.status(), /* possibleLoss= */ false, /* proven= */ true))
         .orElseGet(rule::decideFromAllDisks);
   }
 
@@ -127,7 +132,7 @@ final class RecoveryRule {
             .distinct()
             .toList();
     if (awaited.isEmpty()) {
-      return new End(longest, possibleLoss);
+      return new End(longest, possibleLoss, /* proven= */ false);
     }
     return new Undecided(
         DiskWait.newBuilder()
