@@ -14,6 +14,7 @@ public final class SealLog {
   /** Encoded, which takes a third of the heap. */
   private final ArrayDeque<byte[]> seals = new ArrayDeque<>();
 
+  private final long startWallClockNanos;
   private long lastSealNumber;
   private long splitCount;
   private long mergeCount;
@@ -27,6 +28,12 @@ public final class SealLog {
     mergeCount = snapshot.getMergeCount();
     handoffCount = snapshot.getHandoffCount();
     recoveryCount = snapshot.getRecoveryCount();
+    startWallClockNanos = snapshot.getStartWallClockNanos();
+  }
+
+  /** Returns the topic's creation time, or 0 if it is unknown. */
+  public long getStartWallClockNanos() {
+    return startWallClockNanos;
   }
 
   /** Returns the number of binary splits, so a split into 8 ranges counts 7. */
@@ -98,6 +105,7 @@ public final class SealLog {
 
   Snapshot.SealLog toProto() {
     return Snapshot.SealLog.newBuilder()
+        .setStartWallClockNanos(startWallClockNanos)
         .setLastSealNumber(lastSealNumber)
         .setSplitCount(splitCount)
         .setMergeCount(mergeCount)

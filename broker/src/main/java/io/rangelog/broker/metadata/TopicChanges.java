@@ -39,7 +39,10 @@ final class TopicChanges {
             key,
             change.getSettings(),
             change.getRangeCount(),
-            new SealLog(Snapshot.SealLog.getDefaultInstance()));
+            new SealLog(
+                Snapshot.SealLog.newBuilder()
+                    .setStartWallClockNanos(change.getWallClockNanos())
+                    .build()));
     metadata.addTopic(topic);
     List<HashInterval> intervals = new ArrayList<>();
     divideInterval(HashInterval.ALL, change.getRangeCount(), intervals);

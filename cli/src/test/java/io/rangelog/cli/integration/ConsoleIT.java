@@ -53,6 +53,11 @@ class ConsoleIT {
                   "return fetch('v1/groups/metrics').then((response) => response.text())"))
           .asString()
           .contains("rangelog_group_lag_seconds{topic=\"parcels\",group=\"billing_");
+      assertThat(
+              browser.driver.executeScript(
+                  "return fetch('v1/topics/parcels/key-space?window=7d').then((response) => response.text())"))
+          .asString()
+          .containsPattern("\"firstKnownColumn\":59[89]");
       browser.waitForText("#health", "All data is available");
 
       CLUSTER.runCommand("topic delete deleted");

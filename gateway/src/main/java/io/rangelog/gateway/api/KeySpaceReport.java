@@ -49,16 +49,18 @@ final class KeySpaceReport {
 
   ObjectNode createReport(TopicState topic, List<Seal> seals) {
     ObjectNode report = Reports.describeTopic(topic, /* includeRanges= */ false);
+    int creationColumn = Math.min(getColumn(topic.getCreationWallClockNanos()), COLUMN_COUNT - 1);
     report
         .put("interval", view.toString())
         .put("startMillis", TimeUnit.NANOSECONDS.toMillis(startNanos))
         .put("columnMillis", columnNanos / 1e6)
         .put("rowCount", ROW_COUNT)
         .put("columnCount", COLUMN_COUNT)
-        .put("firstKnownColumn", findFirstKnownColumn(seals));
+        .put("firstKnownColumn", Math.max(creationColumn, findFirstKnownColumn(seals)))
+        .put("creationColumn", creationColumn);
     addRates(topic, report);
 
-    addRuns(topic, report.putArray("runs"));
+    addRuns(topic, creationColumn, report.putArray("runs"));
     addBoundaries(topic, seals, report);
     addSeals(seals, report.putArray("seals"));
     return report;
@@ -86,9 +88,10 @@ final class KeySpaceReport {
   }
 
   /** Adds the rectangles that each leader held. A row shows the owner of its first hash. */
-  private void addRuns(TopicState topic, ArrayNode runs) {
+  private void addRuns(TopicState topic, int creationColumn, ArrayNode runs) {
     Map<Long, Integer> leaderIds = new HashMap<>();
     int[] lastEndColumns = new int[ROW_COUNT];
+    Arrays.fill(lastEndColumns, creationColumn);
     for (TopicState.Stream stream : topic.getStreamsList()) {
       int leaderId = stream.getReplicaBrokerIdsCount() == 0 ? -1 : stream.getReplicaBrokerIds(0);
       leaderIds.put(stream.getStreamId(), leaderId);
@@ -101,7 +104,7 @@ final class KeySpaceReport {
               runs,
               firstRow,
               getEndRow(interval),
-              getColumn(run.getStartPosition()),
+              Math.max(creationColumn, getColumn(run.getStartPosition())),
               endColumn,
               leaderId);
           for (int row = firstRow; row < getEndRow(interval); row++) {

@@ -145,7 +145,7 @@ export class KeySpaceChart {
   }
 
   #drawRangeCounts() {
-    const { rangeCounts, firstKnownColumn, columnCount } = this.#data;
+    const { rangeCounts, firstKnownColumn, creationColumn, columnCount } = this.#data;
     const maxCount = Math.max(...rangeCounts.slice(firstKnownColumn));
     const bottom = COUNT_CHART.top + COUNT_CHART.height;
     const outline = new Path2D();
@@ -161,7 +161,7 @@ export class KeySpaceChart {
     outline.lineTo(this.#getX(firstKnownColumn), bottom);
     this.#context.fillStyle = "rgb(29 78 216 / 0.09)";
     this.#context.fill(outline);
-    const note = firstKnownColumn > 0 ? " (earlier seals are no longer kept)" : "";
+    const note = firstKnownColumn > creationColumn ? " (earlier seals are no longer kept)" : "";
     this.#drawLabel(`Ranges in view${note}`, this.#plot.left, COUNT_CHART.top - 12, "left");
     this.#drawLabel(formatCount(maxCount), this.#plot.left - 8, COUNT_CHART.top, "right");
     this.#drawLabel("0", this.#plot.left - 8, bottom - 6, "right");

@@ -61,6 +61,17 @@ class KeySpaceReportTest {
   }
 
   @Test
+  void drawsNoHistoryBeforeTheTopicsCreation() {
+    addRange(HashInterval.ALL, 1);
+    topic.setCreationWallClockNanos(590 * SECOND_NANOS);
+    topic.addStreamsBuilder().setStreamId(1).addAllReplicaBrokerIds(List.of(7, 8, 9));
+
+    JsonNode report = createReport(0, 0);
+    assertThat(listRows(report.get("runs"))).containsExactly("0 128 590 600 7");
+    assertThat(report.get("firstKnownColumn").intValue()).isEqualTo(590);
+  }
+
+  @Test
   void sizeDoesNotFollowTheRangeCount() {
     for (long index = 0; index < 1 << 15; index++) {
       addRange(new HashInterval(index << 49, ((index + 1) << 49) - 1), 1);

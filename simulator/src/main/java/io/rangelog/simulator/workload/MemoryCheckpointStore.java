@@ -28,8 +28,4 @@ public final class MemoryCheckpointStore implements CheckpointStore {
     writeOutput.run();
     return true;
   }
-
-  public List<Checkpoint> getCheckpoints() {
-    return checkpoints;
-  }
 }

@@ -3,7 +3,6 @@ package io.rangelog.broker.cluster.link;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -72,16 +71,6 @@ public final class PeerLinks {
     InboundLink link = new InboundLink(new FrameChannel(local, connection));
     inboundLinks.add(link);
     return link;
-  }
-
-  /** Discards the frames that are still in flight from other processes of the same disk. */
-  public void closeOtherIncarnations(BrokerIdentity current) {
-    closeInboundLinks(
-        link -> {
-          BrokerIdentity peer = link.channel.getPeer().getIdentity();
-          return peer.getDiskId() == current.getDiskId()
-              && peer.getIncarnation() != current.getIncarnation();
-        });
   }
 
   public void tick() {

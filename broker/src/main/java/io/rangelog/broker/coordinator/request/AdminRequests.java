@@ -116,6 +116,7 @@ public final class AdminRequests {
             .setTopicId(topicId)
             .setIdempotencyKey(request.getIdempotencyKey())
             .setRangeCount(rangeCount)
+            .setWallClockNanos(services.loop().getWallClockNanos())
             .setSettings(
                 TopicSettings.newBuilder()
                     .setRetentionMillis(DEFAULT_RETENTION_MILLIS)

@@ -62,6 +62,7 @@ public final class TopicDescriber {
             .setTopicId(topic.getTopicId())
             .setSettings(topic.getSettings())
             .setRangeCount(topic.getRangeCount())
+            .setCreationWallClockNanos(seals.getStartWallClockNanos())
             .setSplitCount(seals.getSplitCount())
             .setMergeCount(seals.getMergeCount())
             .setHandoffCount(seals.getHandoffCount())
