@@ -19,6 +19,7 @@ import io.rangelog.broker.producerstate.ProducerStates;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.replica.CommitWatcher;
 import io.rangelog.broker.replica.LeaderConnection;
 import io.rangelog.broker.replica.ReplicaStore;
 import io.rangelog.broker.replica.StreamReplica;
@@ -66,6 +67,7 @@ final class DataNode {
             new FollowerLinks(context),
             new FlushPacer(context.loop(), flushPolicy, totals),
             producerStates,
+            new CommitWatcher(replicas, transferClient),
             reportSender,
             totals);
     produceService = new ProduceService(context, totals);

@@ -3,11 +3,14 @@ package io.rangelog.broker.coordinator;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.SealedRun;
@@ -28,6 +31,12 @@ import java.util.function.IntToLongFunction;
 /** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
 public final class CommandSender {
   private static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+  /** The time for a seal to reach the target. Keys wait for the coordinator only beyond it. */
+  private static final long END_DELAY_NANOS = 500_000_000;
+
+  /** Shorter, since a change of leader relieves a broker. */
+  private static final long LEADER_CHANGE_END_DELAY_NANOS = 100_000_000;
 
   private final ShardContext<?> context;
   private final ShardMetadata metadata;
@@ -53,7 +62,9 @@ public final class CommandSender {
       if (!brokers.areRegistered(operation.getOpen().getSourceBrokerIdsList())) {
         return;
       }
-      assign.addOperations(convertOperation(stream, operation));
+      if (!isScopeUndecided(stream.getTopic(), operation)) {
+        assign.addOperations(convertOperation(stream, operation));
+      }
     }
     send(stream.getLeaderId(), stream, StreamCommand.newBuilder().setAssign(assign));
   }
@@ -185,6 +196,24 @@ public final class CommandSender {
         .setLossEpoch(Objects.requireNonNull(metadata.findTopic(topicId)).getLossEpoch());
   }
 
+  /**
+   * Returns whether an Open must be withheld after an accepted loss: its stream is about to be
+   * recovered into a new scope, or would rebuild one from a run whose last blocks may not count.
+   */
+  private static boolean isScopeUndecided(Topic topic, PendingOperation operation) {
+    if (topic.getLossEpoch() == 0 || !operation.hasOpen()) {
+      return false;
+    }
+    HashInterval interval = HashInterval.fromProto(operation.getInterval());
+    return topic.getProducerScopes().listPendingIntervals().stream().anyMatch(interval::overlaps)
+        || (topic.getProducerScopes().getChanges(interval).stream()
+                .flatMap(entry -> entry.value().stream())
+                .anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING)
+            && topic.getPendingOperations().stream()
+                .filter(Operations::isSealedEnd)
+                .anyMatch(end -> interval.overlaps(HashInterval.fromProto(end.getInterval()))));
+  }
+
   private Operation convertOperation(OpenStream stream, PendingOperation pending) {
     Operation.Builder operation =
         Operation.newBuilder()
@@ -217,13 +246,25 @@ public final class CommandSender {
             .getTopic()
             .getRanges(HashInterval.fromProto(pending.getInterval()))
             .forEach(range -> open.addRangeFirsts(range.interval().first()));
+        OpenStream source = stream.getTopic().findEndingSource(pending.getOpen());
+        if (source != null) {
+          open.getPendingEndBuilder()
+              .setStreamId(source.getStreamId())
+              .setLeaderAddress(open.getSources(0).getAddress());
+        }
       }
       case END -> {
         // If the target is already closed, the interval will reopen on this stream.
         OpenStream target =
             Objects.requireNonNullElse(
                 metadata.findOpenStream(pending.getEnd().getTargetStreamId()), stream);
-        operation.getEndBuilder().setSuccessor(brokers.createRoute(target));
+        operation
+            .getEndBuilder()
+            .setSuccessor(brokers.createRoute(target))
+            .setDelayNanos(
+                target.getLeaderId() == stream.getLeaderId()
+                    ? END_DELAY_NANOS
+                    : LEADER_CHANGE_END_DELAY_NANOS);
       }
       case REPARTITION ->
           operation

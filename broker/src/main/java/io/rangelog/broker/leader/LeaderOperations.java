@@ -1,9 +1,12 @@
 package io.rangelog.broker.leader;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
 import io.rangelog.broker.producerstate.CoverageFetcher;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.broker.replica.CommitWatcher;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -14,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,8 @@ final class LeaderOperations {
   private final LeaderListener listener;
   private final CoverageFetcher coverageFetcher;
   private final RangeLoadMeter loadMeter;
+  private final CommitWatcher commitWatcher;
+  private final EndSchedule endSchedule;
   private final int localBrokerId;
   private final ScopeMap scopes = new ScopeMap();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
@@ -41,31 +46,66 @@ final class LeaderOperations {
   /** An end marker is in the log, but is not committed. */
   private IntervalSet endingIntervals = IntervalSet.EMPTY;
 
+  /**
+   * What an operation waits for. It passes through these in order, and skips those that its kind
+   * does not have.
+   */
+  private enum Stage {
+    /** Open: the commit of the previous stream's end marker. End: the time for its own marker. */
+    AWAITING_END,
+    /** Open: this broker's producer state through the start position (I5). */
+    AWAITING_PRODUCER_STATE,
+    AWAITING_MARKER_COMMIT,
+    /** Prepare and Open: durable producer state on a majority that includes this broker. */
+    AWAITING_DURABLE_MAJORITY,
+    COMPLETE
+  }
+
   private static final class Progress {
     final Operation operation;
     final HashInterval interval;
     final Set<Integer> coveredBrokerIds = new HashSet<>(0);
-    boolean awaitingCoverage;
-    LeaderStatus.@Nullable Completion completion;
+    final LeaderStatus.Completion.Builder completion;
+    Stage stage = Stage.AWAITING_END;
 
     Progress(Operation operation) {
       this.operation = operation;
       this.interval = HashInterval.fromProto(operation.getInterval());
-      this.awaitingCoverage = operation.hasPrepare() || operation.hasOpen();
+      this.completion =
+          LeaderStatus.Completion.newBuilder().setOperationId(operation.getOperationId());
+    }
+
+    boolean isAwaitingCoverage() {
+      return (operation.hasPrepare() || operation.hasOpen())
+          && stage != Stage.AWAITING_END
+          && stage != Stage.COMPLETE;
+    }
+
+    boolean isHoldingRecords() {
+      return operation.hasPrepare()
+          || (operation.hasOpen()
+              && (stage == Stage.AWAITING_END || stage == Stage.AWAITING_PRODUCER_STATE));
+    }
+
+    boolean isReported() {
+      return stage == Stage.COMPLETE || completion.getMarkerPending();
     }
   }
 
   LeaderOperations(
+      LeaderServices services,
+      long topicId,
       StreamLeader leader,
       LeaderListener listener,
-      CoverageFetcher coverageFetcher,
       RangeLoadMeter loadMeter,
-      int localBrokerId) {
+      EndSchedule endSchedule) {
     this.leader = leader;
     this.listener = listener;
-    this.coverageFetcher = coverageFetcher;
+    this.coverageFetcher = services.producerStates().openTopic(topicId);
     this.loadMeter = loadMeter;
-    this.localBrokerId = localBrokerId;
+    this.commitWatcher = services.commitWatcher();
+    this.endSchedule = endSchedule;
+    this.localBrokerId = services.context().getBrokerId();
   }
 
   long getVersion() {
@@ -89,7 +129,7 @@ final class LeaderOperations {
   IntervalSet getHeldIntervals() {
     List<HashInterval> held = new ArrayList<>(endingIntervals.getIntervals());
     for (Progress progress : progressById.values()) {
-      if (progress.operation.hasPrepare() || progress.awaitingCoverage) {
+      if (progress.isHoldingRecords()) {
         held.add(progress.interval);
       }
     }
@@ -104,94 +144,126 @@ final class LeaderOperations {
     Map<Long, Progress> previous = progressById;
     progressById = new LinkedHashMap<>();
     List<Progress> marked = new ArrayList<>();
+    Map<Long, List<Progress>> endsByDelayNanos = new TreeMap<>();
     for (Operation operation : operations) {
-      Progress progress = previous.get(operation.getOperationId());
-      if (progress == null) {
-        progress = new Progress(operation);
-        if (progress.awaitingCoverage) {
-          requestCoverage(operation);
-        } else {
-          marked.add(progress);
-        }
-      }
+      Progress known = previous.get(operation.getOperationId());
+      Progress progress = known == null ? new Progress(operation) : known;
       progressById.put(operation.getOperationId(), progress);
+      if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
+        requestCoverage(progress);
+      }
+      if (known != null || progress.stage != Stage.AWAITING_END) {
+        continue;
+      }
+      if (operation.hasOpen()) {
+        commitWatcher.awaitEnd(
+            operation.getOpen().getPendingEnd(),
+            operation.getOpen().getStartPosition(),
+            () -> requestCoverage(progress));
+      } else if (operation.getEnd().getDelayNanos() > 0) {
+        endsByDelayNanos
+            .computeIfAbsent(operation.getEnd().getDelayNanos(), _ -> new ArrayList<>())
+            .add(progress);
+      } else {
+        marked.add(progress);
+      }
     }
-    appendMarkers(marked);
+    appendMarkers(marked, endSchedule.getClockPosition());
+    endsByDelayNanos.forEach(this::scheduleEnds);
     listener.onIntervalsChanged(leader);
   }
 
   void sendCoverageRequests(FollowerProgress follower) {
     for (Progress progress : progressById.values()) {
-      if (progress.awaitingCoverage) {
+      if (progress.isAwaitingCoverage()) {
         follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(progress.operation));
       }
     }
   }
 
-  /** Completes a Prepare or starts an Open once a majority, the leader included, is covered. */
+  /** The broker has the producer state of a Prepare or an Open durably. */
   void onCovered(long operationId, int brokerId) {
     Progress progress = progressById.get(operationId);
-    if (progress == null || !progress.awaitingCoverage || leader.isStopped()) {
-      return;
-    }
-    progress.coveredBrokerIds.add(brokerId);
-    if (!progress.coveredBrokerIds.contains(localBrokerId)
-        || progress.coveredBrokerIds.size() < leader.getMajoritySize()) {
-      return;
-    }
-    if (progress.operation.hasPrepare()) {
-      progress.awaitingCoverage = false;
-      complete(progress, 0, 0);
-    } else {
-      listener.onOpening(leader, progress.interval);
-      progress.awaitingCoverage = false;
-      appendMarkers(List.of(progress));
-      listener.onIntervalsChanged(leader);
+    if (progress != null) {
+      progress.coveredBrokerIds.add(brokerId);
+      completeIfDurable(progress);
     }
   }
 
   List<LeaderStatus.Completion> getCompletions() {
-    List<LeaderStatus.Completion> completions = new ArrayList<>();
-    for (Progress progress : progressById.values()) {
-      if (progress.completion != null) {
-        completions.add(progress.completion);
-      }
-    }
-    return completions;
+    return progressById.values().stream()
+        .filter(Progress::isReported)
+        .map(progress -> progress.completion.build())
+        .toList();
   }
 
-  /** Returns whether the coordinator has yet to act on a committed marker. */
+  /** Returns whether the coordinator has yet to act on a promised or committed marker. */
   boolean hasUnconfirmedMarker() {
     return progressById.values().stream()
-        .anyMatch(progress -> progress.completion != null && !progress.operation.hasPrepare());
+        .anyMatch(progress -> progress.isReported() && !progress.operation.hasPrepare());
   }
 
-  private void requestCoverage(Operation operation) {
-    long operationId = operation.getOperationId();
+  private boolean isAssigned(Progress progress) {
+    return !leader.isStopped() && progressById.containsKey(progress.operation.getOperationId());
+  }
+
+  private void scheduleEnds(long delayNanos, List<Progress> ends) {
+    long position = endSchedule.scheduleMarker(delayNanos, end -> appendMarkers(ends, end));
+    ends.forEach(end -> end.completion.setPosition(position).setMarkerPending(true));
+  }
+
+  private void requestCoverage(Progress progress) {
+    if (progress.stage != Stage.AWAITING_END || !isAssigned(progress)) {
+      return;
+    }
+    Operation operation = progress.operation;
+    progress.stage =
+        operation.hasOpen() ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
     for (FollowerProgress follower : leader.getFollowers()) {
       follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(operation));
     }
     coverageFetcher.fetchCoverage(
         operation,
-        () -> !leader.isStopped() && progressById.containsKey(operationId),
-        () -> onCovered(operationId, localBrokerId));
+        () -> isAssigned(progress),
+        () -> openInterval(progress),
+        () -> onCovered(operation.getOperationId(), localBrokerId));
   }
 
-  private void appendMarkers(List<Progress> marked) {
+  /**
+   * Records need not wait for durable state, since its sources are kept while the Open is pending.
+   */
+  private void openInterval(Progress progress) {
+    if (progress.stage == Stage.AWAITING_PRODUCER_STATE && isAssigned(progress)) {
+      long minPosition = progress.operation.getOpen().getStartPosition() + 1;
+      listener.onOpening(leader, progress.interval);
+      endSchedule.appendMarkersDueAt(minPosition);
+      appendMarkers(List.of(progress), Math.max(minPosition, endSchedule.getClockPosition()));
+    }
+  }
+
+  private void completeIfDurable(Progress progress) {
+    if (progress.stage == Stage.AWAITING_DURABLE_MAJORITY
+        && progress.coveredBrokerIds.contains(localBrokerId)
+        && progress.coveredBrokerIds.size() >= leader.getMajoritySize()) {
+      complete(progress);
+    }
+  }
+
+  private void appendMarkers(List<Progress> marked, long minPosition) {
     if (marked.isEmpty()) {
       return;
     }
     // Accepted records go first, while their ranges still exist.
     leader.flushRecords();
     List<Marker> markers = new ArrayList<>();
-    long minPosition = 0;
     for (Progress progress : marked) {
       markers.add(applyOperation(progress));
-      minPosition = Math.max(minPosition, progress.operation.getOpen().getStartPosition() + 1);
+      progress.stage = Stage.AWAITING_MARKER_COMMIT;
     }
     leader.appendMarkers(markers, minPosition, block -> onMarkersCommitted(marked, block));
     // An external fault test waits for this line (docs/benchmarking.md).
     LOG.debug("Appended {} seal markers, first {}", markers.size(), markers.getFirst().getKind());
+    listener.onIntervalsChanged(leader);
   }
 
   private Marker applyOperation(Progress progress) {
@@ -234,7 +306,24 @@ final class LeaderOperations {
   private void onMarkersCommitted(List<Progress> marked, Block block) {
     boolean anyEnded = false;
     for (Progress progress : marked) {
-      complete(progress, block.getLastPosition(), block.getLastRecordPosition());
+      long promisedPosition = progress.completion.getPosition();
+      checkInvariant(
+          promisedPosition == 0 || promisedPosition == block.getLastPosition(),
+          "I4",
+          () ->
+              "marker at %d was promised at %d"
+                  .formatted(block.getLastPosition(), promisedPosition));
+      progress
+          .completion
+          .setPosition(block.getLastPosition())
+          .setLastRecordPosition(block.getLastRecordPosition())
+          .setMarkerPending(false);
+      if (progress.operation.hasOpen()) {
+        progress.stage = Stage.AWAITING_DURABLE_MAJORITY;
+        completeIfDurable(progress);
+      } else {
+        complete(progress);
+      }
       if (progress.operation.hasEnd()) {
         anyEnded = true;
         endingIntervals = endingIntervals.subtract(IntervalSet.of(progress.interval));
@@ -246,13 +335,8 @@ final class LeaderOperations {
     }
   }
 
-  private void complete(Progress progress, long position, long lastRecordPosition) {
-    progress.completion =
-        LeaderStatus.Completion.newBuilder()
-            .setOperationId(progress.operation.getOperationId())
-            .setPosition(position)
-            .setLastRecordPosition(lastRecordPosition)
-            .build();
+  private void complete(Progress progress) {
+    progress.stage = Stage.COMPLETE;
     leader.requestReport();
   }
 }

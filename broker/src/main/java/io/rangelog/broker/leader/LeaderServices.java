@@ -3,6 +3,7 @@ package io.rangelog.broker.leader;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.ReportSender;
 import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.replica.CommitWatcher;
 
 /** What all leaders of a broker share. */
 public record LeaderServices(
@@ -10,5 +11,6 @@ public record LeaderServices(
     FollowerLinks links,
     FlushPacer flushPacer,
     ProducerStates producerStates,
+    CommitWatcher commitWatcher,
     ReportSender reportSender,
     LeaderTotals totals) {}

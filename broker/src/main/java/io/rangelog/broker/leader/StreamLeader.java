@@ -56,6 +56,7 @@ public final class StreamLeader implements ReplicaRole {
   private final ProducerTable producerTable;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final LeaderOperations operations;
+  private final EndSchedule endSchedule;
   private final ScopeRebuilder scopeRebuilder;
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
   private final PendingSequences pendingSequences = new PendingSequences();
@@ -89,13 +90,10 @@ public final class StreamLeader implements ReplicaRole {
     this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reportTask = new CoalescedTask(context.loop(), () -> sendReport(createStatus()));
+    this.endSchedule = new EndSchedule(context.loop(), this);
     this.operations =
         new LeaderOperations(
-            this,
-            listener,
-            services.producerStates().openTopic(replica.getTopicId()),
-            loadMeter,
-            context.getBrokerId());
+            services, replica.getTopicId(), this, listener, loadMeter, endSchedule);
     List<Replica> replicas = replica.getDescriptor().getReplicasList();
     this.durablePositions = new long[replicas.size()];
     for (Replica follower : replicas.subList(1, replicas.size())) {
@@ -261,6 +259,10 @@ public final class StreamLeader implements ReplicaRole {
     return operations;
   }
 
+  long getLastPosition() {
+    return replica.getLastPosition();
+  }
+
   List<FollowerProgress> getFollowers() {
     return followers;
   }
@@ -284,7 +286,7 @@ public final class StreamLeader implements ReplicaRole {
     if (blockBuilder.getRecordCount() == 0) {
       if (nextBlockActions.hasAcknowledgements()) {
         Block barrier =
-            blockBuilder.buildMarkerBlock(context.loop().getWallClockNanos(), List.of(BARRIER));
+            blockBuilder.buildMarkerBlock(endSchedule.getClockPosition(), List.of(BARRIER));
         appendBlock(
             new UncommittedBlock(
                 barrier, List.of(), nextBlockActions, context.loop().getMonotonicNanos()));
@@ -293,7 +295,7 @@ public final class StreamLeader implements ReplicaRole {
       return;
     }
     List<ProducerSummary> summaries = pendingSequences.finishBlock();
-    Block block = blockBuilder.buildRecordBlock(context.loop().getWallClockNanos(), summaries);
+    Block block = blockBuilder.buildRecordBlock(endSchedule.getClockPosition(), summaries);
     loadMeter.addBlock(block);
     services.totals().appendedRecordCount += block.getRecordCount();
     long nowNanos = context.loop().getMonotonicNanos();
@@ -306,8 +308,7 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   void appendMarkers(List<Marker> markers, long minPosition, Consumer<Block> onCommitted) {
-    long position = Math.max(minPosition, context.loop().getWallClockNanos());
-    Block block = blockBuilder.buildMarkerBlock(position, markers);
+    Block block = blockBuilder.buildMarkerBlock(minPosition, markers);
     CommitActions actions = new CommitActions();
     actions.addCallback(() -> onCommitted.accept(block));
     appendBlock(
@@ -424,6 +425,7 @@ public final class StreamLeader implements ReplicaRole {
       return;
     }
     sendCommit();
+    endSchedule.appendDueMarkers();
     flushRecords();
     if (!barrierCallbacks.isEmpty()) {
       // An interval that ended before the barrier may have newer records on another stream.
@@ -432,13 +434,14 @@ public final class StreamLeader implements ReplicaRole {
       barrierCallbacks.clear();
       appendMarkers(
           List.of(BARRIER),
-          0,
+          endSchedule.getClockPosition(),
           block -> callbacks.forEach(c -> c.accept(intervals, block.getLastPosition())));
     }
   }
 
   private void appendBlock(UncommittedBlock uncommitted) {
     Block block = uncommitted.block();
+    endSchedule.checkBlock(block);
     uncommittedBlocks.add(uncommitted);
     sizeBytes += block.getSizeBytes();
     addUncommittedBytes(block.getSizeBytes());

@@ -98,12 +98,12 @@ final class SealChanges {
     if (stream == null || operation == null) {
       return;
     }
-    if (!operation.hasPrepare()) {
+    if (!operation.hasPrepare() && !change.getMarkerPending()) {
       stream.clockLeadNanos = Math.max(0, change.getPosition() - editor.getWallClockNanos());
     }
     switch (operation.getKindCase()) {
       case PREPARE -> assignEnd(stream, operation);
-      case END -> sealHandoff(stream, operation, change);
+      case END -> completeEnd(stream, operation, change);
       case OPEN -> {
         editor.removeOperation(stream, operation);
         stream
@@ -130,7 +130,15 @@ final class SealChanges {
                 ? losses.computeLossEnd(stream, change)
                 : change.getEndPosition());
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
-      editor.removeOperation(stream, operation);
+      if (Operations.isSealedEnd(operation)) {
+        // The seal stands, whether or not the recovered log has the marker (I4).
+        editor.finishEnd(
+            stream,
+            operation,
+            change.getPossibleLoss() ? Long.MAX_VALUE : change.getLastRecordPosition());
+      } else {
+        editor.removeOperation(stream, operation);
+      }
     }
     dropHandoffsFrom(stream);
     if (!reopenings.isEmpty()) {
@@ -184,21 +192,50 @@ final class SealChanges {
                     .setPrepareOperationId(prepare.getOperationId())));
   }
 
+  private void completeEnd(
+      OpenStream source, PendingOperation end, Change.CompleteOperation change) {
+    if (!Operations.isSealedEnd(end)) {
+      sealHandoff(source, end, change);
+    } else if (!change.getMarkerPending()
+        && change.getPosition() == end.getEnd().getSealedPosition()) {
+      editor.finishEnd(source, end, change.getLastRecordPosition());
+      editor.closeIfUnused(source);
+    }
+  }
+
   private void sealHandoff(
       OpenStream source, PendingOperation end, Change.CompleteOperation change) {
     Topic topic = source.getTopic();
     HashInterval interval = HashInterval.fromProto(end.getInterval());
     long position = change.getPosition();
     OpenStream target = metadata.findOpenStream(end.getEnd().getTargetStreamId());
-    editor.removeOperation(source, end);
+    PendingOperation.Open.Builder open =
+        PendingOperation.Open.newBuilder()
+            .setStartPosition(position)
+            .addAllSourceBrokerIds(source.getBrokerIds());
+    if (!change.getMarkerPending()) {
+      editor.removeOperation(source, end);
+    } else if (target == null || change.getAbandonTarget()) {
+      // The source can reopen the interval only after its end marker.
+      return;
+    } else {
+      source.operations.put(
+          end.getOperationId(),
+          end.toBuilder().setEnd(end.getEnd().toBuilder().setSealedPosition(position)).build());
+      open.setSourceStreamId(source.getStreamId()).setEndOperationId(end.getOperationId());
+    }
     if (target != null) {
       editor.removeOperation(
           target, requireNonNull(target.findOperation(end.getEnd().getPrepareOperationId())));
     }
     // The end marker is irrevocable, so the interval needs a successor even without its target.
     OpenStream successor = target == null || change.getAbandonTarget() ? source : target;
-    editor.sealOwnership(source, interval, position, change.getLastRecordPosition());
-    editor.openSegments(successor, interval, position, source.getBrokerIds(), end.getForcedKey());
+    editor.sealOwnership(
+        source,
+        interval,
+        position,
+        change.getMarkerPending() ? position : change.getLastRecordPosition());
+    editor.openSegments(successor, interval, open, end.getForcedKey());
     boolean moved = successor.getStreamId() != source.getStreamId();
     int movedCount = moved ? topic.getRanges(interval).size() : 0;
     topic.getSealLog().append(Seal.Kind.HANDOFF, interval, position, movedCount);

@@ -124,7 +124,9 @@ public final class SnapshotDecoder {
     stream.sealedRuns.addAll(addRuns(topic, stream.getStreamId(), encoded.getSealedRunsList()));
     for (PendingOperation operation : encoded.getOperationsList()) {
       stream.operations.put(operation.getOperationId(), operation);
-      topic.pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), true);
+      if (Operations.blocksPlans(operation)) {
+        topic.pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), true);
+      }
     }
     for (IntervalPosition start : encoded.getOwnershipStartsList()) {
       topic.setOwner(HashInterval.fromProto(start.getInterval()), stream, start.getPosition());

@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.NewStream;
@@ -57,8 +58,7 @@ final class StreamEditor {
 
   void removeOperation(OpenStream stream, PendingOperation operation) {
     stream.operations.remove(operation.getOperationId());
-    // The End of an ending handoff outlives its Prepare if the target is recovered.
-    if (!operation.getPrepare().getEnding()) {
+    if (Operations.blocksPlans(operation)) {
       stream.getTopic().pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), null);
     }
     raiseVersion(stream);
@@ -71,24 +71,37 @@ final class StreamEditor {
       long startPosition,
       List<Integer> sourceBrokerIds,
       long forcedKey) {
+    openSegments(
+        stream,
+        interval,
+        PendingOperation.Open.newBuilder()
+            .setStartPosition(startPosition)
+            .addAllSourceBrokerIds(startPosition == 0 ? List.of() : sourceBrokerIds),
+        forcedKey);
+  }
+
+  void openSegments(
+      OpenStream stream,
+      HashInterval interval,
+      PendingOperation.Open.Builder open,
+      long forcedKey) {
+    long startPosition = open.getStartPosition();
     Topic topic = stream.getTopic();
     for (Range range : topic.getRanges(interval)) {
       topic.putRange(new Range(range.interval(), range.parents(), startPosition));
     }
     topic.setOwner(interval, stream, startPosition);
-    addOperation(
-        stream,
-        createOperation(interval, forcedKey)
-            .setOpen(
-                PendingOperation.Open.newBuilder()
-                    .setStartPosition(startPosition)
-                    .addAllSourceBrokerIds(startPosition == 0 ? List.of() : sourceBrokerIds)));
+    addOperation(stream, createOperation(interval, forcedKey).setOpen(open));
   }
 
   /** Ends the ownership of {@code interval}. The caller must open the successors at once (I1). */
   void sealOwnership(
       OpenStream stream, HashInterval interval, long endPosition, long lastRecordPosition) {
     for (IntervalMap.Entry<Long> start : stream.ownershipStarts.getEntries(interval)) {
+      checkInvariant(
+          endPosition >= start.value(),
+          "I1",
+          () -> "%s is sealed at %d, below its start".formatted(start, endPosition));
       Run run =
           new Run(
               stream.getStreamId(),
@@ -100,6 +113,37 @@ final class StreamEditor {
       stream.getTopic().runIndex.add(run);
     }
     stream.ownershipStarts.put(interval, null);
+  }
+
+  /**
+   * Removes a sealed End, once its marker is committed or its stream is recovered. Until now, its
+   * runs counted as having records through their end (I2).
+   */
+  void finishEnd(OpenStream stream, PendingOperation end, long lastRecordPosition) {
+    Topic topic = stream.getTopic();
+    HashInterval interval = HashInterval.fromProto(end.getInterval());
+    stream.sealedRuns.replaceAll(
+        run -> {
+          if (run.endPosition() != end.getEnd().getSealedPosition()
+              || !interval.contains(run.interval())) {
+            return run;
+          }
+          Run finished =
+              new Run(
+                  run.streamId(),
+                  run.interval(),
+                  run.startPosition(),
+                  run.endPosition(),
+                  Math.min(run.endPosition(), lastRecordPosition));
+          topic.runIndex.remove(run);
+          topic.runIndex.add(finished);
+          return finished;
+        });
+    removeOperation(stream, end);
+    // The successors wait for this.
+    for (IntervalMap.Entry<Long> run : topic.ownerStreamIds.getEntries(interval)) {
+      raiseVersion(topic.getOwner(run.interval().first()));
+    }
   }
 
   /** Closes a stream without segments and operations at its last end marker, which is committed. */

@@ -131,6 +131,30 @@ public final class Topic {
     return ownerStreamIds.getEntries();
   }
 
+  /**
+   * Returns the broker that takes the records of each hash. The source of a handoff keeps taking
+   * them after the seal, until its end marker.
+   */
+  public List<IntervalMap.Entry<Integer>> getServingLeaderIds() {
+    IntervalMap<Integer> leaderIds = new IntervalMap<>();
+    for (OpenStream stream : openStreams.values()) {
+      stream.getOwnedIntervals().forEach(interval -> leaderIds.put(interval, stream.getLeaderId()));
+      for (PendingOperation operation : stream.getOperations()) {
+        OpenStream source = findEndingSource(operation.getOpen());
+        if (source != null) {
+          leaderIds.put(HashInterval.fromProto(operation.getInterval()), source.getLeaderId());
+        }
+      }
+    }
+    return leaderIds.getEntries();
+  }
+
+  /** Returns the stream whose unconfirmed end marker precedes {@code open}, if there is one. */
+  public @Nullable OpenStream findEndingSource(PendingOperation.Open open) {
+    OpenStream source = openStreams.get(open.getSourceStreamId());
+    return source != null && source.findOperation(open.getEndOperationId()) != null ? source : null;
+  }
+
   /** Returns whether any range of {@code interval} is part of a plan or an unconfirmed Open. */
   public boolean hasPendingOperation(HashInterval interval) {
     return pendingIntervals.get(interval.first()) != null

@@ -81,9 +81,20 @@ public final class CoverageFetcher {
    * as {@code isNeeded} holds.
    */
   public void fetchCoverage(Operation operation, BooleanSupplier isNeeded, Runnable onDurable) {
-    Request request = new Request(operation, isNeeded, onDurable);
+    fetchCoverage(operation, isNeeded, () -> {}, onDurable);
+  }
+
+  /** Also runs {@code onCovered}, never inline, as soon as the state is in memory. */
+  public void fetchCoverage(
+      Operation operation, BooleanSupplier isNeeded, Runnable onCovered, Runnable onDurable) {
+    Runnable onSatisfied =
+        () -> {
+          context.loop().execute(onCovered);
+          writer.persist(onDurable);
+        };
+    Request request = new Request(operation, isNeeded, onSatisfied);
     if (request.isSatisfied()) {
-      writer.persist(onDurable);
+      onSatisfied.run();
       return;
     }
     requests.add(request);
@@ -118,7 +129,7 @@ public final class CoverageFetcher {
     requests.removeIf(
         request -> {
           if (request.isSatisfied()) {
-            writer.persist(request.onDurable);
+            request.onSatisfied.run();
             request.finished = true;
           }
           return request.finished;
@@ -128,7 +139,7 @@ public final class CoverageFetcher {
   private final class Request {
     private final Operation operation;
     private final BooleanSupplier isNeeded;
-    private final Runnable onDurable;
+    private final Runnable onSatisfied;
     private final List<Source> sources = new ArrayList<>();
     private @Nullable RemoteScanner awaitedScanner;
     private boolean copied;
@@ -136,10 +147,10 @@ public final class CoverageFetcher {
     private int attemptCount;
     private boolean finished;
 
-    Request(Operation operation, BooleanSupplier isNeeded, Runnable onDurable) {
+    Request(Operation operation, BooleanSupplier isNeeded, Runnable onSatisfied) {
       this.operation = operation;
       this.isNeeded = isNeeded;
-      this.onDurable = onDurable;
+      this.onSatisfied = onSatisfied;
       for (BrokerEndpoint endpoint :
           operation.hasOpen()
               ? operation.getOpen().getSourcesList()

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * What an active copy derives from its committed blocks: ownership for subscribers, and producer
@@ -18,7 +19,10 @@ import java.util.Queue;
 final class CommittedPrefix {
   private static final int MAX_DEFERRED_BYTES = 16 << 10;
 
+  private record Waiter(long position, Consumer<Boolean> callback) {}
+
   private final ProducerState producerState;
+  private final List<Waiter> waiters = new ArrayList<>(0);
   private final Queue<Block> uncommittedBlocks = new ArrayDeque<>(0);
   // The start position of each interval that is open as of the committed position.
   private final IntervalMap<Long> openStartPositions = new IntervalMap<>();
@@ -68,7 +72,22 @@ final class CommittedPrefix {
     if (deferredBytes >= MAX_DEFERRED_BYTES) {
       updateProducerTable();
     }
+    notifyWaiters();
     return position != previousPosition;
+  }
+
+  /** Passes true once {@code awaitedPosition} is committed, or false if the copy stops before. */
+  void awaitCommit(long awaitedPosition, Consumer<Boolean> callback) {
+    waiters.add(new Waiter(awaitedPosition, callback));
+    notifyWaiters();
+  }
+
+  private void notifyWaiters() {
+    for (int index = waiters.size() - 1; index >= 0; index--) {
+      if (waiters.get(index).position() <= position) {
+        waiters.remove(index).callback().accept(true);
+      }
+    }
   }
 
   /** Adds the sequences of all committed blocks to the producer table. */
@@ -94,6 +113,8 @@ final class CommittedPrefix {
   void stop() {
     addOpenCoverage();
     uncommittedBlocks.clear();
+    waiters.forEach(waiter -> waiter.callback().accept(false));
+    waiters.clear();
   }
 
   private void applyMarkers(List<Marker> markers) {

@@ -17,6 +17,7 @@ import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,6 +171,16 @@ public final class StreamReplica {
   public void commit(long position) {
     if (state instanceof Active active && active.committed().applyCommittedBlocks(position)) {
       publishView(active.committed(), active.advancing());
+    }
+  }
+
+  /** Passes, never inline, whether {@code position} was committed before the copy stopped. */
+  void awaitCommit(long position, Consumer<Boolean> callback) {
+    Consumer<Boolean> deferred = result -> context.loop().execute(() -> callback.accept(result));
+    if (state instanceof Active active) {
+      active.committed().awaitCommit(position, deferred);
+    } else {
+      deferred.accept(getCommittedPosition() >= position);
     }
   }
 

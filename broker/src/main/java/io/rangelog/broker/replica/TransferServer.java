@@ -36,6 +36,7 @@ public final class TransferServer implements ConnectionHandler {
     switch (request.getKindCase()) {
       case FETCH_BLOCKS -> sendBlocks(request.getFetchBlocks(), response);
       case FETCH_PRODUCER_STATE -> sendProducerState(request.getFetchProducerState(), response);
+      case AWAIT_COMMIT -> awaitCommit(request.getAwaitCommit(), response);
       case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
     }
   }
@@ -89,6 +90,16 @@ public final class TransferServer implements ConnectionHandler {
       response.setPage(state.exportPage(request));
     }
     sendResponse(response);
+  }
+
+  private void awaitCommit(TransferRequest.AwaitCommit request, TransferResponse.Builder response) {
+    StreamReplica replica = store.find(request.getStreamId());
+    if (replica == null) {
+      sendResponse(response);
+    } else {
+      replica.awaitCommit(
+          request.getPosition(), committed -> sendResponse(response.setCommitted(committed)));
+    }
   }
 
   private void sendResponse(TransferResponse.Builder response) {

@@ -38,7 +38,7 @@ public final class MetadataAssertions {
       }
       for (PendingOperation operation : stream.getOperations()) {
         HashInterval interval = HashInterval.fromProto(operation.getInterval());
-        if (!operation.getPrepare().getEnding()) {
+        if (!operation.getPrepare().getEnding() && operation.getEnd().getSealedPosition() == 0) {
           assertThat(operationIds.getEntries(interval)).isEmpty();
           operationIds.put(interval, operation.getOperationId());
         }

@@ -8,6 +8,8 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
+import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
+import io.rangelog.simulator.observation.ClusterListener.Subscription;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Occurrence;
 import io.rangelog.simulator.observation.StreamModel;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * I4: no seal cuts off an acknowledged record or a position that a consumer reached, and no sealed
@@ -103,11 +106,24 @@ final class SealChecker implements ClusterListener {
     }
   }
 
-  private static void checkSealedEnds(StreamModel stream, TopicView.Stream previous) {
+  /** An accepted loss divides a tile at its stream's end, and keeps the bounds of the whole. */
+  private boolean isUnchanged(Tile tile, Set<Tile> currentTiles, long streamEndPosition) {
+    long streamId = tile.streamId();
+    return currentTiles.contains(tile)
+        || (model.getHistory().isLossAccepted()
+            && currentTiles.contains(
+                new Tile(streamId, tile.interval(), tile.startPosition(), streamEndPosition))
+            && currentTiles.contains(
+                new Tile(streamId, tile.interval(), streamEndPosition, tile.endPosition())));
+  }
+
+  private void checkSealedEnds(StreamModel stream, TopicView.Stream previous) {
     TopicView.Stream current = stream.getMetadata();
     List<Tile> sealedTiles = previous.tiles().stream().filter(Tile::isSealed).toList();
+    Set<Tile> currentTiles = new HashSet<>(current.tiles());
     boolean changed =
-        !new HashSet<>(current.tiles()).containsAll(sealedTiles)
+        !sealedTiles.stream()
+                .allMatch(tile -> isUnchanged(tile, currentTiles, current.endPosition()))
             || (previous.endPosition() != Tile.OPEN_END
                 && previous.endPosition() != current.endPosition());
     if (changed) {

@@ -9,6 +9,8 @@ public enum ProtocolStep {
   MERGE_MARKER(true),
   BARRIER_MARKER(true),
   COMPLETION_REPORT(true),
+  /** A leader reported the position of an end marker that it has not committed yet. */
+  END_PROMISED(true),
   SEAL_APPLIED(true),
   FENCE_COMMAND(true),
   FENCED_REPORT(true),
@@ -40,6 +42,8 @@ public enum ProtocolStep {
   BLOCK_ABOVE_CLOSED_END(false),
   /** Recovery sealed a segment at its start, above the stream's recovered end. */
   RUN_ABOVE_CLOSED_END(false),
+  /** The source of a sealed handoff was recovered without its end marker. */
+  END_MARKER_MISSING(true),
   /** A record was appended again because an earlier occurrence was cut off. */
   RECORD_REAPPENDED(false),
   /** A forwarder sent frames of produce channels to a leader, or a leader sent it their answers. */

@@ -79,6 +79,10 @@ public final class StepDetector implements ClusterListener, FrameObserver {
           .anyMatch(tile -> !tile.isSealed() && tile.startPosition() > current.endPosition())) {
         reportStep(ProtocolStep.RUN_ABOVE_CLOSED_END, stream);
       }
+      if (previous.tiles().stream()
+          .anyMatch(tile -> tile.isSealed() && tile.endPosition() > current.endPosition())) {
+        reportStep(ProtocolStep.END_MARKER_MISSING, stream);
+      }
     }
   }
 
@@ -130,6 +134,10 @@ public final class StepDetector implements ClusterListener, FrameObserver {
     for (LeaderStatus status : reports.getLeaderStatusesList()) {
       if (status.getCompletionsCount() > 0) {
         reportStep(ProtocolStep.COMPLETION_REPORT, model.getStream(status.getStreamId()));
+      }
+      if (status.getCompletionsList().stream()
+          .anyMatch(LeaderStatus.Completion::getMarkerPending)) {
+        reportStep(ProtocolStep.END_PROMISED, model.getStream(status.getStreamId()));
       }
     }
     for (ReplicaStatus status : reports.getReplicaStatusesList()) {

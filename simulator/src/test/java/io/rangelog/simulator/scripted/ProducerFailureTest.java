@@ -197,6 +197,7 @@ class ProducerFailureTest {
     SentRecord record = producer.sendAndWait(Keys.UPPER);
     end.release();
     run.waitForStep(SealStep.OPEN_ASSIGNED);
+    run.waitForStep(SealStep.END_MARKER_COMMITTED);
 
     FrameRules.Rule retries =
         run.getFrameRules().record(Frames.produces(record).and(Frames.isTo(targetIds.getFirst())));

@@ -206,8 +206,8 @@ class ReplicationFailureTest {
     producer.startTraffic(Keys.ALL, Duration.ofMillis(10));
     CompletableFuture<TopicState> handoff = run.startHandoff(Keys.UPPER, run.selectReplicas(4));
 
-    // The upper range has ended on its stream, and metadata cannot open its successor.
-    run.waitForStep(SealStep.END_MARKER_APPENDED);
+    // The upper range ends on its stream, and metadata cannot open its successor.
+    run.waitForStep(SealStep.END_REPORTED);
     FrameRules.Rule raft =
         run.getFrameRules().hold(frame -> Frames.parsePeerFrame(frame).hasRaft());
     run.runFor(Duration.ofSeconds(1));

@@ -82,8 +82,8 @@ public final class RouteRequests {
 
   private ControlResponse computeRoutes(Topic topic) {
     IntervalMap<String> addresses = new IntervalMap<>();
-    for (IntervalMap.Entry<Long> run : topic.getActiveRuns()) {
-      int leaderId = topic.getOwner(run.interval().first()).getLeaderId();
+    for (IntervalMap.Entry<Integer> run : topic.getServingLeaderIds()) {
+      int leaderId = run.value();
       List<BrokerEndpoint> endpoints = services.brokers().getEndpoints(List.of(leaderId));
       if (endpoints.isEmpty()) {
         return Responses.createFailure(

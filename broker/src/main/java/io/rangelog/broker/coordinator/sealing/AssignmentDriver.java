@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
@@ -61,7 +62,7 @@ public final class AssignmentDriver {
   private final PollTimer pollTimer;
   private final Map<Long, LeaderState> statesByStreamId = new HashMap<>();
   private final Set<LeaderState> activeStates = new LinkedHashSet<>();
-  private final Set<Long> proposedOperationIds = new HashSet<>();
+  private final Set<Change> unappliedChanges = new HashSet<>();
 
   public AssignmentDriver(Services services, RecoveryDriver recoveries) {
     this.services = services;
@@ -157,6 +158,7 @@ public final class AssignmentDriver {
       PendingOperation operation = stream.findOperation(completion.getOperationId());
       if (operation != null
           && isIncomplete(operation)
+          && !(completion.getMarkerPending() && Operations.isSealedEnd(operation))
           && (!operation.hasPrepare() || isAvailable(stream))) {
         proposeCompletion(stream, operation, completion);
       }
@@ -179,7 +181,6 @@ public final class AssignmentDriver {
       OpenStream stream, PendingOperation operation, LeaderStatus.Completion completion) {
     OpenStream target = services.metadata().findOpenStream(operation.getEnd().getTargetStreamId());
     proposeOnce(
-        operation,
         Change.newBuilder()
             .setCompleteOperation(
                 Change.CompleteOperation.newBuilder()
@@ -187,13 +188,14 @@ public final class AssignmentDriver {
                     .setOperationId(operation.getOperationId())
                     .setPosition(completion.getPosition())
                     .setLastRecordPosition(completion.getLastRecordPosition())
+                    .setMarkerPending(completion.getMarkerPending())
                     .setAbandonTarget(target != null && !isAvailable(target))));
   }
 
-  private void proposeOnce(PendingOperation operation, Change.Builder change) {
-    long operationId = operation.getOperationId();
-    if (proposedOperationIds.add(operationId)) {
-      services.proposer().propose(change, () -> proposedOperationIds.remove(operationId));
+  private void proposeOnce(Change.Builder builder) {
+    Change change = builder.build();
+    if (unappliedChanges.add(change)) {
+      services.proposer().propose(builder, () -> unappliedChanges.remove(change));
     }
   }
 
@@ -242,7 +244,7 @@ public final class AssignmentDriver {
       if (operation.hasPrepare()
           && isIncomplete(operation)
           && operation.getStartElapsedNanos() < minStartNanos) {
-        proposeOnce(operation, Changes.createDropHandoff(stream, operation));
+        proposeOnce(Changes.createDropHandoff(stream, operation));
       }
     }
   }
