@@ -1,6 +1,6 @@
 package io.rangelog.bench.run;
 
-import static io.rangelog.bench.scenario.JsonFields.formatEnum;
+import static io.rangelog.bench.scenario.ScenarioMapper.formatEnum;
 
 import io.rangelog.bench.scenario.Effect;
 import io.rangelog.bench.scenario.Event;

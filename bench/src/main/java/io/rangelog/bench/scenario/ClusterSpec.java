@@ -3,6 +3,8 @@ package io.rangelog.bench.scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The shape of the local cluster at the start of the run.
@@ -19,14 +21,24 @@ public record ClusterSpec(
     List<String> jvmOptions,
     Map<String, String> brokerProperties) {
 
-  static ClusterSpec parse(JsonFields fields) {
-    return new ClusterSpec(
-        fields.readInt("brokers", 3, 1, 1000),
-        fields.readInt("racks", 3, 1, 1000),
-        fields.readDuration("fsyncDelay", Duration.ZERO),
-        fields.readInt("coresPerBroker", 0, 0, 1024),
-        fields.readBoolean("secure", false),
-        fields.readStrings("jvmOptions", List.of()),
-        fields.readProperties("properties"));
+  static final class Json {
+    int brokers = 3;
+    int racks = 3;
+    Duration fsyncDelay = Duration.ZERO;
+    int coresPerBroker;
+    boolean secure;
+    List<String> jvmOptions = List.of();
+    @Nullable JsonNode properties;
+
+    ClusterSpec createSpec(FieldChecker fields) {
+      return new ClusterSpec(
+          fields.requireInteger("brokers", brokers, 1, 1000),
+          fields.requireInteger("racks", racks, 1, 1000),
+          fsyncDelay,
+          fields.requireInteger("coresPerBroker", coresPerBroker, 0, 1024),
+          secure,
+          jvmOptions,
+          fields.flattenProperties("properties", properties));
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.rangelog.bench.scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Services that behave alike. Service s reads slice {@code s % sliceCount} of each of its topics,
@@ -40,61 +41,82 @@ public record ConsumerClass(
     READ_BACK
   }
 
-  static ConsumerClass parse(JsonFields fields, List<TopicSpec> topics, Duration runDuration) {
-    List<String> topicNames =
-        fields.readStrings("topics", topics.stream().map(TopicSpec::name).toList());
-    fields.check(!topicNames.isEmpty(), "topics", "must not be empty");
-    for (String name : topicNames) {
+  static final class Json {
+    @Nullable String name;
+    @Nullable List<String> topics;
+    int services = 1;
+    int slices = 1;
+    int workers = 1;
+    Start start = Start.EARLIEST;
+    @Nullable Duration startTime;
+    Duration joinAt = Duration.ZERO;
+    double maxRecordsPerSecond;
+    Duration lag = Duration.ZERO;
+    @Nullable Integer prefetchBytes;
+    Duration restartEvery = Duration.ZERO;
+    Duration restartDowntime = Duration.ZERO;
+
+    ConsumerClass createClass(
+        FieldChecker fields, List<TopicSpec> allTopics, Duration runDuration) {
+      List<Integer> topicIndexes = findTopicIndexes(fields, allTopics);
       fields.check(
-          topics.stream().anyMatch(topic -> topic.matchesName(name)),
-          "topics",
-          "no topic is named \"" + name + "\"");
-    }
-    List<Integer> topicIndexes =
-        IntStream.range(0, topics.size())
-            .filter(index -> topicNames.stream().anyMatch(topics.get(index)::matchesName))
-            .boxed()
-            .toList();
-    Start start = fields.readEnum("start", Start.class, Start.EARLIEST);
-    Duration joinTime =
-        start == Start.READ_BACK ? runDuration : fields.readDuration("joinAt", Duration.ZERO);
-    fields.check(joinTime.compareTo(runDuration) <= 0, "joinAt", "must not be after duration");
-    Duration startTime =
-        start == Start.TIME ? fields.readDuration("startTime", null) : Duration.ZERO;
-    fields.check(startTime.compareTo(joinTime) <= 0, "startTime", "must not be after joinAt");
-    for (int index : topicIndexes) {
-      Duration retention = topics.get(index).retention();
+          start != Start.READ_BACK || joinAt.isZero(), "joinAt", "does not apply to \"read-back\"");
+      Duration joinTime = start == Start.READ_BACK ? runDuration : joinAt;
+      fields.check(joinTime.compareTo(runDuration) <= 0, "joinAt", "must not be after duration");
       fields.check(
-          start == Start.LATEST
-              || joinTime.isZero()
-              || retention == null
-              || retention.compareTo(runDuration) > 0,
-          "joinAt",
-          "a class that replays a backlog needs a topic retention above duration");
+          start == Start.TIME || startTime == null, "startTime", "requires start \"time\"");
+      Duration seekTime =
+          start == Start.TIME ? fields.requireValue("startTime", startTime) : Duration.ZERO;
+      fields.check(seekTime.compareTo(joinTime) <= 0, "startTime", "must not be after joinAt");
+      for (int index : topicIndexes) {
+        Duration retention = allTopics.get(index).retention();
+        fields.check(
+            start == Start.LATEST
+                || joinTime.isZero()
+                || retention == null
+                || retention.compareTo(runDuration) > 0,
+            "joinAt",
+            "a class that replays a backlog needs a topic retention above duration");
+      }
+      fields.check(
+          restartDowntime.isZero() || restartEvery.isPositive(),
+          "restartDowntime",
+          "requires restartEvery");
+      int defaultPrefetchBytes =
+          maxRecordsPerSecond > 0 || lag.isPositive() ? SLOW_PREFETCH_BYTES : 0;
+      return new ConsumerClass(
+          fields.requireValue("name", name),
+          topicIndexes,
+          fields.requireInteger("services", services, 1, 100_000),
+          fields.requireInteger("slices", slices, 1, 4096),
+          fields.requireInteger("workers", workers, 1, 4096),
+          start,
+          seekTime,
+          joinTime,
+          fields.requireNumber("maxRecordsPerSecond", maxRecordsPerSecond, 0, 1e9),
+          lag,
+          prefetchBytes == null
+              ? defaultPrefetchBytes
+              : fields.requireInteger("prefetchBytes", prefetchBytes, 1, Integer.MAX_VALUE),
+          restartEvery,
+          restartDowntime);
     }
-    Duration restartInterval = fields.readDuration("restartEvery", Duration.ZERO);
-    Duration restartDowntime = fields.readDuration("restartDowntime", Duration.ZERO);
-    fields.check(
-        restartDowntime.isZero() || restartInterval.isPositive(),
-        "restartDowntime",
-        "requires restartEvery");
-    double maxRecordsPerSecond = fields.readDouble("maxRecordsPerSecond", 0.0, 0, 1e9);
-    Duration lag = fields.readDuration("lag", Duration.ZERO);
-    boolean isSlow = maxRecordsPerSecond > 0 || lag.isPositive();
-    return new ConsumerClass(
-        fields.readString("name", null),
-        topicIndexes,
-        fields.readInt("services", 1, 1, 100_000),
-        fields.readInt("slices", 1, 1, 4096),
-        fields.readInt("workers", 1, 1, 4096),
-        start,
-        startTime,
-        joinTime,
-        maxRecordsPerSecond,
-        lag,
-        fields.readInt("prefetchBytes", isSlow ? SLOW_PREFETCH_BYTES : 0, 1, Integer.MAX_VALUE),
-        restartInterval,
-        restartDowntime);
+
+    private List<Integer> findTopicIndexes(FieldChecker fields, List<TopicSpec> allTopics) {
+      List<String> topicNames =
+          topics != null ? topics : allTopics.stream().map(TopicSpec::name).toList();
+      fields.check(!topicNames.isEmpty(), "topics", "must not be empty");
+      for (String topicName : topicNames) {
+        fields.check(
+            allTopics.stream().anyMatch(topic -> topic.matchesName(topicName)),
+            "topics",
+            "no topic is named \"" + topicName + "\"");
+      }
+      return IntStream.range(0, allTopics.size())
+          .filter(index -> topicNames.stream().anyMatch(allTopics.get(index)::matchesName))
+          .boxed()
+          .toList();
+    }
   }
 
   /** Returns false if the class falls behind by design, which keeps it out of headline latency. */

@@ -2,24 +2,31 @@ package io.rangelog.bench.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The consumer classes, and the threads and clients that their workers share. */
 public record ConsumersSpec(
     int threadCount, int clientCount, boolean compression, List<ConsumerClass> classes) {
 
-  static ConsumersSpec parse(JsonFields fields, List<TopicSpec> topics, Duration runDuration) {
-    List<ConsumerClass> classes =
-        fields.readObjects(
-            "classes", null, entry -> ConsumerClass.parse(entry, topics, runDuration));
-    fields.check(
-        classes.stream().map(ConsumerClass::name).distinct().count() == classes.size(),
-        "classes",
-        "names must be unique");
-    int threadCount = fields.readInt("threads", 1, 1, 256);
-    return new ConsumersSpec(
-        threadCount,
-        fields.readInt("clients", threadCount, 1, 10_000),
-        fields.readBoolean("compression", false),
-        classes);
+  static final class Json {
+    int threads = 1;
+    @Nullable Integer clients;
+    boolean compression;
+    List<ConsumerClass.Json> classes = List.of();
+
+    ConsumersSpec createSpec(FieldChecker fields, List<TopicSpec> topics, Duration runDuration) {
+      List<ConsumerClass> specs =
+          fields.requireElements(
+              "classes", classes, (json, entry) -> json.createClass(entry, topics, runDuration));
+      fields.check(
+          specs.stream().map(ConsumerClass::name).distinct().count() == specs.size(),
+          "classes",
+          "names must be unique");
+      return new ConsumersSpec(
+          fields.requireInteger("threads", threads, 1, 256),
+          clients == null ? threads : fields.requireInteger("clients", clients, 1, 10_000),
+          compression,
+          specs);
+    }
   }
 }

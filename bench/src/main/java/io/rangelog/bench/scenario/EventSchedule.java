@@ -20,12 +20,22 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
   private static final int REPLICA_COUNT = 3;
   private static final Duration NEVER = Duration.ofNanos(Long.MAX_VALUE);
 
-  static EventSchedule parse(
-      JsonFields fields, List<TopicSpec> topics, ClusterSpec cluster, Duration runDuration) {
+  static EventSchedule create(
+      FieldChecker fields,
+      List<EventJson> entries,
+      List<TopicSpec> topics,
+      ClusterSpec cluster,
+      Duration runDuration) {
     List<Event> events =
         fields
-            .readObjects(
-                "events", List.of(), new EventParser(topics, cluster, runDuration)::parseEvent)
+            .convertElements(
+                "events",
+                entries,
+                (json, entry) -> {
+                  Duration time = entry.requireValue("at", json.at);
+                  entry.check(time.compareTo(runDuration) <= 0, "at", "must not be after duration");
+                  return json.createEvent(new EventJson.Context(entry, time, topics, cluster));
+                })
             .stream()
             .sorted(Comparator.comparing(Event::time))
             .toList();
@@ -77,7 +87,7 @@ public record EventSchedule(List<Event> events, boolean injectsQuorumLoss, int m
   }
 
   private static void requireBrokerState(
-      JsonFields fields,
+      FieldChecker fields,
       Event event,
       Target.Brokers target,
       List<Duration> downUntil,

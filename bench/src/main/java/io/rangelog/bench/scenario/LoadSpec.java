@@ -2,6 +2,7 @@ package io.rangelog.bench.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When records are sent, and by how many threads, clients and producer IDs.
@@ -29,21 +30,32 @@ public record LoadSpec(
 
   /** A point of the rate curve, which is linear between points and constant outside them. */
   public record RatePoint(Duration time, double recordsPerSecond) {
-    static RatePoint parse(JsonFields fields) {
-      return new RatePoint(
-          fields.readDuration("at", Duration.ZERO),
-          fields.readDouble("recordsPerSecond", null, 0, 1e8));
+    static final class Json {
+      Duration at = Duration.ZERO;
+      @Nullable Double recordsPerSecond;
+
+      RatePoint createPoint(FieldChecker fields) {
+        return new RatePoint(
+            at, fields.requireNumber("recordsPerSecond", recordsPerSecond, 0, 1e8));
+      }
     }
   }
 
   /** Multiplies the rate for {@code duration}; a zero {@code period} makes it happen once. */
   public record Burst(Duration time, Duration duration, Duration period, double multiplier) {
-    static Burst parse(JsonFields fields) {
-      return new Burst(
-          fields.readDuration("at", null),
-          fields.readPositiveDuration("duration", null),
-          fields.readDuration("every", Duration.ZERO),
-          fields.readDouble("multiplier", null, 0, 1000));
+    static final class Json {
+      @Nullable Duration at;
+      @Nullable Duration duration;
+      Duration every = Duration.ZERO;
+      @Nullable Double multiplier;
+
+      Burst createBurst(FieldChecker fields) {
+        return new Burst(
+            fields.requireValue("at", at),
+            fields.requirePositive("duration", duration),
+            every,
+            fields.requireNumber("multiplier", multiplier, 0, 1000));
+      }
     }
 
     boolean isActive(long timeNanos) {
@@ -54,27 +66,41 @@ public record LoadSpec(
     }
   }
 
-  static LoadSpec parse(JsonFields fields) {
-    List<RatePoint> points = fields.readObjects("rate", null, RatePoint::parse);
-    for (int i = 1; i < points.size(); i++) {
-      fields.check(
-          points.get(i).time().compareTo(points.get(i - 1).time()) >= 0,
-          "rate[" + i + "].at",
-          "must not be before the previous point");
+  static final class Json {
+    List<RatePoint.Json> rate = List.of();
+    List<Burst.Json> bursts = List.of();
+    Arrivals arrivals = Arrivals.POISSON;
+    int threads = 1;
+    @Nullable Integer clients;
+    @Nullable Integer producerIds;
+    Duration sendTimeout = Duration.ofSeconds(60);
+    boolean dropBacklog;
+
+    LoadSpec createSpec(FieldChecker fields) {
+      List<RatePoint> points = fields.requireElements("rate", rate, RatePoint.Json::createPoint);
+      for (int i = 1; i < points.size(); i++) {
+        fields.check(
+            points.get(i).time().compareTo(points.get(i - 1).time()) >= 0,
+            "rate[" + i + "].at",
+            "must not be before the previous point");
+      }
+      int threadCount = fields.requireInteger("threads", threads, 1, 64);
+      int clientCount =
+          clients == null ? threadCount : fields.requireInteger("clients", clients, 1, 10_000);
+      int minIdCount = Math.max(threadCount, clientCount);
+      return new LoadSpec(
+          points,
+          fields.convertElements("bursts", bursts, Burst.Json::createBurst),
+          arrivals,
+          threadCount,
+          clientCount,
+          producerIds == null
+              ? minIdCount
+              : fields.requireInteger(
+                  "producerIds", producerIds, minIdCount, MAX_PRODUCER_ID_COUNT),
+          fields.requirePositive("sendTimeout", sendTimeout),
+          dropBacklog);
     }
-    int threadCount = fields.readInt("threads", 1, 1, 64);
-    int clientCount = fields.readInt("clients", threadCount, 1, 10_000);
-    int minProducerIdCount = Math.max(threadCount, clientCount);
-    return new LoadSpec(
-        points,
-        fields.readObjects("bursts", List.of(), Burst::parse),
-        fields.readEnum("arrivals", Arrivals.class, Arrivals.POISSON),
-        threadCount,
-        clientCount,
-        fields.readInt(
-            "producerIds", minProducerIdCount, minProducerIdCount, MAX_PRODUCER_ID_COUNT),
-        fields.readPositiveDuration("sendTimeout", Duration.ofSeconds(60)),
-        fields.readBoolean("dropBacklog", false));
   }
 
   public LoadSpec withConstantRate(double recordsPerSecond) {

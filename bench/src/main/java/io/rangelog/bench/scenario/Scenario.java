@@ -1,12 +1,11 @@
 package io.rangelog.bench.scenario;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One run.
@@ -37,8 +36,6 @@ public record Scenario(
     EventSchedule schedule) {
 
   private static final int FORMAT_VERSION = 1;
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   /**
    * Parses a scenario file.
@@ -46,11 +43,12 @@ public record Scenario(
    * @throws IllegalArgumentException with {@code sourceName} and the JSON path or line of the error
    */
   public static Scenario parse(String json, String sourceName) {
-    return parse(readTree(json, sourceName), sourceName);
+    return parse(ScenarioMapper.readTree(json, sourceName), sourceName);
   }
 
   public static Scenario parse(JsonNode root, String sourceName) {
-    return JsonFields.parseObject(root, sourceName + ": $", Scenario::parse);
+    String path = sourceName + ": $";
+    return ScenarioMapper.bindObject(root, Json.class, path).createScenario(new FieldChecker(path));
   }
 
   /** Returns the count of a topic's producer IDs, over all generator processes. */
@@ -58,57 +56,70 @@ public record Scenario(
     return Objects.requireNonNullElse(topic.producerIdCount(), load.producerIdCount());
   }
 
-  static JsonNode readTree(String json, String sourceName) {
-    try {
-      return MAPPER.readTree(json);
-    } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException(
-          sourceName + ": invalid JSON" + line + ": " + e.getOriginalMessage(), e);
-    }
-  }
+  // Only bin/compare reads the ignored section.
+  @JsonIgnoreProperties("kafka")
+  static final class Json {
+    int version = FORMAT_VERSION;
+    @Nullable String name;
+    String description = "";
+    long seed = 1;
+    @Nullable Duration duration;
+    Duration warmUp = Duration.ZERO;
+    Duration window = Duration.ofSeconds(1);
+    Duration drainTimeout = Duration.ofSeconds(60);
+    Duration p99Limit = Duration.ZERO;
+    Duration stallThreshold = Duration.ZERO;
+    List<NamedPeriod.Json> namedPeriods = List.of();
+    boolean externalQuorumLoss;
+    ClusterSpec.Json cluster = new ClusterSpec.Json();
+    LoadSpec.Json load = new LoadSpec.Json();
+    List<TopicSpec.Json> topics = List.of();
+    ConsumersSpec.Json consumers = new ConsumersSpec.Json();
+    List<EventJson> events = List.of();
 
-  private static Scenario parse(JsonFields fields) {
-    fields.readInt("version", FORMAT_VERSION, FORMAT_VERSION, FORMAT_VERSION);
-    // Only bin/compare reads this section.
-    fields.hasField("kafka");
-    Duration duration = fields.readPositiveDuration("duration", null);
-    Duration warmUp = fields.readDuration("warmUp", Duration.ZERO);
-    fields.check(warmUp.compareTo(duration) < 0, "warmUp", "must be shorter than duration");
-    ClusterSpec cluster = fields.readObject("cluster", ClusterSpec::parse);
-    List<TopicSpec> topics =
-        fields.readObjects("topics", null, TopicSpec::parse).stream()
-            .flatMap(List::stream)
-            .toList();
-    fields.check(
-        topics.stream().map(TopicSpec::name).distinct().count() == topics.size(),
-        "topics",
-        "names must be unique");
-    EventSchedule schedule = EventSchedule.parse(fields, topics, cluster, duration);
-    Duration stallThreshold = fields.readDuration("stallThreshold", Duration.ZERO);
-    List<NamedPeriod> namedPeriods =
-        fields.readObjects(
-            "namedPeriods", List.of(), entry -> NamedPeriod.parse(entry, warmUp, duration));
-    fields.check(
-        namedPeriods.isEmpty() || stallThreshold.isPositive(),
-        "namedPeriods",
-        "requires stallThreshold");
-    return new Scenario(
-        fields.readString("name", null),
-        fields.readString("description", ""),
-        fields.readLong("seed", 1),
-        duration,
-        warmUp,
-        fields.readPositiveDuration("window", Duration.ofSeconds(1)),
-        fields.readPositiveDuration("drainTimeout", Duration.ofSeconds(60)),
-        fields.readDuration("p99Limit", Duration.ZERO),
-        stallThreshold,
-        namedPeriods,
-        fields.readBoolean("externalQuorumLoss", false) || schedule.injectsQuorumLoss(),
-        cluster,
-        fields.readObject("load", LoadSpec::parse),
-        topics,
-        fields.readObject("consumers", entry -> ConsumersSpec.parse(entry, topics, duration)),
-        schedule);
+    Scenario createScenario(FieldChecker fields) {
+      fields.requireInteger("version", version, FORMAT_VERSION, FORMAT_VERSION);
+      Duration runDuration = fields.requirePositive("duration", duration);
+      fields.check(warmUp.compareTo(runDuration) < 0, "warmUp", "must be shorter than duration");
+      ClusterSpec clusterSpec = cluster.createSpec(fields.enterField("cluster"));
+      List<TopicSpec> topicSpecs =
+          fields.requireElements("topics", topics, TopicSpec.Json::createSpecs).stream()
+              .flatMap(List::stream)
+              .toList();
+      fields.check(
+          topicSpecs.stream().map(TopicSpec::name).distinct().count() == topicSpecs.size(),
+          "topics",
+          "names must be unique");
+      fields.check(
+          topicSpecs.stream().anyMatch(topic -> topic.recordsPerSecond() == null),
+          "topics",
+          "must include one without recordsPerSecond, which takes load.rate");
+      EventSchedule schedule =
+          EventSchedule.create(fields, events, topicSpecs, clusterSpec, runDuration);
+      fields.check(
+          namedPeriods.isEmpty() || stallThreshold.isPositive(),
+          "namedPeriods",
+          "requires stallThreshold");
+      return new Scenario(
+          fields.requireValue("name", name),
+          description,
+          seed,
+          runDuration,
+          warmUp,
+          fields.requirePositive("window", window),
+          fields.requirePositive("drainTimeout", drainTimeout),
+          p99Limit,
+          stallThreshold,
+          fields.convertElements(
+              "namedPeriods",
+              namedPeriods,
+              (json, entry) -> json.createPeriod(entry, warmUp, runDuration)),
+          externalQuorumLoss || schedule.injectsQuorumLoss(),
+          clusterSpec,
+          load.createSpec(fields.enterField("load")),
+          topicSpecs,
+          consumers.createSpec(fields.enterField("consumers"), topicSpecs, runDuration),
+          schedule);
+    }
   }
 }

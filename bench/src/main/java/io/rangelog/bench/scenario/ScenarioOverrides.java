@@ -42,7 +42,7 @@ public record ScenarioOverrides(List<String> assignments, double timeScale, doub
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new IllegalArgumentException("scenario " + file + " is not a readable file");
     }
-    JsonNode root = Scenario.readTree(Files.readString(file), file.toString());
+    JsonNode root = ScenarioMapper.readTree(Files.readString(file), file.toString());
     for (String assignment : assignments) {
       String[] parts = assignment.split("=", 2);
       if (parts.length != 2 || !PATH.matcher(parts[0]).matches()) {

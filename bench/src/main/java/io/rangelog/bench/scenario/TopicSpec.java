@@ -34,6 +34,7 @@ public record TopicSpec(
   public static final int MIN_VALUE_BYTES = 32;
 
   private static final int MAX_KEY_COMPONENT_COUNT = 26;
+  private static final double DEFAULT_ZIPF_EXPONENT = 0.99;
 
   /** What follows the stamp in a value. */
   public enum ValueFormat {
@@ -46,102 +47,140 @@ public record TopicSpec(
   /** One component of the size mixture: uniform from {@code minBytes} to {@code maxBytes}. */
   public record ValueSize(double weight, int minBytes, int maxBytes) {}
 
-  private enum KeyType {
+  enum KeyType {
     ZIPF,
     SLIDING_WINDOW,
     SEQUENTIAL,
     CONSTANT
   }
 
-  /** Parses one entry of the file into {@code count} topics that share its weight equally. */
-  static List<TopicSpec> parse(JsonFields fields) {
-    String name = fields.readString("name", null);
-    int count = fields.readInt("count", 1, 1, 10_000);
-    Double rate =
-        fields.hasField("recordsPerSecond")
-            ? fields.readDouble("recordsPerSecond", null, 1e-3, 1e8)
-            : null;
-    fields.check(
-        rate == null || (count == 1 && !fields.hasField("weight")),
-        "recordsPerSecond",
-        "cannot be combined with count or weight");
-    double weight = rate == null ? fields.readWeight() : 0;
-    Integer rangeCount =
-        fields.hasField("ranges") ? fields.readInt("ranges", null, 1, 1_000_000) : null;
-    boolean autoscale = fields.readBoolean("autoscale", true);
-    Double splitRate =
-        fields.hasField("splitRate") ? fields.readDouble("splitRate", null, 1e-3, 1e9) : null;
-    Duration retention =
-        fields.hasField("retention") ? fields.readPositiveDuration("retention", null) : null;
-    Integer producerIdCount =
-        fields.hasField("producerIds")
-            ? fields.readInt("producerIds", null, 1, LoadSpec.MAX_PRODUCER_ID_COUNT)
-            : null;
-    List<KeySpec> keys =
-        fields.readObjects(
-            "keys", List.of(new KeySpec.Zipf(1, 1_000_000, 0.99)), TopicSpec::parseKeys);
-    fields.check(
-        keys.size() <= MAX_KEY_COMPONENT_COUNT,
-        "keys",
-        "must have at most " + MAX_KEY_COMPONENT_COUNT + " components");
-    int keyBytes = fields.readInt("keyBytes", MIN_KEY_BYTES, MIN_KEY_BYTES, Limits.MAX_KEY_BYTES);
-    ValueFormat format = fields.readEnum("valueFormat", ValueFormat.class, ValueFormat.RANDOM);
-    fields.check(
-        format == ValueFormat.RANDOM || !fields.hasField("valueSizes"),
-        "valueSizes",
-        "applies only to valueFormat \"random\"");
-    List<ValueSize> sizes =
-        fields.readObjects(
-            "valueSizes",
-            List.of(new ValueSize(1, 200, 200)),
-            size -> parseValueSize(size, Limits.MAX_RECORD_BYTES - keyBytes));
-    List<TopicSpec> topics = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      topics.add(
-          new TopicSpec(
-              count == 1 ? name : name + "-" + i,
-              name,
-              weight / count,
-              rate,
-              rangeCount,
-              autoscale,
-              splitRate,
-              retention,
-              producerIdCount,
-              keys,
-              keyBytes,
-              format,
-              sizes));
+  static final class Json {
+    @Nullable String name;
+    int count = 1;
+    @Nullable Double weight;
+    @Nullable Double recordsPerSecond;
+    @Nullable Integer ranges;
+    boolean autoscale = true;
+    @Nullable Double splitRate;
+    @Nullable Duration retention;
+    @Nullable Integer producerIds;
+    @Nullable List<KeysJson> keys;
+    int keyBytes = MIN_KEY_BYTES;
+    ValueFormat valueFormat = ValueFormat.RANDOM;
+    @Nullable List<ValueSizeJson> valueSizes;
+
+    /** Returns {@code count} topics that share the weight equally. */
+    List<TopicSpec> createSpecs(FieldChecker fields) {
+      String groupName = fields.requireValue("name", name);
+      fields.requireInteger("count", count, 1, 10_000);
+      fields.check(
+          recordsPerSecond == null || (count == 1 && weight == null),
+          "recordsPerSecond",
+          "cannot be combined with count or weight");
+      double groupWeight = weight == null ? 1 : fields.requireWeight(weight);
+      fields.requireInteger("keyBytes", keyBytes, MIN_KEY_BYTES, Limits.MAX_KEY_BYTES);
+      List<KeySpec> keySpecs =
+          keys == null
+              ? List.of(new KeySpec.Zipf(1, 1_000_000, DEFAULT_ZIPF_EXPONENT))
+              : fields.requireElements("keys", keys, KeysJson::createSpec);
+      fields.check(
+          keySpecs.size() <= MAX_KEY_COMPONENT_COUNT,
+          "keys",
+          "must have at most " + MAX_KEY_COMPONENT_COUNT + " components");
+      fields.check(
+          valueFormat == ValueFormat.RANDOM || valueSizes == null,
+          "valueSizes",
+          "applies only to valueFormat \"random\"");
+      List<ValueSize> sizes =
+          valueSizes == null
+              ? List.of(new ValueSize(1, 200, 200))
+              : fields.requireElements(
+                  "valueSizes",
+                  valueSizes,
+                  (json, entry) -> json.createSize(entry, Limits.MAX_RECORD_BYTES - keyBytes));
+      List<TopicSpec> topics = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        topics.add(
+            new TopicSpec(
+                count == 1 ? groupName : groupName + "-" + i,
+                groupName,
+                recordsPerSecond == null ? groupWeight / count : 0,
+                recordsPerSecond == null
+                    ? null
+                    : fields.requireNumber("recordsPerSecond", recordsPerSecond, 1e-3, 1e8),
+                ranges == null ? null : fields.requireInteger("ranges", ranges, 1, 1_000_000),
+                autoscale,
+                splitRate == null ? null : fields.requireNumber("splitRate", splitRate, 1e-3, 1e9),
+                retention == null ? null : fields.requirePositive("retention", retention),
+                producerIds == null
+                    ? null
+                    : fields.requireInteger(
+                        "producerIds", producerIds, 1, LoadSpec.MAX_PRODUCER_ID_COUNT),
+                keySpecs,
+                keyBytes,
+                valueFormat,
+                sizes));
+      }
+      return topics;
     }
-    return topics;
+  }
+
+  static final class KeysJson {
+    @Nullable KeyType type;
+    double weight = 1;
+    @Nullable Integer keyCount;
+    @Nullable Double exponent;
+    @Nullable Integer recordsPerKey;
+
+    KeySpec createSpec(FieldChecker fields) {
+      KeyType keyType = fields.requireValue("type", type);
+      boolean isZipf = keyType == KeyType.ZIPF;
+      boolean isWindow = keyType == KeyType.SLIDING_WINDOW;
+      fields.check(exponent == null || isZipf, "exponent", "does not apply to this type");
+      fields.check(
+          recordsPerKey == null || isWindow, "recordsPerKey", "does not apply to this type");
+      fields.check(
+          keyCount == null || isZipf || isWindow, "keyCount", "does not apply to this type");
+      fields.requireWeight(weight);
+      return switch (keyType) {
+        case ZIPF ->
+            new KeySpec.Zipf(
+                weight,
+                fields.requireInteger("keyCount", keyCount, 1, KeySpec.MAX_KEY_COUNT),
+                exponent == null
+                    ? DEFAULT_ZIPF_EXPONENT
+                    : fields.requireNumber("exponent", exponent, 0, 10));
+        case SLIDING_WINDOW ->
+            new KeySpec.SlidingWindow(
+                weight,
+                fields.requireInteger("keyCount", keyCount, 1, KeySpec.MAX_KEY_COUNT),
+                recordsPerKey == null
+                    ? 10
+                    : fields.requireInteger("recordsPerKey", recordsPerKey, 1, Integer.MAX_VALUE));
+        case SEQUENTIAL -> new KeySpec.Sequential(weight);
+        case CONSTANT -> new KeySpec.Constant(weight);
+      };
+    }
+  }
+
+  static final class ValueSizeJson {
+    double weight = 1;
+    @Nullable Integer bytes;
+    @Nullable Integer maxBytes;
+
+    ValueSize createSize(FieldChecker fields, int limitBytes) {
+      int minBytes = fields.requireInteger("bytes", bytes, MIN_VALUE_BYTES, limitBytes);
+      return new ValueSize(
+          fields.requireWeight(weight),
+          minBytes,
+          maxBytes == null
+              ? minBytes
+              : fields.requireInteger("maxBytes", maxBytes, minBytes, limitBytes));
+    }
   }
 
   /** Returns whether {@code reference} names this topic or its group. */
   public boolean matchesName(String reference) {
     return name.equals(reference) || groupName.equals(reference);
-  }
-
-  private static KeySpec parseKeys(JsonFields fields) {
-    double weight = fields.readWeight();
-    return switch (fields.readEnum("type", KeyType.class, null)) {
-      case ZIPF ->
-          new KeySpec.Zipf(
-              weight,
-              fields.readInt("keyCount", null, 1, KeySpec.MAX_KEY_COUNT),
-              fields.readDouble("exponent", 0.99, 0, 10));
-      case SLIDING_WINDOW ->
-          new KeySpec.SlidingWindow(
-              weight,
-              fields.readInt("keyCount", null, 1, KeySpec.MAX_KEY_COUNT),
-              fields.readInt("recordsPerKey", 10, 1, Integer.MAX_VALUE));
-      case SEQUENTIAL -> new KeySpec.Sequential(weight);
-      case CONSTANT -> new KeySpec.Constant(weight);
-    };
-  }
-
-  private static ValueSize parseValueSize(JsonFields fields, int limitBytes) {
-    int minBytes = fields.readInt("bytes", null, MIN_VALUE_BYTES, limitBytes);
-    return new ValueSize(
-        fields.readWeight(), minBytes, fields.readInt("maxBytes", minBytes, minBytes, limitBytes));
   }
 }

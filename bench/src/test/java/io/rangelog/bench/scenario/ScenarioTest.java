@@ -94,8 +94,10 @@ class ScenarioTest {
           "broker": 2 | "broker": 3 | $.events: the event at 5s names broker 3, which does not exist
           "broker": 2 | "rack": 3 | $.events[2].rack: expected an integer from 0 to 2
           "broker": 2 | "role": "leader", "on": "seal" | $.events[2].on: expected one of [record-block,
-          "broker": 2 | "role": "leader", "force": ["kill"] | $.events[2].force: expected elements of
-          "broker": 2 | "role": "leader", "broker": 2 | $.events[2].broker: unknown field
+          "broker": 2 | "role": "leader", "force": ["kill"] | $.events[2].force[0]: expected one of [split,
+          "broker": 2 | "role": "leader", "broker": 2 | $.events[2].role: excludes broker
+          "broker": 2 | "broker": 2, "delay": "1s" | $.events[2].delay: unknown field
+          "count": 4 | "count": null | $.topics[1].count: expected an integer
           """)
   void refusesInvalidScenarioWithItsPath(String original, String replacement, String message) {
     assertThatIllegalArgumentException()

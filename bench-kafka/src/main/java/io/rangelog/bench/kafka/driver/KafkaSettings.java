@@ -2,13 +2,15 @@ package io.rangelog.bench.kafka.driver;
 
 import static java.util.Map.entry;
 
-import io.rangelog.bench.scenario.JsonFields;
+import io.rangelog.bench.scenario.FieldChecker;
+import io.rangelog.bench.scenario.ScenarioMapper;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * Kafka's tuning: the best known defaults, then the scenario's {@code kafka} section, then that
@@ -47,17 +49,31 @@ public record KafkaSettings(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
+  static class SectionJson {
+    @Nullable Integer partitions;
+    @Nullable Boolean partitionAffinity;
+    @Nullable JsonNode broker;
+    @Nullable JsonNode producer;
+    @Nullable JsonNode consumer;
+    List<String> jvmOptions = List.of();
+    List<String> set = List.of();
+  }
+
+  static final class RootJson extends SectionJson {
+    SectionJson fsync = new SectionJson();
+  }
+
   /** Reads the settings from the JSON of a whole scenario. */
   public static KafkaSettings parse(JsonNode scenario, String sourceName, boolean usesFsync) {
-    return JsonFields.parseObject(
-        scenario.has("kafka") ? scenario.get("kafka") : JsonNodeFactory.instance.objectNode(),
-        sourceName + ": $.kafka",
-        fields -> {
-          int count = fields.readInt("partitions", DEFAULT_PARTITION_COUNT, 1, 100_000);
-          KafkaSettings common = createDefault(count, usesFsync).applySection(fields);
-          KafkaSettings withFsync = fields.readObject("fsync", common::applySection);
-          return usesFsync ? withFsync : common;
-        });
+    FieldChecker fields = new FieldChecker(sourceName + ": $.kafka");
+    RootJson root =
+        scenario.has("kafka")
+            ? ScenarioMapper.bindObject(scenario.get("kafka"), RootJson.class, fields.path())
+            : new RootJson();
+    int count = Objects.requireNonNullElse(root.partitions, DEFAULT_PARTITION_COUNT);
+    KafkaSettings common = createDefault(count, usesFsync).applySection(root, fields);
+    KafkaSettings withFsync = common.applySection(root.fsync, fields.enterField("fsync"));
+    return usesFsync ? withFsync : common;
   }
 
   private static KafkaSettings createDefault(int partitionCount, boolean usesFsync) {
@@ -86,15 +102,16 @@ public record KafkaSettings(
         partitionCount, hasManyPartitions, broker, producer, consumer, JVM_OPTIONS, List.of());
   }
 
-  private KafkaSettings applySection(JsonFields fields) {
+  private KafkaSettings applySection(SectionJson json, FieldChecker fields) {
     return new KafkaSettings(
-        fields.readInt("partitions", partitionCount, 1, 100_000),
-        fields.readBoolean("partitionAffinity", hasPartitionAffinity),
-        mergeProperties(brokerProperties, fields.readProperties("broker")),
-        mergeProperties(producerProperties, fields.readProperties("producer")),
-        mergeProperties(consumerProperties, fields.readProperties("consumer")),
-        concatenateLists(jvmOptions, fields.readStrings("jvmOptions", List.of())),
-        concatenateLists(assignments, fields.readStrings("set", List.of())));
+        fields.requireInteger(
+            "partitions", Objects.requireNonNullElse(json.partitions, partitionCount), 1, 100_000),
+        Objects.requireNonNullElse(json.partitionAffinity, hasPartitionAffinity),
+        mergeProperties(brokerProperties, fields.flattenProperties("broker", json.broker)),
+        mergeProperties(producerProperties, fields.flattenProperties("producer", json.producer)),
+        mergeProperties(consumerProperties, fields.flattenProperties("consumer", json.consumer)),
+        concatenateLists(jvmOptions, json.jvmOptions),
+        concatenateLists(assignments, json.set));
   }
 
   private static Map<String, String> mergeProperties(
