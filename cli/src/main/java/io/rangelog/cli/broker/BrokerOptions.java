@@ -150,6 +150,7 @@ final class BrokerOptions {
   }
 
   BrokerConfig createBrokerConfig(ProcessLimits limits) {
+    limits.requireMinimumMemory();
     HostAndPort listen = HostAndPort.parse(listenAddress);
     HostAndPort advertised =
         advertisedAddress == null ? listen : HostAndPort.parse(advertisedAddress);
@@ -176,8 +177,11 @@ final class BrokerOptions {
     if (defaults.dataPlane().maxBufferedBytes() > limits.heapBytes() / 4) {
       tuningValues.putIfAbsent("dataPlane.maxBufferedBytes", Long.toString(limits.heapBytes() / 4));
     }
-    return TuningValues.applyValues(
-        defaults, BrokerConfig.class, tuningValues, new TuningBounds(limits));
+    BrokerConfig config =
+        TuningValues.applyValues(
+            defaults, BrokerConfig.class, tuningValues, new TuningBounds(limits));
+    limits.requireMemoryFor(config.storage().tailCacheBytes());
+    return config;
   }
 
   Path getDataDirectory() {

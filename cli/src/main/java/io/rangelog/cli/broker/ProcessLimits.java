@@ -1,6 +1,7 @@
 package io.rangelog.cli.broker;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -8,8 +9,13 @@ import java.lang.management.ManagementFactory;
  * What the JVM and the operating system allow a broker process, and the budgets that follow.
  *
  * @param directBytes the limit of off-heap memory, which holds the tail cache and network buffers
+ * @param memoryBytes the memory of the machine, or the limit of the container
  */
-record ProcessLimits(long heapBytes, long directBytes, long descriptorCount) {
+record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long descriptorCount) {
+  // The lowest limits with which a broker has withstood a producer at full speed.
+  private static final long MIN_HEAP_BYTES = 128 << 20;
+  private static final long MIN_DIRECT_BYTES = 64 << 20;
+
   private static final int MIN_DESCRIPTOR_COUNT = 512;
 
   /** Jars, event loops, and the files that storage opens for one read, write or checkpoint. */
@@ -32,7 +38,30 @@ record ProcessLimits(long heapBytes, long directBytes, long descriptorCount) {
             ? system.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
     return new ProcessLimits(
-        heapBytes, directBytes == 0 ? heapBytes : directBytes, descriptorCount);
+        heapBytes,
+        directBytes == 0 ? heapBytes : directBytes,
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        descriptorCount);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the JVM's limits are too low for any broker. */
+  void requireMinimumMemory() {
+    if (heapBytes < MIN_HEAP_BYTES || directBytes < MIN_DIRECT_BYTES) {
+      throw new IllegalArgumentException(
+          "a broker needs at least %d MiB of heap and %d MiB off the heap, but %s"
+              .formatted(MIN_HEAP_BYTES >> 20, MIN_DIRECT_BYTES >> 20, describeMemory()));
+    }
+  }
+
+  /**
+   * The heap and the tail cache both grow to their limits, and the kernel would end the process.
+   */
+  void requireMemoryFor(long tailCacheBytes) {
+    if (heapBytes + tailCacheBytes > memoryBytes) {
+      throw new IllegalArgumentException(
+          "the heap limit (-Xmx) of %d MiB and storage.tailCacheBytes of %d MiB exceed the %d MiB of this machine or container"
+              .formatted(heapBytes >> 20, tailCacheBytes >> 20, memoryBytes >> 20));
+    }
   }
 
   /** Returns the descriptors that neither the JVM nor storage needs. */

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class BrokerOptionsTest {
-  private static final ProcessLimits LIMITS = new ProcessLimits(512 << 20, 512 << 20, 1024);
+  private static final ProcessLimits LIMITS =
+      new ProcessLimits(512 << 20, 512 << 20, 1 << 30, 1024);
 
   @TempDir Path directory;
 
@@ -112,7 +113,7 @@ class BrokerOptionsTest {
 
   @Test
   void defaultBuffersShrinkToFitTheMemoryLimits() {
-    ProcessLimits smallLimits = new ProcessLimits(128 << 20, 64 << 20, 1024);
+    ProcessLimits smallLimits = new ProcessLimits(128 << 20, 64 << 20, 1 << 30, 1024);
     BrokerConfig config = parseOptions().createBrokerConfig(smallLimits);
 
     assertThat(config.storage().tailCacheBytes()).isEqualTo(16 << 20);

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One broker that {@code broker run} and {@code cluster init} start, under a low {@code ulimit}.
@@ -107,6 +109,30 @@ class BrokerProcessIT {
         .contains("IO_ERROR: cannot listen on missing:7400: unknown host");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "-Xmx512m, storage.tailCacheBytes=536870912, storage.tailCacheBytes must be at most",
+    "-Xmx512m, coordinator.placement.createdRangesPerLeader=0, must be positive",
+    "-XX:MaxDirectMemorySize=128m, storage.tailCacheBytes=134217728, is 128 MiB",
+    "-Xmx64m, cluster.shardCount=1, needs at least 128 MiB of heap",
+    "-XX:MaxDirectMemorySize=16m, cluster.shardCount=1, 64 MiB off the heap",
+    "-Xmx4t, cluster.shardCount=1, of this machine or container"
+  })
+  void invalidSettingStopsTheBrokerBeforeItCreatesFiles(
+      String jvmOption, String setting, String expectedMessage) throws Exception {
+    Process process =
+        startProcess(
+            "invalid.log",
+            "broker run --data-dir=invalid --listen=" + address + " --set=" + setting,
+            "-XX:+UseZGC",
+            jvmOption);
+
+    assertThat(process.waitFor()).isEqualTo(2);
+    assertThat(Files.readString(directory.resolve("invalid.log")))
+        .contains("INVALID_ARGUMENT", expectedMessage);
+    assertThat(directory.resolve("invalid")).doesNotExist();
+  }
+
   private static String runCommand(String commandLine, String input) {
     return CommandResult.runCommand(
             input, List.of((commandLine + " --bootstrap=" + address).split(" ", -1)))
@@ -114,7 +140,8 @@ class BrokerProcessIT {
         .output();
   }
 
-  private static Process startProcess(String logFileName, String commandLine) throws IOException {
+  private static Process startProcess(String logFileName, String commandLine, String... jvmOptions)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of("sh", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "sh"));
@@ -125,6 +152,7 @@ class BrokerProcessIT {
             "-XX:TieredStopAtLevel=1",
             "-Djdk.net.hosts.file=hosts",
             "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(List.of(jvmOptions));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of(commandLine.split(" ", -1)));
     return new ProcessBuilder(command)
