@@ -4,7 +4,6 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.AvailabilityChecker;
 import io.rangelog.simulator.checker.Checkers;
-import io.rangelog.simulator.checker.ExpiredRetryException;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.FaultSchedule;
@@ -96,8 +95,6 @@ public final class Simulation {
     Throwable failure = null;
     try {
       runPhases();
-    } catch (ExpiredRetryException _) {
-      addCount("runs ended by a retry of an expired record", 1);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }

@@ -1,5 +1,8 @@
 package io.rangelog.simulator.fault;
 
+import io.rangelog.simulated.SimulatedCpu;
+import io.rangelog.simulator.cluster.BrokerCosts;
+import io.rangelog.simulated.CpuModel;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.FrameInterceptor;
@@ -164,6 +167,7 @@ public final class Faults {
       case CONNECTION_STALL -> stallConnection(host, durationNanos);
       case GRACEFUL_STOP -> impairHost(host, () -> stopGracefully(target, durationNanos));
       case ROLLING_RESTART -> restartInTurn(durationNanos);
+      case SLOW_CPU -> impairHost(host, () -> limitCpu(target.getProcess(), durationNanos));
       case SLOW_DISK, HUNG_DISK ->
           impairHost(
               host,
@@ -234,6 +238,21 @@ public final class Faults {
       holds.holdResource(process, durationNanos, process::resume);
     }
     return new Scope(host);
+  }
+
+  private void limitCpu(@Nullable SimulatedProcess process, long durationNanos) {
+    if (process != null) {
+      SimulatedCpu cpu = process.getCpu();
+      cpu.setModel(BrokerCosts.createModel(1, BrokerCosts.TUNNEL_WRITE_NANOS, 1));
+      cpu.setSpeed(Draws.drawElement(random, List.of(1.0, 0.25, 0.02, 0.002)));
+      holds.holdResource(
+          cpu,
+          durationNanos,
+          () -> {
+            cpu.setModel(CpuModel.UNLIMITED);
+            cpu.setSpeed(1);
+          });
+    }
   }
 
   /** Cuts some of {@code otherHosts} off from the rest of them and from {@code host}. */

@@ -28,6 +28,8 @@ public enum FaultKind {
   CONNECTION_RESET,
   /** Holds the frames of one connection, so that they arrive after those of its replacement. */
   CONNECTION_STALL,
+  /** Gives one broker's tasks a duration, on a processor that may be too slow for its load. */
+  SLOW_CPU,
   SLOW_DISK,
   HUNG_DISK,
   FULL_DISK,
