@@ -29,6 +29,7 @@ record Convergence(
     ClusterModel model,
     Redundancy redundancy,
     LossBudget lossBudget,
+    LossOperator lossOperator,
     Scenario scenario) {
   /** Bounds each stage. It exceeds the longest send timeout and the longest consumer lag. */
   private static final long STAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
@@ -65,6 +66,7 @@ record Convergence(
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);
     scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
     waitUntilEmpty("final reads", workload::findUnfinishedReaders);
+    waitUntilEmpty("replacement of machines", lossOperator::listMachinesToReplace);
     waitWhileShrinking("repair of lost data", this::findLossRepairWork);
     List<StreamModel> endedStreams =
         model.getStreams().stream()

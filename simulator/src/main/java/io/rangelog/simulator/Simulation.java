@@ -106,7 +106,7 @@ public final class Simulation {
   private void runPhases() {
     printTrace(scenario.toString());
     Convergence convergence =
-        new Convergence(scheduler, workload, model, redundancy, lossBudget, scenario);
+        new Convergence(scheduler, workload, model, redundancy, lossBudget, lossOperator, scenario);
     RandomGenerator random = scheduler.splitRandom();
     for (int index = 0; index < scenario.founderCount(); index++) {
       cluster.addBroker();

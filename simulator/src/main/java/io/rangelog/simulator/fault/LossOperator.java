@@ -114,7 +114,7 @@ public final class LossOperator {
                   .toList();
           if (candidates.isEmpty()) {
             if (settled) {
-              replaceMachines();
+              listMachinesToReplace().forEach(BrokerHost::replaceMachine);
             }
             schedulePoll();
           } else {
@@ -138,12 +138,11 @@ public final class LossOperator {
     }
   }
 
-  private void replaceMachines() {
+  /** Returns the destroyed brokers if fewer than three others remain. */
+  public List<BrokerHost> listMachinesToReplace() {
     List<BrokerHost> destroyed =
         cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
-    if (cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT) {
-      destroyed.forEach(BrokerHost::replaceMachine);
-    }
+    return cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT ? destroyed : List.of();
   }
 
   /** The command would retire the intact disk of a broker that is only unreachable. */
@@ -182,6 +181,10 @@ public final class LossOperator {
               ErrorCode.TIMEOUT,
               ErrorCode.INVALID_ARGUMENT,
               ErrorCode.DATA_LOSS_NOT_ACCEPTED);
+          if (settled && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT)) {
+            // It was destroyed before it had registered.
+            history.endDestruction(broker.getHost(), session.scheduler().getNowNanos());
+          }
           boolean refused = ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED);
           // Amid faults, a coordinator cannot tell an unreachable disk from a missing one.
           if (refused && settled) {
