@@ -4,6 +4,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.fault.LossBudget;
+import io.rangelog.simulator.fault.LossOperator;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;

@@ -1,14 +1,14 @@
 package io.rangelog.simulator.fault;
 
-import io.rangelog.simulated.SimulatedCpu;
-import io.rangelog.simulator.cluster.BrokerCosts;
-import io.rangelog.simulated.CpuModel;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.simulated.ConnectionInfo;
+import io.rangelog.simulated.CpuModel;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedCpu;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.cluster.BrokerCosts;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;

@@ -142,7 +142,9 @@ public final class LossOperator {
   public List<BrokerHost> listMachinesToReplace() {
     List<BrokerHost> destroyed =
         cluster.getBrokers().stream().filter(BrokerHost::isDestroyed).toList();
-    return cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT ? destroyed : List.of();
+    return cluster.getBrokers().size() - destroyed.size() < MIN_BROKER_COUNT
+        ? destroyed
+        : List.of();
   }
 
   /** The command would retire the intact disk of a broker that is only unreachable. */
