@@ -9,6 +9,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulated.CpuModel;
 
 /** The CPU time of a broker's work. journal/simulated-cpu.md derives the costs from profiles. */
@@ -47,7 +48,10 @@ public final class BrokerCosts {
         writeNanos,
         READ_NANOS,
         NANOS_PER_BYTE,
-        frame -> costs.computeFrameNanos(frame.type(), frame.payload()));
+        frame ->
+            frame.connection().hello().getKind() == ConnectionKind.CLIENT_FORWARDING
+                ? FRAME_NANOS
+                : costs.computeFrameNanos(frame.type(), frame.payload()));
   }
 
   private long computeFrameNanos(FrameType type, byte[] payload) {
@@ -66,7 +70,7 @@ public final class BrokerCosts {
         };
   }
 
-  /** A forwarder is charged like the leader, although it parses no record. */
+  /** A forwarder parses no record. It is not charged for those that it leads itself, either. */
   private long computeBatchNanos(ChannelBatch batch) {
     long sumNanos = 0;
     while (batch.readFrame()) {

@@ -14,11 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** One client that creates the topics, sends an open-loop load to them and consumes all of it. */
 final class ClusterLoad {
   static final String CLIENT_HOST = "client";
-  private static final long SEND_INTERVAL_NANOS = 100_000_000;
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final ClusterShape shape;
@@ -26,12 +26,15 @@ final class ClusterLoad {
   private final EventLoop loop;
   private final RangelogClient client;
   private final List<TopicLoad> topics = new ArrayList<>();
+  private final long sendIntervalNanos;
   private double peakFraction;
-  private long maxDelayNanos;
+  private LongStream.Builder delaysNanos = LongStream.builder();
 
   ClusterLoad(ClusterShape shape, ScaleCluster cluster) {
     this.shape = shape;
     this.cluster = cluster;
+    // Few bursts are cheaper to simulate, but would queue on a CPU of limited speed.
+    sendIntervalNanos = shape.hardware().equals(Hardware.UNLIMITED) ? 100_000_000 : 10_000_000;
     SimulatedProcess process = cluster.getScheduler().createProcess(CLIENT_HOST);
     loop = process.createLoop("io");
     client =
@@ -70,7 +73,7 @@ final class ClusterLoad {
                             topic.name(), StartPosition.latest(), ConsumerOptions.createDefault()),
                         (producer, consumer) ->
                             new TopicLoad(topic, loop, producer, consumer, this::recordDelivery))));
-    loop.scheduleRepeating(SEND_INTERVAL_NANOS, this::sendRecords);
+    loop.scheduleRepeating(sendIntervalNanos, this::sendRecords);
   }
 
   void setPeakFraction(double fraction) {
@@ -94,11 +97,11 @@ final class ClusterLoad {
     return topics.stream().mapToLong(TopicLoad::getSentCount).sum();
   }
 
-  /** Returns the longest time from send to delivery since the previous call. */
-  long takeMaxDelayNanos() {
-    long delayNanos = maxDelayNanos;
-    maxDelayNanos = 0;
-    return delayNanos;
+  /** Returns the times from send to delivery since the previous call, in ascending order. */
+  long[] takeDelaysNanos() {
+    long[] sortedNanos = delaysNanos.build().sorted().toArray();
+    delaysNanos = LongStream.builder();
+    return sortedNanos;
   }
 
   int getMaxCursorBytes() {
@@ -107,11 +110,11 @@ final class ClusterLoad {
 
   private void sendRecords() {
     double recordsPerSecond = peakFraction * shape.peakRecordsPerSecond() / shape.rateDivisor();
-    topics.forEach(topic -> topic.sendRecords(recordsPerSecond * SEND_INTERVAL_NANOS / 1e9));
+    topics.forEach(topic -> topic.sendRecords(recordsPerSecond * sendIntervalNanos / 1e9));
   }
 
   private void recordDelivery(long sendNanos) {
-    maxDelayNanos = Math.max(maxDelayNanos, loop.getMonotonicNanos() - sendNanos);
+    delaysNanos.add(loop.getMonotonicNanos() - sendNanos);
   }
 
   private <T> List<T> callForTopics(Function<ClusterShape.TopicShape, CompletableFuture<T>> call) {

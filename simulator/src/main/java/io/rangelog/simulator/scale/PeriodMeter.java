@@ -65,11 +65,13 @@ final class PeriodMeter {
             .summaryStatistics();
     Map<PeerFrame.BodyCase, Long> controlBytesByBody = new EnumMap<>(counts.controlBytesByBody);
     controlBytesByBody.replaceAll((_, bytes) -> Math.round(bytes / brokerSeconds));
+    long[] delaysNanos = load.takeDelaysNanos();
     listener.accept(
         new PeriodReport(
             name,
             seconds,
-            load.takeMaxDelayNanos() / 1_000_000,
+            getPercentileMillis(delaysNanos, 99),
+            getPercentileMillis(delaysNanos, 100),
             Math.round(control.getSum() / brokerSeconds),
             Math.round(control.getMax() / seconds),
             Math.round(counts.dataBytes / brokerSeconds),
@@ -91,6 +93,12 @@ final class PeriodMeter {
             Math.round((current.cpuNanos - previous.cpuNanos) / 1e3 / brokerSeconds),
             controlBytesByBody));
     previous = current;
+  }
+
+  private static long getPercentileMillis(long[] sortedNanos, long percent) {
+    return sortedNanos.length == 0
+        ? 0
+        : sortedNanos[(int) ((sortedNanos.length - 1) * percent / 100)] / 1_000_000;
   }
 
   private long countControlLinks() {

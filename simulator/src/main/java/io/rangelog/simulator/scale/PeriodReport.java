@@ -21,6 +21,7 @@ import java.util.Map;
 record PeriodReport(
     String name,
     double seconds,
+    long p99DelayMillis,
     long maxDelayMillis,
     long controlBytes,
     long maxControlBytes,
@@ -43,18 +44,19 @@ record PeriodReport(
     long cpuMicros,
     Map<PeerFrame.BodyCase, Long> controlBytesByBody) {
   private static final String ROW_FORMAT =
-      "%-12s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %5s %6s";
+      "%-12s %6s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %5s %6s";
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect", "split",
-          "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed", "maxRep",
-          "load", "cursor", "tasks", "cpuUs");
+          "period", "s", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect",
+          "split", "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed",
+          "maxRep", "load", "cursor", "tasks", "cpuUs");
 
   String formatRow() {
     return ROW_FORMAT.formatted(
         name,
         String.format(Locale.ROOT, "%.1f", seconds),
+        p99DelayMillis,
         maxDelayMillis,
         controlBytes,
         maxControlBytes,

@@ -157,6 +157,11 @@ final class ScaleCluster {
     processesById.put(brokerId, new BrokerProcess(process, broker, shards));
   }
 
+  /** Sets the speed of a running broker's cores, where 1 is that of the others. */
+  void setCpuSpeed(int brokerId, double speed) {
+    Objects.requireNonNull(processesById.get(brokerId)).process().getCpu().setSpeed(speed);
+  }
+
   void killBroker(int brokerId) {
     Objects.requireNonNull(processesById.remove(brokerId)).process().crash();
     disks.get(brokerId).crashProcess();

@@ -111,6 +111,25 @@ public final class ScaleCommand {
     printLine("Records verified: " + result.recordCount());
   }
 
+  @Command(name = "slow-brokers", description = "Slows some brokers' CPUs at the peak.")
+  void measureSlowBrokers(
+      @Option(names = "--count", defaultValue = "1", description = "Slow brokers.") int slowCount,
+      @Option(names = "--speed", defaultValue = "0.25", description = "Their relative speed.")
+          double speed) {
+    if (coreCount == 0 || slowCount < 0 || slowCount > brokerCount || !(speed > 0)) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(),
+          "slow-brokers needs --cores, a --count from 0 to --brokers, and a positive --speed");
+    }
+    printLine("Records verified: " + createRun().runSlowBrokers(slowCount, speed));
+  }
+
+  @Command(name = "rolling-restart", description = "Restarts one broker after another at the peak.")
+  void measureRollingRestart(
+      @Option(names = "--count", defaultValue = "9", description = "Restarts.") int restartCount) {
+    printLine("Records verified: " + createRun().runRollingRestart(restartCount));
+  }
+
   @Command(name = "churn", description = "Runs compressed days of swings, restarts and outages.")
   void measureChurn(
       @Option(names = "--days", defaultValue = "30", description = "Days to run.") int dayCount) {

@@ -49,12 +49,7 @@ final class ScaleRun {
    * and reconnects it after {@code outageSeconds}.
    */
   RackLossResult runRackLoss(int forcedSplitCount, int outageSeconds) {
-    startCluster(DEFAULT_RETENTION);
-    load.startLoad();
-    load.setPeakFraction(BASE_PEAK_FRACTION);
-    runPeriod("base", 20);
-    rampLoad(BASE_PEAK_FRACTION, 1, 30);
-    meter.endPeriod("surge");
+    runSurge();
     if (forcedSplitCount > 0) {
       load.forceSplits(forcedSplitCount);
       meter.endPeriod("forced-split");
@@ -92,8 +87,8 @@ final class ScaleRun {
     for (int day = 1; day <= dayCount; day++) {
       double peakFraction = random.nextDouble(0.5, 1);
       rampLoad(BASE_PEAK_FRACTION, peakFraction, 30);
-      restartBroker(cluster::stopBroker);
-      restartBroker(cluster::killBroker);
+      restartBroker(random.nextInt(shape.brokerCount()), cluster::stopBroker);
+      restartBroker(random.nextInt(shape.brokerCount()), cluster::killBroker);
       if (day % DAYS_PER_WEEK == 0) {
         cluster.isolateRack(
             random.nextInt(ClusterShape.RACK_COUNT), List.of(ClusterLoad.CLIENT_HOST));
@@ -105,6 +100,42 @@ final class ScaleRun {
       runPeriod("night-" + day, 120);
     }
     return load.finishLoad();
+  }
+
+  /**
+   * Slows the CPUs of the last {@code slowCount} brokers to {@code speed} for 70 s at the peak.
+   * Returns the count of records that were verified.
+   */
+  long runSlowBrokers(int slowCount, double speed) {
+    runSurge();
+    runPeriod("peak", 10);
+    int firstSlowId = shape.brokerCount() - slowCount;
+    IntStream.range(firstSlowId, shape.brokerCount()).forEach(id -> cluster.setCpuSpeed(id, speed));
+    runPeriod("slowdown", 10);
+    runPeriod("slow", 10);
+    runPeriod("still-slow", 50);
+    return load.finishLoad();
+  }
+
+  /** Restarts each broker gracefully at the peak. Returns the count of verified records. */
+  long runRollingRestart(int restartCount) {
+    runSurge();
+    runPeriod("peak", 10);
+    for (int index = 0; index < restartCount; index++) {
+      restartBroker(index % shape.brokerCount(), cluster::stopBroker);
+    }
+    meter.endPeriod("restarts");
+    runPeriod("restarted", 20);
+    return load.finishLoad();
+  }
+
+  private void runSurge() {
+    startCluster(DEFAULT_RETENTION);
+    load.startLoad();
+    load.setPeakFraction(BASE_PEAK_FRACTION);
+    runPeriod("base", 20);
+    rampLoad(BASE_PEAK_FRACTION, 1, 30);
+    meter.endPeriod("surge");
   }
 
   /** Returns the virtual time in milliseconds and the running event loop, for a log line. */
@@ -121,8 +152,7 @@ final class ScaleRun {
     runPeriod("creation", 1);
   }
 
-  private void restartBroker(IntConsumer stopAction) {
-    int brokerId = random.nextInt(shape.brokerCount());
+  private void restartBroker(int brokerId, IntConsumer stopAction) {
     stopAction.accept(brokerId);
     runSeconds(10);
     cluster.startBroker(brokerId);
