@@ -222,7 +222,7 @@ final class LeaderOperations {
     for (FollowerProgress follower : leader.getFollowers()) {
       follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(operation));
     }
-    coverageFetcher.fetchCoverage(
+    coverageFetcher.fetchLeaderCoverage(
         operation,
         () -> isAssigned(progress),
         () -> openInterval(progress),

@@ -81,20 +81,27 @@ public final class CoverageFetcher {
    * as {@code isNeeded} holds.
    */
   public void fetchCoverage(Operation operation, BooleanSupplier isNeeded, Runnable onDurable) {
-    fetchCoverage(operation, isNeeded, () -> {}, onDurable);
+    startRequest(
+        new Request(operation, isNeeded, /* forLeader= */ false, () -> writer.persist(onDurable)));
   }
 
-  /** Also runs {@code onCovered}, never inline, as soon as the state is in memory. */
-  public void fetchCoverage(
+  /**
+   * Like {@link #fetchCoverage}, but without pacing. It also runs {@code onCovered}, never inline,
+   * as soon as the state is in memory.
+   */
+  public void fetchLeaderCoverage(
       Operation operation, BooleanSupplier isNeeded, Runnable onCovered, Runnable onDurable) {
     Runnable onSatisfied =
         () -> {
           context.loop().execute(onCovered);
           writer.persist(onDurable);
         };
-    Request request = new Request(operation, isNeeded, onSatisfied);
+    startRequest(new Request(operation, isNeeded, /* forLeader= */ true, onSatisfied));
+  }
+
+  private void startRequest(Request request) {
     if (request.isSatisfied()) {
-      onSatisfied.run();
+      request.onSatisfied.run();
       return;
     }
     requests.add(request);
@@ -139,6 +146,7 @@ public final class CoverageFetcher {
   private final class Request {
     private final Operation operation;
     private final BooleanSupplier isNeeded;
+    private final boolean forLeader;
     private final Runnable onSatisfied;
     private final List<Source> sources = new ArrayList<>();
     private @Nullable RemoteScanner awaitedScanner;
@@ -147,7 +155,9 @@ public final class CoverageFetcher {
     private int attemptCount;
     private boolean finished;
 
-    Request(Operation operation, BooleanSupplier isNeeded, Runnable onSatisfied) {
+    Request(
+        Operation operation, BooleanSupplier isNeeded, boolean forLeader, Runnable onSatisfied) {
+      this.forLeader = forLeader;
       this.operation = operation;
       this.isNeeded = isNeeded;
       this.onSatisfied = onSatisfied;
@@ -284,8 +294,15 @@ public final class CoverageFetcher {
 
     Source(String address) {
       this.address = address;
-      this.fullScanner = new RemoteScanner(context.loop(), this::requestPage, writer, null);
-      this.blockScanner = new RemoteScanner(context.loop(), this::requestPage, writer, fullScanner);
+      PacedPageClient client =
+          new PacedPageClient(context.loop(), this::requestPage, this::isLeaderWaiting);
+      this.fullScanner = new RemoteScanner(context.loop(), client, writer, null);
+      this.blockScanner = new RemoteScanner(context.loop(), client, writer, fullScanner);
+    }
+
+    private boolean isLeaderWaiting() {
+      return requests.stream()
+          .anyMatch(request -> request.forLeader && request.sources.contains(this));
     }
 
     void onCopied() {
