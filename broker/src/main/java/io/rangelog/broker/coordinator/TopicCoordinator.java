@@ -56,6 +56,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final RepairDriver repairs;
   private final RetentionDriver retention;
   private final Planner planner;
+  private final DeferredLoadReports loadReports;
   private final HandoffScheduler scheduler;
   private final StreamReplacer replacer;
   private final ForcedRequestDriver forcedRequests;
@@ -83,6 +84,7 @@ final class TopicCoordinator implements ShardCoordinator {
     truncations = new TruncationDriver(services);
     retention = new RetentionDriver(services, assignments);
     planner = new Planner(services, assignments);
+    loadReports = new DeferredLoadReports(loop, recoveries, this::readLoad);
     scheduler = new HandoffScheduler(services, planner);
     repairs = new RepairDriver(services, scheduler);
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
@@ -157,6 +159,13 @@ final class TopicCoordinator implements ShardCoordinator {
         && sender.getIncarnation() == stream.getLeaderIncarnation()) {
       assignments.onLeaderStatus(stream, status);
       detector.onLeaderStatus(stream, status);
+      loadReports.addStatus(status);
+    }
+  }
+
+  private void readLoad(LeaderStatus status) {
+    OpenStream stream = metadata.findOpenStream(status.getStreamId());
+    if (stream != null) {
       planner.onLoad(stream.getTopic(), status.getLoad());
     }
   }
@@ -247,7 +256,9 @@ final class TopicCoordinator implements ShardCoordinator {
     replacer.recountReplicas();
     plannableTopics.forEach(replacer::proposeReplacements);
     scheduler.admitUrgentHandoffs();
-    plannableTopics.forEach(autoscaler::evaluateTopic);
+    if (!loadReports.isDeferring()) {
+      plannableTopics.forEach(autoscaler::evaluateTopic);
+    }
     closures.onInterval();
     lineageChecks.onInterval();
     truncations.onInterval();

@@ -44,6 +44,9 @@ public final class RecoveryDriver {
 
   private static final long FIRST_WARNING_DELAY_NANOS = 5_000_000_000L;
 
+  /** Other work yields to recoveries for this long, and then runs for at least as long. */
+  private static final long MAX_FAILOVER_NANOS = 3_000_000_000L;
+
   /** Why a recovery started. */
   public enum Cause {
     REPLICA_STOPPED,
@@ -75,6 +78,7 @@ public final class RecoveryDriver {
   private final SealConfig config;
   private final PollTimer pollTimer;
   private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
+  private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
   public RecoveryDriver(Services services) {
     this.services = services;
@@ -84,6 +88,14 @@ public final class RecoveryDriver {
 
   boolean isRecovering(OpenStream stream) {
     return recoveries.containsKey(stream.getStreamId());
+  }
+
+  /**
+   * Returns whether keys wait for recoveries that only the coordinator's speed is likely to delay.
+   */
+  public boolean isFailoverRunning() {
+    return !recoveries.isEmpty()
+        && services.getElapsedNanos() - failoverStartNanos < MAX_FAILOVER_NANOS;
   }
 
   public void startRecovery(OpenStream stream, Cause cause) {
@@ -101,6 +113,10 @@ public final class RecoveryDriver {
     }
     Recovery recovery = new Recovery(stream, services.getElapsedNanos());
     recoveries.put(stream.getStreamId(), recovery);
+    if (recoveries.size() == 1
+        || recovery.startNanos - failoverStartNanos >= 2 * MAX_FAILOVER_NANOS) {
+      failoverStartNanos = recovery.startNanos;
+    }
     // A coordinator that is cut off sees every leader as dead. Its fences would stop healthy
     // streams that it cannot close.
     services.proposer().confirmLeadership(() -> onLeadershipConfirmed(recovery));
