@@ -1,7 +1,6 @@
 package io.rangelog.broker.metadata;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -280,23 +279,30 @@ final class SealChanges {
             ReplicaId.getBrokerIds(ReplicaId.fromProtos(change.getSuccessor().getReplicasList())));
     survivorIds.retainAll(oldBrokerIds);
     List<Integer> replicaSources = concatenateDistinct(survivorIds, oldBrokerIds);
+    IntervalMap<Reopening> reopenings = new IntervalMap<>();
+    Reopening ordinary = new Reopening(sealPosition, replicaSources);
+    stream.getOwnedIntervals().forEach(interval -> reopenings.put(interval, ordinary));
+
     // Before an Open is confirmed, the producer state may exist only on that Open's sources.
-    IntervalMap<List<Integer>> inheritedSources = new IntervalMap<>();
     for (PendingOperation operation : stream.getOperations()) {
       if (operation.hasOpen()) {
-        inheritedSources.put(
+        reopenings.put(
             HashInterval.fromProto(operation.getInterval()),
-            concatenateDistinct(replicaSources, operation.getOpen().getSourceBrokerIdsList()));
+            new Reopening(
+                sealPosition,
+                concatenateDistinct(replicaSources, operation.getOpen().getSourceBrokerIdsList())));
       }
     }
-    IntervalMap<Reopening> reopenings = new IntervalMap<>();
+
+    // A segment whose open marker is not in the recovered log may start above the log's end.
     for (HashInterval interval : stream.getOwnedIntervals()) {
-      for (Range range : stream.getTopic().getRanges(interval)) {
-        // A segment whose open marker is not in the recovered log may start above the log's end.
-        long position = Math.max(range.segmentStartPosition(), sealPosition);
-        List<Integer> sources =
-            requireNonNullElse(inheritedSources.get(range.interval().first()), replicaSources);
-        reopenings.put(range.interval(), new Reopening(position, sources));
+      for (Range range : stream.getTopic().getRangeView(interval).values()) {
+        if (range.segmentStartPosition() > sealPosition) {
+          reopenings.update(
+              range.interval(),
+              ordinary,
+              lower -> new Reopening(range.segmentStartPosition(), lower.sourceBrokerIds()));
+        }
       }
     }
     return reopenings;

@@ -87,9 +87,9 @@ final class StreamEditor {
       long forcedKey) {
     long startPosition = open.getStartPosition();
     Topic topic = stream.getTopic();
-    for (Range range : topic.getRanges(interval)) {
-      topic.putRange(new Range(range.interval(), range.parents(), startPosition));
-    }
+    topic
+        .getRangeView(interval)
+        .replaceAll((_, range) -> new Range(range.interval(), range.parents(), startPosition));
     topic.setOwner(interval, stream, startPosition);
     addOperation(stream, createOperation(interval, forcedKey).setOpen(open));
   }

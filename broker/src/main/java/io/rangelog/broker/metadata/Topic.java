@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -113,8 +114,11 @@ public final class Topic {
 
   /** Returns the live ranges that start within {@code interval}, in hash order. */
   public List<Range> getRanges(HashInterval interval) {
-    return List.copyOf(
-        rangesByFirst.subMap(interval.first(), true, interval.last(), true).values());
+    return List.copyOf(getRangeView(interval).values());
+  }
+
+  Map<Long, Range> getRangeView(HashInterval interval) {
+    return rangesByFirst.subMap(interval.first(), true, interval.last(), true);
   }
 
   public Range getRangeAt(long hash) {
