@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -11,12 +12,14 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.SealList.Seal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Applies the steps of the three seals: split or merge, handoff, and recovery. */
 final class SealChanges {
-  private record Reopening(long startPosition, List<Integer> sourceBrokerIds) {}
+  private record Reopening(long startPosition, List<Integer> sourceBrokerIds, NewStream members) {}
 
   private final ShardMetadata metadata;
   private final StreamEditor editor;
@@ -140,18 +143,19 @@ final class SealChanges {
       }
     }
     dropHandoffsFrom(stream);
-    if (!reopenings.isEmpty()) {
-      OpenStream successor = editor.createStream(topic, change.getSuccessor());
-      for (IntervalMap.Entry<Reopening> entry : reopenings.getEntries()) {
-        HashInterval interval = entry.interval();
-        long position = entry.value().startPosition();
-        long lastRecordPosition =
-            change.getPossibleLoss() ? position : change.getLastRecordPosition();
-        editor.sealOwnership(stream, interval, position, lastRecordPosition);
-        editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
-        int rangeCount = topic.getRanges(interval).size();
-        topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
-      }
+    Map<NewStream, OpenStream> successors = new HashMap<>();
+    for (IntervalMap.Entry<Reopening> entry : reopenings.getEntries()) {
+      OpenStream successor =
+          successors.computeIfAbsent(
+              entry.value().members(), members -> editor.createStream(topic, members));
+      HashInterval interval = entry.interval();
+      long position = entry.value().startPosition();
+      long lastRecordPosition =
+          change.getPossibleLoss() ? position : change.getLastRecordPosition();
+      editor.sealOwnership(stream, interval, position, lastRecordPosition);
+      editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
+      int rangeCount = topic.getRanges(interval).size();
+      topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
     }
     editor.closeStream(stream, change.getEndPosition());
     if (change.getPossibleLoss()) {
@@ -280,7 +284,7 @@ final class SealChanges {
     survivorIds.retainAll(oldBrokerIds);
     List<Integer> replicaSources = concatenateDistinct(survivorIds, oldBrokerIds);
     IntervalMap<Reopening> reopenings = new IntervalMap<>();
-    Reopening ordinary = new Reopening(sealPosition, replicaSources);
+    Reopening ordinary = new Reopening(sealPosition, replicaSources, change.getSuccessor());
     stream.getOwnedIntervals().forEach(interval -> reopenings.put(interval, ordinary));
 
     // Before an Open is confirmed, the producer state may exist only on that Open's sources.
@@ -290,7 +294,8 @@ final class SealChanges {
             HashInterval.fromProto(operation.getInterval()),
             new Reopening(
                 sealPosition,
-                concatenateDistinct(replicaSources, operation.getOpen().getSourceBrokerIdsList())));
+                concatenateDistinct(replicaSources, operation.getOpen().getSourceBrokerIdsList()),
+                change.getSuccessor()));
       }
     }
 
@@ -301,11 +306,34 @@ final class SealChanges {
           reopenings.update(
               range.interval(),
               ordinary,
-              lower -> new Reopening(range.segmentStartPosition(), lower.sourceBrokerIds()));
+              lower ->
+                  new Reopening(
+                      range.segmentStartPosition(),
+                      lower.sourceBrokerIds(),
+                      change.getSuccessor()));
         }
       }
     }
+    if (change.hasUpperSuccessor()) {
+      assignUpperHalf(stream, change.getUpperSuccessor(), reopenings);
+    }
     return reopenings;
+  }
+
+  private static void assignUpperHalf(
+      OpenStream stream, NewStream members, IntervalMap<Reopening> reopenings) {
+    List<Range> ranges = new ArrayList<>();
+    stream.getOwnedIntervals().forEach(each -> ranges.addAll(stream.getTopic().getRanges(each)));
+    if (ranges.size() < 2) {
+      return;
+    }
+    long firstHash = ranges.get(Math.ceilDiv(ranges.size(), 2)).interval().first();
+    for (IntervalMap.Entry<Reopening> entry :
+        reopenings.getEntries(new HashInterval(firstHash, HashInterval.ALL.last()))) {
+      Reopening lower = entry.value();
+      reopenings.put(
+          entry.interval(), new Reopening(lower.startPosition(), lower.sourceBrokerIds(), members));
+    }
   }
 
   private void dropHandoffsFrom(OpenStream source) {

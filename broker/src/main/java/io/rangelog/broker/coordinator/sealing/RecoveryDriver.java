@@ -11,17 +11,12 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
-import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.ClusterView;
-import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -219,12 +214,8 @@ public final class RecoveryDriver {
             .count();
     int remainingCount = recovery.repliesByBrokerId.size() + listSilentBrokerIds(recovery).size();
     if (holderCount >= Math.min(recovery.stream.getMajorityCount(), remainingCount)) {
-      Optional<NewStream> successor =
-          recovery.repliesByBrokerId.isEmpty()
-              ? new SurvivingCopies(services.brokers(), recovery.stream.getReplicas())
-                  .selectMembers(services.loop().getRandom())
-              : Optional.of(selectSuccessor(recovery, endPosition));
-      if (successor.isEmpty()) {
+      Optional<Change.RecoverStream.Builder> change = selectSuccessors(recovery, endPosition);
+      if (change.isEmpty()) {
         return;
       }
       recovery.proposed = true;
@@ -233,12 +224,12 @@ public final class RecoveryDriver {
           .propose(
               Change.newBuilder()
                   .setRecoverStream(
-                      Change.RecoverStream.newBuilder()
+                      change
+                          .get()
                           .setStreamId(recovery.stream.getStreamId())
                           .setEndPosition(endPosition)
                           .setLastRecordPosition(longest.getLastRecordPosition())
-                          .setPossibleLoss(possibleLoss)
-                          .setSuccessor(successor.get())));
+                          .setPossibleLoss(possibleLoss)));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
@@ -289,49 +280,24 @@ public final class RecoveryDriver {
     }
   }
 
-  /** A majority of the successor has just replied, whatever the gossip says about it. */
-  private NewStream selectSuccessor(Recovery recovery, long endPosition) {
+  private Optional<Change.RecoverStream.Builder> selectSuccessors(
+      Recovery recovery, long endPosition) {
     OpenStream stream = recovery.stream;
-    List<Reply> survivors = rankSurvivors(recovery, endPosition);
-    List<Integer> survivorIds = survivors.stream().map(reply -> reply.getBrokerId()).toList();
-    // A missing reply may only be slower than the majority's.
-    boolean timedOut =
-        services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
-    List<Integer> failedIds =
-        stream.getBrokerIds().stream()
-            .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
-            .toList();
-    ReplicaSelector selector = services.brokers().createSelector(stream.getTopic());
-    List<Integer> brokerIds =
-        selector.selectReplicas(
-            survivorIds.stream().limit(stream.getMajorityCount()).toList(),
-            stream.getBrokerIds(),
-            failedIds);
-    return services.brokers().createMembers(brokerIds).toBuilder()
-        .setLeaderIncarnation(survivors.getFirst().sender().getIncarnation())
-        .build();
-  }
-
-  /** Returns the replies, the best leader first. */
-  private List<Reply> rankSurvivors(Recovery recovery, long endPosition) {
-    ClusterView cluster = services.brokers().getView();
+    if (recovery.repliesByBrokerId.isEmpty()) {
+      return new SurvivingCopies(services.brokers(), stream.getReplicas())
+          .selectMembers(services.loop().getRandom())
+          .map(Change.RecoverStream.newBuilder()::setSuccessor);
+    }
     List<Integer> otherLeaderIds =
-        recovery.stream.getTopic().getOpenStreams().stream()
+        stream.getTopic().getOpenStreams().stream()
             .filter(other -> !isRecovering(other))
             .map(OpenStream::getLeaderId)
             .toList();
-    List<Reply> survivors = new ArrayList<>(recovery.repliesByBrokerId.values());
-    // Ties are broken at random, so that the streams of one failed leader spread.
-    Collections.shuffle(survivors, services.loop().getRandom());
-    survivors.sort(
-        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.getBrokerId()))
-            .thenComparing(reply -> cluster.isSuspected(reply.getBrokerId()))
-            .thenComparing(reply -> cluster.isShortOfSpace(reply.getBrokerId()))
-            .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
-            .thenComparing(reply -> reply.getLastPosition() < endPosition)
-            .thenComparing(reply -> reply.getBrokerId() != recovery.stream.getLeaderId())
-            .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
-    return survivors;
+    boolean timedOut =
+        services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
+    return Optional.of(
+        new SuccessorSelector(services, stream, endPosition, otherLeaderIds)
+            .selectSuccessors(recovery.repliesByBrokerId.values(), timedOut));
   }
 
   private boolean poll() {

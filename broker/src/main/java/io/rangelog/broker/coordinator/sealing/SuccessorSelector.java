@@ -1,0 +1,100 @@
+package io.rangelog.broker.coordinator.sealing;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.policy.ClusterView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses the brokers that continue a recovered stream. A majority of them has just replied to the
+ * fence, whatever the gossip says about it.
+ *
+ * @param otherLeaderIds the leader of each stream of the topic that is not being recovered
+ */
+record SuccessorSelector(
+    Services services, OpenStream stream, long endPosition, List<Integer> otherLeaderIds) {
+  /** Below this fraction of the load per leader, a stream overloads no survivor. */
+  private static final double MIN_DIVIDED_LOAD_FRACTION = 0.5;
+
+  /**
+   * Returns a change that has only its successors.
+   *
+   * @param replies at least one
+   * @param timedOut whether a missing reply is more than slower than the majority's
+   */
+  Change.RecoverStream.Builder selectSuccessors(Collection<Reply> replies, boolean timedOut) {
+    List<Reply> survivors = rankSurvivors(replies);
+    List<Integer> survivorIds = survivors.stream().map(Reply::getBrokerId).toList();
+    List<Integer> failedIds =
+        stream.getBrokerIds().stream()
+            .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
+            .toList();
+    List<Integer> brokerIds =
+        services
+            .brokers()
+            .createSelector(stream.getTopic())
+            .selectReplicas(
+                survivorIds.stream().limit(stream.getMajorityCount()).toList(),
+                stream.getBrokerIds(),
+                failedIds);
+    Change.RecoverStream.Builder change =
+        Change.RecoverStream.newBuilder().setSuccessor(createMembers(brokerIds, survivors.get(0)));
+    if (shouldDivide(survivors)) {
+      change.setUpperSuccessor(createMembers(brokerIds, survivors.get(1)));
+    }
+    return change;
+  }
+
+  /**
+   * One survivor would lead twice its load just when the backlog of the failure arrives, and would
+   * then hand off half of it, which pauses those keys again (journal/handoff-scheduler.md).
+   */
+  private boolean shouldDivide(List<Reply> survivors) {
+    ClusterView cluster = services.brokers().getView();
+    BrokerLoad load = cluster.getLoad(stream.getLeaderId());
+    double minRate =
+        MIN_DIVIDED_LOAD_FRACTION * services.config().placement().recordsPerSecondPerLeader();
+    return stream.getTopic().getSettings().getAutoscale()
+        && load.ledRecordsPerSecond() > minRate * Math.max(1, load.ledStreamCount())
+        && survivors.size() == 2
+        && survivors.stream()
+            .allMatch(
+                reply ->
+                    reply.getBrokerId() != stream.getLeaderId()
+                        && cluster.isLeaderCandidate(reply.getBrokerId())
+                        && reply.getLastPosition() >= endPosition);
+  }
+
+  private NewStream createMembers(List<Integer> brokerIds, Reply leader) {
+    List<Integer> orderedIds = new ArrayList<>(brokerIds);
+    Collections.swap(orderedIds, 0, orderedIds.indexOf(leader.getBrokerId()));
+    return services.brokers().createMembers(orderedIds).toBuilder()
+        .setLeaderIncarnation(leader.sender().getIncarnation())
+        .build();
+  }
+
+  /** Returns the replies, the best leader first. */
+  private List<Reply> rankSurvivors(Collection<Reply> replies) {
+    ClusterView cluster = services.brokers().getView();
+    List<Reply> survivors = new ArrayList<>(replies);
+    // Ties are broken at random, so that the streams of one failed leader spread.
+    Collections.shuffle(survivors, services.loop().getRandom());
+    survivors.sort(
+        Comparator.<Reply, Boolean>comparing(reply -> cluster.isDraining(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSuspected(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isShortOfSpace(reply.getBrokerId()))
+            .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
+            .thenComparing(reply -> reply.getLastPosition() < endPosition)
+            .thenComparing(reply -> reply.getBrokerId() != stream.getLeaderId())
+            .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
+    return survivors;
+  }
+}
