@@ -84,20 +84,20 @@ public final class Broker {
             : new AccessControl(tokens, runtime.controlLoop(), clusterNode::routeRequest);
   }
 
-  /** Starts a broker on which every client may do everything. */
+  /** Recovers the data directory, which blocks, and lets every client do everything. */
   public static Broker start(BrokerConfig config, BrokerRuntime runtime) {
-    return start(config, runtime, null);
+    Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
+    return startWithStorage(config, runtime, storage, null);
   }
 
   /**
-   * Recovers the data directory, which blocks, then listens and joins the cluster.
+   * Listens and joins the cluster.
    *
    * @param tokens null lets every client do everything. Tokens protect nothing unless the network
    *     uses TLS, because anybody could connect as a peer
    */
-  public static Broker start(
-      BrokerConfig config, BrokerRuntime runtime, @Nullable TokenTable tokens) {
-    Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
+  public static Broker startWithStorage(
+      BrokerConfig config, BrokerRuntime runtime, Storage storage, @Nullable TokenTable tokens) {
     RangeBudget rangeBudget = RangeBudget.createDefault();
     return new Broker(
             config,

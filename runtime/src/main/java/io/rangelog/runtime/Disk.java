@@ -2,6 +2,7 @@ package io.rangelog.runtime;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -12,7 +13,7 @@ import java.util.List;
 public interface Disk {
   /** How a file is opened. */
   enum OpenMode {
-    /** Throws {@link java.nio.file.NoSuchFileException} if the file is missing. */
+    /** Throws {@link NoSuchFileException} if the file is missing. */
     EXISTING,
     /** Creates the file if it is missing. */
     CREATE,
@@ -33,6 +34,19 @@ public interface Disk {
 
   /** Returns the file names, sorted. */
   List<String> listFiles() throws IOException;
+
+  /** Returns the size of each file, or 0 for a missing one. */
+  default long[] readFileSizes(List<String> names) throws IOException {
+    long[] sizes = new long[names.size()];
+    for (int i = 0; i < sizes.length; i++) {
+      try (DiskFile file = open(names.get(i), OpenMode.EXISTING)) {
+        sizes[i] = file.getSizeBytes();
+      } catch (NoSuchFileException e) {
+        sizes[i] = 0;
+      }
+    }
+    return sizes;
+  }
 
   /** Atomically renames a file, replacing any file called {@code targetName}. */
   void rename(String sourceName, String targetName) throws IOException;

@@ -110,8 +110,9 @@ public final class LogStorage implements Storage {
     }
     LogStorage storage;
     try {
-      ReserveFiles reserve = new ReserveFiles(config, disk);
-      Recovery.Result result = recoverState(config, disk, dataLoop, reserve);
+      List<String> existingNames = disk.listFiles();
+      ReserveFiles reserve = new ReserveFiles(config, disk, existingNames);
+      Recovery.Result result = recoverState(config, disk, existingNames, dataLoop, reserve);
       storage = new LogStorage(config, disk, dataLoop, reserve, result);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
@@ -290,15 +291,19 @@ public final class LogStorage implements Storage {
 
   /** A damaged directory needs a checkpoint, and so free space, before it opens. */
   private static Recovery.Result recoverState(
-      StorageConfig config, Disk disk, EventLoop dataLoop, ReserveFiles reserve)
+      StorageConfig config,
+      Disk disk,
+      List<String> existingNames,
+      EventLoop dataLoop,
+      ReserveFiles reserve)
       throws IOException {
     try {
-      return Recovery.recover(config, disk, dataLoop.getRandom());
+      return Recovery.recover(config, disk, existingNames, dataLoop.getRandom());
     } catch (DiskFullException e) {
       if (!reserve.releaseAllFiles()) {
         throw e;
       }
-      return Recovery.recover(config, disk, dataLoop.getRandom());
+      return Recovery.recover(config, disk, disk.listFiles(), dataLoop.getRandom());
     }
   }
 

@@ -13,6 +13,7 @@ import io.rangelog.storage.stream.StreamTable;
 import io.rangelog.storage.wal.RecoveredLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -57,19 +58,21 @@ final class Recovery {
       DurableState state,
       Map<String, List<ByteString>> stateEntriesByName) {}
 
-  private Recovery(StorageConfig config, Disk disk) throws IOException {
+  private Recovery(StorageConfig config, Disk disk, List<String> existingNames) {
     this.config = config;
     this.disk = disk;
     this.streams = new StreamTable(config, disk);
     this.state = new DurableState(streams.getFlusher());
     this.replay = new LogReplay(config, disk, streams, state);
-    this.existingNames = disk.listFiles();
+    this.existingNames = existingNames;
     existingNames.forEach(name -> state.getFileNames().reserveNumber(FileNames.parseNumber(name)));
   }
 
-  static Result recover(StorageConfig config, Disk disk, RandomGenerator random)
+  /** {@code existingNames} are the directory's files, sorted. */
+  static Result recover(
+      StorageConfig config, Disk disk, List<String> existingNames, RandomGenerator random)
       throws IOException {
-    Recovery first = new Recovery(config, disk);
+    Recovery first = new Recovery(config, disk, existingNames);
     Result result = first.readState(false, Map.of());
     if (first.isIntact()) {
       first.deleteOrphanFiles();
@@ -80,7 +83,7 @@ final class Recovery {
         salvaged
             ? first.salvageState(result.manifest().getDiskId(), random)
             : advanceManifest(result));
-    Recovery second = new Recovery(config, disk);
+    Recovery second = new Recovery(config, disk, disk.listFiles());
     result =
         second.readState(
             salvaged && result.manifest().getDiskId() != 0, first.replay.getFirstGapsByStreamId());
@@ -103,13 +106,12 @@ final class Recovery {
       state.getStateFiles().replace(file.getName(), file.getExtent(), List.of());
     }
     readCatalog(manifest);
-    for (CompactStream stream : state.getCatalog().listStreams()) {
-      loadStream(stream);
-    }
+    loadStreams(state.getCatalog().listStreams());
     RecoveredLog log =
         RecoveredLog.scan(
             config,
             disk,
+            existingNames,
             manifest.getLogSalt(),
             manifest.getGroupNumber(),
             manifest.getEpoch(),
@@ -156,16 +158,20 @@ final class Recovery {
     }
   }
 
-  /** Checks the size before replay writes to the file, which would hide missing bytes. */
-  private void loadStream(CompactStream stream) throws IOException {
-    CatalogEntry entry = stream.createCatalogEntry();
-    streams.addUnloadedStream(stream);
-    state.getFileNames().reserveNumber(entry.getFileNumber());
-    if (!streams.isFileComplete(entry)) {
-      replay.salvageTruncatedStream(
-          entry,
-          existingNames.contains(
-              Objects.requireNonNull(streams.getStream(entry.getStreamId())).getDataFileName()));
+  /** Checks the sizes before replay writes to the files, which would hide missing bytes. */
+  private void loadStreams(List<CompactStream> catalogStreams) throws IOException {
+    List<String> names =
+        new ComputedList<>(
+            catalogStreams.size(), index -> catalogStreams.get(index).getDataFileName());
+    long[] fileSizes = disk.readFileSizes(names);
+    for (int i = 0; i < fileSizes.length; i++) {
+      CompactStream stream = catalogStreams.get(i);
+      streams.addUnloadedStream(stream);
+      state.getFileNames().reserveNumber(stream.getFileNumber());
+      if (fileSizes[i] < stream.getSizeBytes()) {
+        boolean fileExists = Collections.binarySearch(existingNames, names.get(i)) >= 0;
+        replay.salvageTruncatedStream(stream.createCatalogEntry(), fileExists);
+      }
     }
   }
 

@@ -27,10 +27,10 @@ final class ReserveFiles {
   private long nextNumber;
 
   /** Finds the existing files, blocking the calling thread. */
-  ReserveFiles(StorageConfig config, Disk disk) throws IOException {
+  ReserveFiles(StorageConfig config, Disk disk, List<String> existingNames) throws IOException {
     this.config = config;
     this.disk = disk;
-    for (String name : disk.listFiles()) {
+    for (String name : existingNames) {
       if (name.startsWith(NAME_PREFIX) && name.matches(NAME_PREFIX + "\\d{1,18}")) {
         nextNumber = Math.max(nextNumber, Long.parseLong(name.substring(NAME_PREFIX.length())) + 1);
         try (DiskFile file = disk.open(name, Disk.OpenMode.EXISTING)) {

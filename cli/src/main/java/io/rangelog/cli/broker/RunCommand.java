@@ -14,6 +14,8 @@ import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,25 +54,24 @@ final class RunCommand implements Callable<Integer> {
         NettyRuntime runtime =
             new NettyRuntime("broker", RunCommand::haltProcess, tls, clientLimits);
         Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls)) {
-      LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
       LoggingConfigurator.useServerLevel();
-      NetworkWarmUp.run(options.getWarmUpDuration().dividedBy(3), RunCommand::haltProcess);
+      Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(this::runWarmUp);
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
       options
           .getFsyncDelayFile()
           .ifPresent(file -> DurationFile.startPolling(file, disk::setFsyncDelay));
-      Broker broker =
-          Broker.start(
-              config,
-              new BrokerRuntime(
-                  runtime.createLoop("control"),
-                  runtime.createLoop("data"),
-                  IntStream.range(0, deliveryThreadCount)
-                      .mapToObj(index -> runtime.createLoop("delivery-" + index))
-                      .toList(),
-                  runtime.getNetwork(),
-                  disk),
-              tokens);
+      BrokerRuntime brokerRuntime =
+          new BrokerRuntime(
+              runtime.createLoop("control"),
+              runtime.createLoop("data"),
+              IntStream.range(0, deliveryThreadCount)
+                  .mapToObj(index -> runtime.createLoop("delivery-" + index))
+                  .toList(),
+              runtime.getNetwork(),
+              disk);
+      Storage storage = LogStorage.open(config.storage(), disk, brokerRuntime.dataLoop());
+      warmUp.join();
+      Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, tokens);
       HeapHeadroom.applySoftLimit();
       ThreadPriorities.startUpdating();
       DelayMonitor delayMonitor = DelayMonitor.startMonitoring(broker, config.cluster().brokerId());
@@ -104,6 +105,15 @@ final class RunCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private void runWarmUp() {
+    LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(options.getWarmUpDuration()));
+    try {
+      NetworkWarmUp.run(options.getWarmUpDuration().dividedBy(3), RunCommand::haltProcess);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Only spares clients a failover: the process is safe to end at any point. */

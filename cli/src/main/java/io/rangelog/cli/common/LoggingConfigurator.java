@@ -6,9 +6,12 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 
 /**
  * Logs to stderr, at the level in {@code RANGELOG_LOG_LEVEL}. Configuration in code keeps an XML
@@ -47,13 +50,28 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     }
   }
 
-  /** Runs {@code action} with the project's loggers turned off. */
+  /** Runs {@code action}, and discards what the calling thread logs meanwhile. */
   public static void runWithoutLogging(Runnable action) {
-    Logger logger = (Logger) LoggerFactory.getLogger(PROJECT_LOGGER_NAME);
-    Level level = logger.getLevel();
-    logger.setLevel(Level.OFF);
+    Thread mutedThread = Thread.currentThread();
+    TurboFilter filter =
+        new TurboFilter() {
+          @Override
+          public FilterReply decide(
+              Marker marker,
+              Logger logger,
+              Level level,
+              String format,
+              Object[] arguments,
+              Throwable error) {
+            return Thread.currentThread().equals(mutedThread)
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        };
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.addTurboFilter(filter);
     action.run();
-    logger.setLevel(level);
+    context.getTurboFilterList().remove(filter);
   }
 
   private static boolean hasConfigurationFile() {

@@ -40,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -187,6 +188,19 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** Runs on several threads, because after a reboot each file may cost a read of the device. */
+  @Override
+  public long[] readFileSizes(List<String> names) throws IOException {
+    try {
+      return IntStream.range(0, names.size())
+          .parallel()
+          .mapToLong(index -> readFileSize(names.get(index)))
+          .toArray();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
   @Override
   public void rename(String sourceName, String targetName) throws IOException {
     Path target = directory.resolve(targetName);
@@ -310,6 +324,16 @@ public final class FileDisk implements Disk, Closeable {
       persistentMemory.close();
     }
     lockChannel.close();
+  }
+
+  private long readFileSize(String name) {
+    try {
+      return Files.size(directory.resolve(name));
+    } catch (NoSuchFileException e) {
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void runWork(DiskQueue.Work work, Runnable onComplete) {

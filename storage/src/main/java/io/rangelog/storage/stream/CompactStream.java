@@ -53,11 +53,15 @@ public final class CompactStream {
         streamId, joinMetadata(), lastPosition, lastRecordPosition, sizeBytes, damaged);
   }
 
-  long getFileNumber() {
+  public String getDataFileName() {
+    return StoredStream.getDataFileName(streamId, fileNumber);
+  }
+
+  public long getFileNumber() {
     return fileNumber;
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
   }
 

@@ -92,11 +92,15 @@ public final class StoredStream {
   }
 
   public String getDataFileName() {
-    return getFileName(".data");
+    return getDataFileName(streamId, fileNumber);
+  }
+
+  static String getDataFileName(long streamId, long fileNumber) {
+    return getFileName(streamId, fileNumber, ".data");
   }
 
   public String getIndexFileName() {
-    return getFileName(".index");
+    return getFileName(streamId, fileNumber, ".index");
   }
 
   /** Returns the last position of the last appended block, or 0. */
@@ -233,7 +237,7 @@ public final class StoredStream {
     durableEnd.setRelease(DURABLE_POSITION, position);
   }
 
-  private String getFileName(String suffix) {
+  private static String getFileName(long streamId, long fileNumber, String suffix) {
     return "stream-" + HexFormat.of().toHexDigits(streamId) + "-" + fileNumber + suffix;
   }
 }

@@ -131,15 +131,6 @@ final class StreamFileReader {
     return new Verification(end, next);
   }
 
-  /** Returns whether the data file is at least as long as the stream's written blocks. */
-  boolean isFileComplete(StoredStream stream) throws IOException {
-    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
-      return file.getSizeBytes() >= stream.writtenBytes;
-    } catch (NoSuchFileException e) {
-      return stream.writtenBytes == 0;
-    }
-  }
-
   /** Returns {@code start}, marked damaged and extended by the intact blocks that follow it. */
   CatalogEntry salvageBlocks(CatalogEntry start) throws IOException {
     CatalogEntry.Builder entry = start.toBuilder().setDamaged(true);

@@ -139,11 +139,6 @@ public final class StreamTable {
     return stream;
   }
 
-  /** Returns whether the data file is long enough for {@code entry}. It reads no block. */
-  public boolean isFileComplete(CatalogEntry entry) throws IOException {
-    return recoveryReader.isFileComplete(new StoredStream(entry));
-  }
-
   /** Keeps the stream loaded until the returned action runs on the data loop. */
   public Runnable pinStream(StoredStream stream) {
     stream.pinCount++;

@@ -69,6 +69,7 @@ public final class RecoveredLog {
   public static RecoveredLog scan(
       StorageConfig config,
       Disk disk,
+      List<String> existingNames,
       long salt,
       long checkpointGroupNumber,
       int checkpointEpoch,
@@ -78,8 +79,8 @@ public final class RecoveredLog {
     log.lastGroupNumber = checkpointGroupNumber;
     log.maxEpoch = checkpointEpoch;
     Map<Long, NavigableMap<Integer, List<Frame>>> framesByGroupAndEpoch = new TreeMap<>();
-    for (String name : disk.listFiles()) {
-      if (SEGMENT_NAME.matcher(name).matches()) {
+    for (String name : existingNames) {
+      if (name.startsWith(LogSegments.NAME_PREFIX) && SEGMENT_NAME.matcher(name).matches()) {
         log.segmentNames.add(name);
         if (salt != 0) {
           log.scanSegment(name, framesByGroupAndEpoch);
