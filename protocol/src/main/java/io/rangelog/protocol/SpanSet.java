@@ -85,9 +85,30 @@ public final class SpanSet {
     if (first < 0 || first > last || last > MAX_VALUE) {
       throw new MalformedDataException("invalid span from " + first + " through " + last);
     }
-    boolean touchesLastSpan =
-        spanCount > 0 && first >= getFirst(spanCount - 1) && first <= getLast(spanCount - 1) + 1;
-    int fromIndex = touchesLastSpan ? spanCount - 1 : findSpan(first - 1);
+    if (spanCount == 0 || first > getLast(spanCount - 1) + 1) {
+      appendSpan(first, last);
+      return true;
+    }
+    if (first == getLast(spanCount - 1) + 1) {
+      bounds[2 * spanCount - 1] = last;
+      return true;
+    }
+    return insertSpan(first, last);
+  }
+
+  private void appendSpan(long first, long last) {
+    if (bounds.length == 0) {
+      bounds = new long[4];
+    } else if (bounds.length == 2 * spanCount) {
+      bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+    }
+    bounds[2 * spanCount] = first;
+    bounds[2 * spanCount + 1] = last;
+    spanCount++;
+  }
+
+  private boolean insertSpan(long first, long last) {
+    int fromIndex = first >= getFirst(spanCount - 1) ? spanCount - 1 : findSpan(first - 1);
     int toIndex = fromIndex;
     while (toIndex < spanCount && getFirst(toIndex) <= last + 1) {
       toIndex++;

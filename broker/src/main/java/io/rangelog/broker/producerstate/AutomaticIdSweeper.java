@@ -10,7 +10,7 @@ final class AutomaticIdSweeper {
   private static final int SWEEPS_PER_TIMEOUT = 16;
 
   private final ProducerTable table;
-  private int lastSweptRow = NO_ROW;
+  private int nextRow = NO_ROW;
   private long lastSweepSeconds;
   private long sweepCount;
 
@@ -23,12 +23,13 @@ final class AutomaticIdSweeper {
   }
 
   void advanceSweep(long sendSeconds, long timeoutSeconds) {
-    if (lastSweptRow == NO_ROW
+    if (nextRow == NO_ROW
         && sendSeconds - lastSweepSeconds < timeoutSeconds / SWEEPS_PER_TIMEOUT) {
       return;
     }
-    lastSweptRow = table.removeAutomaticProducers(lastSweptRow, sendSeconds - timeoutSeconds);
-    if (lastSweptRow == NO_ROW) {
+    int maxRow = nextRow == NO_ROW ? Integer.MAX_VALUE : nextRow;
+    nextRow = table.removeAutomaticProducers(maxRow, sendSeconds - timeoutSeconds);
+    if (nextRow == NO_ROW) {
       lastSweepSeconds = sendSeconds;
       sweepCount++;
     }

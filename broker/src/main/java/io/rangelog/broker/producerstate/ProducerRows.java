@@ -4,19 +4,23 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table of fixed-size rows by producer ID, at 96 bytes per row. Rows are array elements, so
- * the garbage collector has no object per producer to trace. The table grows by linear hashing:
- * each new row adds one bucket and splits one, so no insertion rehashes the table.
+ * A hash table of fixed-size rows by producer ID, at 96 bytes per row. Rows are elements of a few
+ * large arrays, so a lookup misses the CPU cache only for its bucket and its row. The table grows
+ * and shrinks by linear hashing, one bucket per row, so no operation rehashes it.
+ *
+ * <p>Rows are numbered from 1 without gaps. A removal moves the last row into the gap, so a row's
+ * number never rises, and a scan in descending order misses no row.
  */
 final class ProducerRows {
   /** Row 0 holds no producer. It ends hash chains. */
   static final int NO_ROW = 0;
 
+  /** The first eight columns are those that each block changes or reads. */
   enum LongColumn {
     ID_HIGH,
     ID_LOW,
@@ -24,13 +28,12 @@ final class ProducerRows {
     LAST_SEQUENCE,
     /** A {@link SequenceBitmap}. It overflows exactly if the row has sparse sequences. */
     LATER_SEQUENCES,
-
-    VERSION,
     /** An automatic producer's highest send time, or a named one's two watermark times. */
     TIMES,
+    VERSION,
+    LAST_ACTIVE_NANOS,
     OLDER_WATERMARK,
-    NEWER_WATERMARK,
-    LAST_ACTIVE_NANOS
+    NEWER_WATERMARK
   }
 
   private enum LinkColumn {
@@ -40,44 +43,24 @@ final class ProducerRows {
   }
 
   private static final int PREFETCHED_CHAIN_LENGTH = 3;
-  private static final int CHUNK_ROW_COUNT = 32;
+  private static final int CHUNK_SHIFT = 10;
+  private static final int CHUNK_ROW_COUNT = 1 << CHUNK_SHIFT;
+  private static final int CHUNK_MASK = CHUNK_ROW_COUNT - 1;
   private static final int LONG_COLUMN_COUNT = LongColumn.values().length;
   private static final int LINK_COLUMN_COUNT = LinkColumn.values().length;
-
-  /** A chunk without producers frees its large arrays, so that other topics can use the memory. */
-  private static final class Chunk {
-    // Never written.
-    private static final long[] ZEROS = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
-
-    long[] longs = ZEROS;
-    // A separate array, because a scan that a seal waits for reads this value of every row.
-    long[] blockVersions = ZEROS;
-    final int[] links = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
-    @Nullable SparseSequences @Nullable [] sparseSequences;
-    private int usedRowCount;
-
-    void addUsedRow() {
-      if (usedRowCount++ == 0) {
-        longs = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
-        blockVersions = new long[CHUNK_ROW_COUNT];
-      }
-    }
-
-    void removeUsedRow() {
-      if (--usedRowCount == 0) {
-        longs = ZEROS;
-        blockVersions = ZEROS;
-        sparseSequences = null;
-      }
-    }
-  }
+  private static final SparseSequences[] NO_SPARSE_SEQUENCES = {};
 
   private final Hasher64 hasher;
-  private final List<Chunk> chunks = new ArrayList<>(List.of(new Chunk()));
-  // Also the number of allocated rows.
-  private int bucketCount = 1;
-  // Removed rows are chained through NEXT_IN_BUCKET.
-  private int firstFreeRow = NO_ROW;
+
+  // Each has one element per chunk. Only a table's sole chunk is smaller than CHUNK_ROW_COUNT.
+  private long[][] longs = {{}};
+  private int[][] links = {{}};
+  private @Nullable SparseSequences[][] sparseSequences = {NO_SPARSE_SEQUENCES};
+  // Not a column, because a scan that a seal waits for reads this value of every row.
+  private long[][] blockVersions = {{}};
+  private int capacity;
+
+  // Also the last row, and the index of the last bucket.
   private int producerCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
@@ -86,6 +69,7 @@ final class ProducerRows {
   /** Clients choose their IDs, so {@code hashSeed} must be unknown to them. */
   ProducerRows(long hashSeed) {
     hasher = Hashing.komihash5_0(hashSeed);
+    setCapacity(2);
   }
 
   int getProducerCount() {
@@ -107,127 +91,165 @@ final class ProducerRows {
    * Loads the rows of these producers into the CPU cache. A lookup is a chain of dependent cache
    * misses, whereas the loads of each loop here are independent and overlap.
    */
-  void prefetchRows(List<ProducerSummary> summaries) {
+  void prefetchProducers(List<ProducerSummary> summaries) {
+    if (producerCount < CHUNK_ROW_COUNT) {
+      return;
+    }
     int[] rows = new int[summaries.size()];
     for (int i = 0; i < rows.length; i++) {
       ProducerId id = summaries.get(i).producerId();
       rows[i] = computeBucket(id.high(), id.low());
     }
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = getLink(rows[i], LinkColumn.BUCKET_HEAD);
-    }
-    long checksum = 0;
     for (int depth = 0; depth < PREFETCHED_CHAIN_LENGTH; depth++) {
+      LinkColumn column = depth == 0 ? LinkColumn.BUCKET_HEAD : LinkColumn.NEXT_IN_BUCKET;
       for (int i = 0; i < rows.length; i++) {
-        checksum +=
-            getLong(rows[i], LongColumn.ID_HIGH) + getLong(rows[i], LongColumn.LAST_ACTIVE_NANOS);
-        rows[i] = getLink(rows[i], LinkColumn.NEXT_IN_BUCKET);
+        rows[i] = getLink(rows[i], column);
       }
+      prefetchRows(rows, rows.length);
+    }
+  }
+
+  /** Loads the first {@code rowCount} of {@code rows} into the CPU cache. */
+  void prefetchRows(int[] rows, int rowCount) {
+    long checksum = 0;
+    for (int i = 0; i < rowCount; i++) {
+      checksum +=
+          getLong(rows[i], LongColumn.ID_HIGH) + getLong(rows[i], LongColumn.LAST_ACTIVE_NANOS);
     }
     prefetchChecksum = checksum;
   }
 
-  /** Adds a row, which the producer keeps until it is removed. The caller sets all but its ID. */
+  /** Adds a row whose other columns are 0. */
   int addRow(ProducerId id) {
-    int row = firstFreeRow;
-    if (row == NO_ROW) {
-      row = allocateRow();
-    } else {
-      firstFreeRow = getLink(row, LinkColumn.NEXT_IN_BUCKET);
+    int row = ++producerCount;
+    if (row == capacity) {
+      setCapacity(capacity + Math.min(capacity, CHUNK_ROW_COUNT));
     }
-    getChunk(row).addUsedRow();
+    rehashBucket(row - Integer.highestOneBit(row));
     setLong(row, LongColumn.ID_HIGH, id.high());
     setLong(row, LongColumn.ID_LOW, id.low());
     insertIntoBucket(row);
-    producerCount++;
     return row;
   }
 
-  /** Frees a row. A free row has both versions 0. */
+  /** Removes a row without sparse sequences, and gives its number to the last row. */
   void removeRow(int row) {
-    int previousRow = computeBucket(row);
-    LinkColumn column = LinkColumn.BUCKET_HEAD;
-    while (getLink(previousRow, column) != row) {
-      previousRow = getLink(previousRow, column);
-      column = LinkColumn.NEXT_IN_BUCKET;
+    int lastRow = producerCount;
+    removeFromBucket(row);
+    if (row != lastRow) {
+      moveRow(lastRow, row);
     }
-    setLink(previousRow, column, getLink(row, LinkColumn.NEXT_IN_BUCKET));
-    setLink(row, LinkColumn.NEXT_IN_BUCKET, firstFreeRow);
-    setLong(row, LongColumn.VERSION, 0);
-    setBlockVersion(row, 0);
-    getChunk(row).removeUsedRow();
-    firstFreeRow = row;
+    for (LongColumn column : LongColumn.values()) {
+      setLong(lastRow, column, 0);
+    }
+    setBlockVersion(lastRow, 0);
     producerCount--;
+    rehashBucket(lastRow);
+    int spareCount = Math.min(capacity / 2, CHUNK_ROW_COUNT);
+    if (producerCount < capacity - spareCount - spareCount / 2) {
+      setCapacity(capacity - spareCount);
+    }
   }
 
   long getLong(int row, LongColumn column) {
-    return getChunk(row).longs[computeIndex(row, LONG_COLUMN_COUNT, column)];
+    return longs[row >> CHUNK_SHIFT][computeIndex(row, LONG_COLUMN_COUNT, column)];
   }
 
   void setLong(int row, LongColumn column, long value) {
-    getChunk(row).longs[computeIndex(row, LONG_COLUMN_COUNT, column)] = value;
+    longs[row >> CHUNK_SHIFT][computeIndex(row, LONG_COLUMN_COUNT, column)] = value;
   }
 
   void setBlockVersion(int row, long version) {
-    getChunk(row).blockVersions[row % CHUNK_ROW_COUNT] = version;
+    blockVersions[row >> CHUNK_SHIFT][row & CHUNK_MASK] = version;
   }
 
   /**
-   * Returns the first row from {@code firstRow} on whose version, or with {@code blocksOnly} whose
+   * Returns the highest row up to {@code maxRow} whose version, or with {@code blocksOnly} whose
    * block version, exceeds {@code afterVersion}; or {@link #NO_ROW}.
    */
-  int findChangedRow(int firstRow, long afterVersion, boolean blocksOnly) {
-    int row = firstRow;
-    while (row < bucketCount) {
-      Chunk chunk = getChunk(row);
-      for (int index = row % CHUNK_ROW_COUNT; index < CHUNK_ROW_COUNT; index++, row++) {
-        long version =
-            blocksOnly
-                ? chunk.blockVersions[index]
-                : chunk.longs[computeIndex(index, LONG_COLUMN_COUNT, LongColumn.VERSION)];
-        if (version > afterVersion) {
-          return row;
-        }
-      }
+  int findChangedRow(int maxRow, long afterVersion, boolean blocksOnly) {
+    int row = Math.min(maxRow, producerCount);
+    while (row > NO_ROW
+        && (blocksOnly ? getBlockVersion(row) : getLong(row, LongColumn.VERSION)) <= afterVersion) {
+      row--;
     }
-    return NO_ROW;
-  }
-
-  private int getLink(int row, LinkColumn column) {
-    return getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)];
-  }
-
-  private void setLink(int row, LinkColumn column, int linkedRow) {
-    getChunk(row).links[computeIndex(row, LINK_COLUMN_COUNT, column)] = linkedRow;
+    return row;
   }
 
   @Nullable SparseSequences getSparseSequences(int row) {
-    Chunk chunk = getChunk(row);
-    return chunk.sparseSequences == null ? null : chunk.sparseSequences[row % CHUNK_ROW_COUNT];
+    @Nullable SparseSequences[] chunk = sparseSequences[row >> CHUNK_SHIFT];
+    return chunk.length == 0 ? null : chunk[row & CHUNK_MASK];
   }
 
   void setSparseSequences(int row, @Nullable SparseSequences sequences) {
-    Chunk chunk = getChunk(row);
-    if (chunk.sparseSequences == null) {
-      chunk.sparseSequences = new SparseSequences[CHUNK_ROW_COUNT];
+    int chunkIndex = row >> CHUNK_SHIFT;
+    if (sparseSequences[chunkIndex].length == 0) {
+      sparseSequences[chunkIndex] = new SparseSequences[blockVersions[chunkIndex].length];
     }
-    chunk.sparseSequences[row % CHUNK_ROW_COUNT] = sequences;
+    sparseSequences[chunkIndex][row & CHUNK_MASK] = sequences;
   }
 
-  private int allocateRow() {
-    int newRow = bucketCount++;
-    if (newRow % CHUNK_ROW_COUNT == 0) {
-      chunks.add(new Chunk());
+  private long getBlockVersion(int row) {
+    return blockVersions[row >> CHUNK_SHIFT][row & CHUNK_MASK];
+  }
+
+  private int getLink(int row, LinkColumn column) {
+    return links[row >> CHUNK_SHIFT][computeIndex(row, LINK_COLUMN_COUNT, column)];
+  }
+
+  private void setLink(int row, LinkColumn column, int linkedRow) {
+    links[row >> CHUNK_SHIFT][computeIndex(row, LINK_COLUMN_COUNT, column)] = linkedRow;
+  }
+
+  private void moveRow(int sourceRow, int targetRow) {
+    removeFromBucket(sourceRow);
+    for (LongColumn column : LongColumn.values()) {
+      setLong(targetRow, column, getLong(sourceRow, column));
     }
-    int splitBucket = newRow - Integer.highestOneBit(newRow);
-    int row = getLink(splitBucket, LinkColumn.BUCKET_HEAD);
-    setLink(splitBucket, LinkColumn.BUCKET_HEAD, NO_ROW);
+    setBlockVersion(targetRow, getBlockVersion(sourceRow));
+    SparseSequences sequences = getSparseSequences(sourceRow);
+    if (sequences != null) {
+      setSparseSequences(targetRow, sequences);
+      setSparseSequences(sourceRow, null);
+    }
+    insertIntoBucket(targetRow);
+  }
+
+  /** Resizes the sole chunk, or adds or drops one whole chunk. */
+  private void setCapacity(int rowCount) {
+    capacity = rowCount;
+    if (rowCount <= CHUNK_ROW_COUNT && longs.length == 1) {
+      longs[0] = Arrays.copyOf(longs[0], rowCount * LONG_COLUMN_COUNT);
+      links[0] = Arrays.copyOf(links[0], rowCount * LINK_COLUMN_COUNT);
+      blockVersions[0] = Arrays.copyOf(blockVersions[0], rowCount);
+      if (sparseSequences[0].length > 0) {
+        sparseSequences[0] = Arrays.copyOf(sparseSequences[0], rowCount);
+      }
+      return;
+    }
+    int addedIndex = longs.length;
+    int chunkCount = rowCount >> CHUNK_SHIFT;
+    longs = Arrays.copyOf(longs, chunkCount);
+    links = Arrays.copyOf(links, chunkCount);
+    blockVersions = Arrays.copyOf(blockVersions, chunkCount);
+    sparseSequences = Arrays.copyOf(sparseSequences, chunkCount);
+    if (addedIndex < chunkCount) {
+      longs[addedIndex] = new long[CHUNK_ROW_COUNT * LONG_COLUMN_COUNT];
+      links[addedIndex] = new int[CHUNK_ROW_COUNT * LINK_COLUMN_COUNT];
+      blockVersions[addedIndex] = new long[CHUNK_ROW_COUNT];
+      sparseSequences[addedIndex] = NO_SPARSE_SEQUENCES;
+    }
+  }
+
+  /** Distributes a bucket's rows after the bucket count has changed. */
+  private void rehashBucket(int bucket) {
+    int row = getLink(bucket, LinkColumn.BUCKET_HEAD);
+    setLink(bucket, LinkColumn.BUCKET_HEAD, NO_ROW);
     while (row != NO_ROW) {
       int nextRow = getLink(row, LinkColumn.NEXT_IN_BUCKET);
       insertIntoBucket(row);
       row = nextRow;
     }
-    return newRow;
   }
 
   private void insertIntoBucket(int row) {
@@ -236,22 +258,28 @@ final class ProducerRows {
     setLink(bucket, LinkColumn.BUCKET_HEAD, row);
   }
 
+  private void removeFromBucket(int row) {
+    int previousRow = computeBucket(row);
+    LinkColumn column = LinkColumn.BUCKET_HEAD;
+    while (getLink(previousRow, column) != row) {
+      previousRow = getLink(previousRow, column);
+      column = LinkColumn.NEXT_IN_BUCKET;
+    }
+    setLink(previousRow, column, getLink(row, LinkColumn.NEXT_IN_BUCKET));
+  }
+
   private int computeBucket(int row) {
     return computeBucket(getLong(row, LongColumn.ID_HIGH), getLong(row, LongColumn.ID_LOW));
   }
 
   private int computeBucket(long idHigh, long idLow) {
-    int highestBit = Integer.highestOneBit(bucketCount);
+    int highestBit = Integer.highestOneBit(producerCount + 1);
     int bucket = (int) hasher.hashLongLongToLong(idHigh, idLow) & (2 * highestBit - 1);
-    return bucket < bucketCount ? bucket : bucket - highestBit;
-  }
-
-  private Chunk getChunk(int row) {
-    return chunks.get(row / CHUNK_ROW_COUNT);
+    return bucket <= producerCount ? bucket : bucket - highestBit;
   }
 
   @SuppressWarnings("EnumOrdinal") // The column order exists only in memory.
   private static int computeIndex(int row, int columnCount, Enum<?> column) {
-    return (row % CHUNK_ROW_COUNT) * columnCount + column.ordinal();
+    return (row & CHUNK_MASK) * columnCount + column.ordinal();
   }
 }

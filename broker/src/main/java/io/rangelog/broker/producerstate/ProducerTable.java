@@ -36,6 +36,8 @@ public final class ProducerTable {
   /** Bounds the duration of one call of {@link #removeIdleProducers}. */
   private static final int MAX_SWEPT_ROW_COUNT = 4096;
 
+  private static final int PREFETCHED_ROW_COUNT = 32;
+
   /** What the table knows about one sequence of one producer. */
   public enum SequenceStatus {
     STORED,
@@ -74,11 +76,10 @@ public final class ProducerTable {
     if (row == NO_ROW) {
       return SequenceStatus.UNKNOWN_PRODUCER;
     }
-    SparseSequences sequences = sequenceSets.loadSequences(row);
-    if (sequences.spans.contains(sequence)) {
+    if (sequenceSets.containsSequence(row, sequence)) {
       return SequenceStatus.STORED;
     }
-    return sequence < sequences.getStaleFloor() ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
+    return sequence < sequenceSets.getStaleFloor(row) ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
   }
 
   /** Returns whether a block at or before {@code position} may hold {@code sequence}. */
@@ -145,7 +146,7 @@ public final class ProducerTable {
   }
 
   void addSummaries(List<ProducerSummary> summaries, long position, long nowNanos) {
-    rows.prefetchRows(summaries);
+    rows.prefetchProducers(summaries);
     for (ProducerSummary summary : summaries) {
       addSummary(summary, position, nowNanos);
     }
@@ -173,13 +174,24 @@ public final class ProducerTable {
    */
   int writeEntries(FetchProducerState scan, WireWriter writer, int maxBytes, long nowNanos) {
     long afterVersion = Math.max(0, scan.getAfterVersion());
-    int row =
-        rows.findChangedRow(Math.max(1, scan.getNextRow()), afterVersion, scan.getBlocksOnly());
-    while (row != NO_ROW && writer.getSize() < maxBytes) {
-      writeEntry(row, writer, nowNanos);
-      row = rows.findChangedRow(row + 1, afterVersion, scan.getBlocksOnly());
+    int maxRow = scan.getNextRow() > NO_ROW ? scan.getNextRow() : Integer.MAX_VALUE;
+    int row = rows.findChangedRow(maxRow, afterVersion, scan.getBlocksOnly());
+    int[] batch = new int[PREFETCHED_ROW_COUNT];
+    while (row != NO_ROW) {
+      int rowCount = 0;
+      while (row != NO_ROW && rowCount < batch.length) {
+        batch[rowCount++] = row;
+        row = rows.findChangedRow(row - 1, afterVersion, scan.getBlocksOnly());
+      }
+      rows.prefetchRows(batch, rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        if (writer.getSize() >= maxBytes) {
+          return batch[i];
+        }
+        writeEntry(batch[i], writer, nowNanos);
+      }
     }
-    return row;
+    return NO_ROW;
   }
 
   private void writeEntry(int row, WireWriter writer, long nowNanos) {
@@ -244,8 +256,9 @@ public final class ProducerTable {
         return;
       }
       oldestActiveNanos = nowNanos;
-      sweepRow = findNextRow(NO_ROW);
+      sweepRow = Integer.MAX_VALUE;
     }
+    sweepRow = Math.min(sweepRow, rows.getProducerCount());
     for (int count = 0; count < MAX_SWEPT_ROW_COUNT && sweepRow != NO_ROW; count++) {
       long activeNanos = rows.getLong(sweepRow, LAST_ACTIVE_NANOS);
       if (nowNanos - activeNanos <= idleTimeoutNanos) {
@@ -253,22 +266,17 @@ public final class ProducerTable {
       } else if (!getProducerId(sweepRow).isAutomatic()) {
         removeRow(sweepRow);
       }
-      sweepRow = findNextRow(sweepRow);
+      sweepRow--;
     }
   }
 
   /**
    * Removes the automatic producers whose send times are below {@code endSeconds}, from a bounded
-   * number of rows after {@code afterRow}. Returns the row after which to continue, or {@link
-   * ProducerRows#NO_ROW}.
+   * number of rows up to {@code maxRow}. Returns the row at which to continue, or {@link ProducerRows#NO_ROW}.
    */
-  int removeAutomaticProducers(int afterRow, long endSeconds) {
-    int row = afterRow;
-    for (int count = 0; count < MAX_SWEPT_ROW_COUNT; count++) {
-      row = findNextRow(row);
-      if (row == NO_ROW) {
-        break;
-      }
+  int removeAutomaticProducers(int maxRow, long endSeconds) {
+    int row = Math.min(maxRow, rows.getProducerCount());
+    for (int count = 0; count < MAX_SWEPT_ROW_COUNT && row != NO_ROW; count++, row--) {
       long sendSeconds = rows.getLong(row, TIMES);
       if (getProducerId(row).isAutomatic() && sendSeconds < endSeconds) {
         raiseSendTimeFloor(sendSeconds + 1);
@@ -280,7 +288,7 @@ public final class ProducerTable {
 
   /** Returns the table's memory to the budget. The table must not be used afterwards. */
   void releaseBudget() {
-    for (int row = findNextRow(NO_ROW); row != NO_ROW; row = findNextRow(row)) {
+    for (int row = rows.getProducerCount(); row != NO_ROW; row--) {
       countProducer(row, -1);
     }
     sequenceSets.releaseBudget();
@@ -337,10 +345,6 @@ public final class ProducerTable {
         rows.getLong(row, NEWER_WATERMARK));
   }
 
-  private int findNextRow(int afterRow) {
-    return rows.findChangedRow(afterRow + 1, 0, /* blocksOnly= */ false);
-  }
-
   private int findOrAddRow(ProducerId producerId, long activeNanos) {
     int row = rows.findRow(producerId);
     if (row != NO_ROW) {
@@ -352,9 +356,6 @@ public final class ProducerTable {
     lowerOldestActiveTime(activeNanos);
     row = rows.addRow(producerId);
     sequenceSets.initializeRow(row);
-    rows.setLong(row, TIMES, 0);
-    rows.setLong(row, OLDER_WATERMARK, 0);
-    rows.setLong(row, NEWER_WATERMARK, 0);
     rows.setLong(row, VERSION, ++version);
     rows.setLong(row, LAST_ACTIVE_NANOS, activeNanos);
     countProducer(row, 1);

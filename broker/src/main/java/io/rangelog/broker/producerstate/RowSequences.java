@@ -8,7 +8,7 @@ import io.rangelog.protocol.SpanSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequence sets of a table's rows. A set of one span and a {@link SequenceBitmap} is held in
+ * The sequence sets of a table's rows. A set that fits a {@link SequenceBitmap} is held in
  * its row, any other in a {@link SparseSequences}, which counts against the span budget.
  */
 final class RowSequences {
@@ -18,6 +18,7 @@ final class RowSequences {
   // Holds the spans of a row during one operation. Its floor is always 0.
   private SparseSequences scratchSequences = new SparseSequences();
 
+  private final SequenceBitmap scratchBitmap = new SequenceBitmap();
   private long sparseProducerCount;
   private long sparseSpanCount;
 
@@ -27,9 +28,23 @@ final class RowSequences {
   }
 
   void initializeRow(int row) {
-    rows.setLong(row, FIRST_SEQUENCE, 0);
     rows.setLong(row, LAST_SEQUENCE, -1);
-    rows.setLong(row, LATER_SEQUENCES, 0);
+  }
+
+  boolean containsSequence(int row, long sequence) {
+    SparseSequences sequences = findSparseSequences(row);
+    if (sequences != null) {
+      return sequences.spans.contains(sequence);
+    }
+    long bitIndex = sequence - rows.getLong(row, LAST_SEQUENCE) - 1;
+    return bitIndex < 0
+        ? sequence >= rows.getLong(row, FIRST_SEQUENCE)
+        : (SequenceBitmap.dropLowBits(rows.getLong(row, LATER_SEQUENCES), bitIndex) & 1) != 0;
+  }
+
+  long getStaleFloor(int row) {
+    SparseSequences sequences = findSparseSequences(row);
+    return sequences == null ? 0 : sequences.getStaleFloor();
   }
 
   /** Returns whether the row has several spans or a floor. */
@@ -54,8 +69,15 @@ final class RowSequences {
 
   /** Returns whether the set changed. */
   boolean mergeSequences(int row, SpanSet spans, long staleFloor, long lowestUnresolvedSequence) {
-    SparseSequences sequences = loadSequences(row);
     int maxResolvedSpanCount = budget.getMaxResolvedSpanCount();
+    scratchBitmap.setSequences(
+        rows.getLong(row, FIRST_SEQUENCE),
+        rows.getLong(row, LAST_SEQUENCE),
+        rows.getLong(row, LATER_SEQUENCES));
+    if (staleFloor == 0 && scratchBitmap.addSpans(spans) && scratchBitmap.getSpanCount() <= maxResolvedSpanCount) {
+      return storeBitmap(row);
+    }
+    SparseSequences sequences = loadSequences(row);
     releaseRow(row);
     boolean changed = sequences.merge(spans, staleFloor);
     if (changed) {
@@ -82,21 +104,29 @@ final class RowSequences {
   @SuppressWarnings("ReferenceEquality") // A row takes ownership of the scratch object.
   private void storeSequences(int row, SparseSequences sequences) {
     SpanSet spans = sequences.spans;
-    long bitmap =
-        spans.isEmpty() || sequences.getStaleFloor() != 0
-            ? SequenceBitmap.OVERFLOW
-            : SequenceBitmap.encodeLaterSpans(spans);
-    rows.setLong(row, LATER_SEQUENCES, bitmap);
-    if (bitmap != SequenceBitmap.OVERFLOW) {
-      rows.setLong(row, FIRST_SEQUENCE, spans.getFirst(0));
-      rows.setLong(row, LAST_SEQUENCE, spans.getLast(0));
+    scratchBitmap.setSequences(0, -1, 0);
+    if (sequences.getStaleFloor() == 0 && scratchBitmap.addSpans(spans)) {
+      storeBitmap(row);
       return;
     }
+    rows.setLong(row, LATER_SEQUENCES, SequenceBitmap.OVERFLOW);
     rows.setSparseSequences(row, sequences);
     countSparseProducers(1, spans.getSpanCount());
     if (sequences == scratchSequences) {
       scratchSequences = new SparseSequences();
     }
+  }
+
+  /** Returns whether the row changed. */
+  private boolean storeBitmap(int row) {
+    boolean changed =
+        scratchBitmap.firstSequence != rows.getLong(row, FIRST_SEQUENCE)
+            || scratchBitmap.lastSequence != rows.getLong(row, LAST_SEQUENCE)
+            || scratchBitmap.laterBits != rows.getLong(row, LATER_SEQUENCES);
+    rows.setLong(row, FIRST_SEQUENCE, scratchBitmap.firstSequence);
+    rows.setLong(row, LAST_SEQUENCE, scratchBitmap.lastSequence);
+    rows.setLong(row, LATER_SEQUENCES, scratchBitmap.laterBits);
+    return changed;
   }
 
   private @Nullable SparseSequences findSparseSequences(int row) {

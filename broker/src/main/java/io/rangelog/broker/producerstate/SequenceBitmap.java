@@ -3,7 +3,7 @@ package io.rangelog.broker.producerstate;
 import io.rangelog.protocol.SpanSet;
 
 /**
- * Encodes the spans after a set's first one in 64 bits. Bit i stands for the sequence that is i + 1
+ * A set of sequences as its first span, and the later spans in 64 bits. Bit i stands for the sequence that is i + 1
  * above the first span, so bit 0 is never set. A producer that pipelines records to many leaders
  * nearly always has such spans, and an object for each would cost several cache misses per record.
  */
@@ -11,21 +11,55 @@ final class SequenceBitmap {
   /** The spans reach more than 64 sequences beyond the first one. */
   static final long OVERFLOW = 1;
 
-  private SequenceBitmap() {}
+  long firstSequence;
 
-  /** Returns the bitmap, or {@link #OVERFLOW}. {@code spans} must not be empty. */
-  static long encodeLaterSpans(SpanSet spans) {
-    long baseSequence = spans.getLast(0) + 1;
-    if (spans.getLast(spans.getSpanCount() - 1) - baseSequence >= Long.SIZE) {
-      return OVERFLOW;
+  /** The end of the first span, or -1 if the set is empty. */
+  long lastSequence;
+
+  long laterBits;
+
+  static long dropLowBits(long bits, long bitCount) {
+    return bitCount < Long.SIZE ? bits >>> bitCount : 0;
+  }
+
+  void setSequences(long first, long last, long bits) {
+    firstSequence = first;
+    lastSequence = last;
+    laterBits = bits;
+  }
+
+  int getSpanCount() {
+    return lastSequence < 0 ? 0 : 1 + Long.bitCount(laterBits & ~(laterBits << 1));
+  }
+
+  /** Forms the union. Returns false, and leaves this set undefined, if a span does not fit. */
+  boolean addSpans(SpanSet spans) {
+    boolean fits = laterBits != OVERFLOW;
+    for (int i = 0; fits && i < spans.getSpanCount(); i++) {
+      fits = addSpan(spans.getFirst(i), spans.getLast(i));
     }
-    long bitmap = 0;
-    for (int i = 1; i < spans.getSpanCount(); i++) {
-      int firstBit = (int) (spans.getFirst(i) - baseSequence);
-      int lastBit = (int) (spans.getLast(i) - baseSequence);
-      bitmap |= (-1L << firstBit) & (-1L >>> (Long.SIZE - 1 - lastBit));
+    return fits;
+  }
+
+  private boolean addSpan(long first, long last) {
+    long baseSequence = lastSequence + 1;
+    if (lastSequence < 0) {
+      setSequences(first, last, 0);
+      return true;
     }
-    return bitmap;
+    if (first > baseSequence) {
+      laterBits |= (-1L << (first - baseSequence)) & ~(-2L << (last - baseSequence));
+      return last - baseSequence < Long.SIZE;
+    }
+    if (last + 1 < firstSequence) {
+      return false;
+    }
+    long extendedLast = Math.max(lastSequence, last);
+    long bits = dropLowBits(laterBits, extendedLast - lastSequence);
+    int adjacentCount = Long.numberOfTrailingZeros(~bits);
+    setSequences(
+        Math.min(firstSequence, first), extendedLast + adjacentCount, bits >>> adjacentCount);
+    return true;
   }
 
   /** Adds the spans of {@code bitmap} to {@code spans}, which holds only the first span. */

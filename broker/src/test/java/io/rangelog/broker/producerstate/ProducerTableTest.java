@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTableTest {
@@ -59,6 +60,56 @@ class ProducerTableTest {
         assertThat(copy.getStatus(new ProducerId(0, index), sequence)).isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  void rowMatchesASpanSetAroundTheLimitsOfItsBitmap() {
+    Random random = new Random(1);
+    for (int index = 0; index < 2000; index++) {
+      ProducerId producerId = new ProducerId(0, index);
+      SpanSet expected = new SpanSet();
+      int maxSequence = 1 + random.nextInt(200);
+      for (int step = 0; step < 8; step++) {
+        SpanSet spans = new SpanSet();
+        for (int spanCount = random.nextInt(3); spanCount > 0; spanCount--) {
+          long first = random.nextInt(maxSequence);
+          spans.add(first, first + random.nextInt(1 << random.nextInt(8)));
+        }
+        expected.addAll(spans);
+        table.addSummary(new ProducerSummary(producerId, 0, spans), 0, 0);
+        SpanSet actual = new SpanSet();
+        LongStream.range(0, 400)
+            .filter(sequence -> table.getStatus(producerId, sequence) == SequenceStatus.STORED)
+            .forEach(actual::add);
+        assertThat(actual).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void scanCopiesEveryRemainingRowAlthoughRemovalsMoveRows() {
+    Random random = new Random(1);
+    int producerCount = 4000;
+    for (int index = 0; index < producerCount; index++) {
+      addSequence(index, 0, random.nextInt(100));
+      addSequence(index, random.nextInt(100), 0);
+    }
+    ProducerTable copy = new ProducerTable(budget, 1, 2);
+    FetchProducerState.Builder scan = FetchProducerState.newBuilder();
+    long idleTimeoutNanos = 100;
+    do {
+      WireWriter entries = new WireWriter();
+      scan.setNextRow(table.writeEntries(scan.build(), entries, 1000, 100));
+      copy.readEntries(new WireReader(entries.toByteArray()), /* hasWatermarks= */ true, null, 0);
+      idleTimeoutNanos = Math.max(5, idleTimeoutNanos - random.nextInt(3));
+      table.removeIdleProducers(idleTimeoutNanos, 100);
+    } while (scan.getNextRow() != 0);
+
+    assertThat(table.getProducerCount()).isBetween(1, producerCount / 2);
+    assertThat(LongStream.range(0, producerCount).mapToObj(index -> new ProducerId(0, index)))
+        .filteredOn(table::containsProducer)
+        .hasSize(table.getProducerCount())
+        .allMatch(producerId -> copy.getStatus(producerId, 0) == SequenceStatus.STORED);
   }
 
   @Test
