@@ -37,6 +37,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
 
   private final DeliveryWorker worker;
+  private final DeliveryWorker.SocketMeter meter;
   private final EventLoop loop;
   private final Connection connection;
   private final boolean acceptsCompression;
@@ -45,15 +46,19 @@ final class ConsumeConnection implements ConnectionHandler {
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
   private long subscriptionCount;
   private long creditBytes;
-  private long lastFlushNumber;
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
   private boolean drainCheckScheduled;
 
   ConsumeConnection(
-      DeliveryWorker worker, EventLoop loop, Connection connection, boolean acceptsCompression) {
+      DeliveryWorker worker,
+      DeliveryWorker.SocketMeter meter,
+      EventLoop loop,
+      Connection connection,
+      boolean acceptsCompression) {
     this.acceptsCompression = acceptsCompression;
     this.loop = loop;
     this.worker = worker;
+    this.meter = meter;
     this.connection = connection;
     this.heartbeat = new ClientHeartbeat(connection);
   }
@@ -108,7 +113,7 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   private void sendPayload(FrameType type, WireWriter payload) {
-    lastFlushNumber = worker.countDelivery(payload.getSize(), lastFlushNumber);
+    meter.countDelivery(payload.getSize());
     heartbeat.onFrameSent();
     connection.sendShared(type, payload);
   }

@@ -65,11 +65,12 @@ final class DeliveryWorker {
   }
 
   Network.Admission admit(boolean acceptsCompression) {
+    SocketMeter meter = new SocketMeter();
     return new Network.Accept(
         loop,
         connection -> {
           ConsumeConnection consumer =
-              new ConsumeConnection(this, loop, connection, acceptsCompression);
+              new ConsumeConnection(this, meter, loop, connection, acceptsCompression);
           connections.add(consumer);
           if (!ticking) {
             ticking = true;
@@ -95,15 +96,19 @@ final class DeliveryWorker {
     subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
   }
 
-  /** Counts a frame, and returns the number of the flush that it belongs to. */
-  long countDelivery(int sizeBytes, long previousFlushNumber) {
-    deliveredBytes.add(sizeBytes);
-    if (previousFlushNumber != flushNumber) {
-      writtenConnectionCount++;
+  /** Counts the deliveries of one socket, whose sessions share one write per flush. */
+  final class SocketMeter {
+    private long lastFlushNumber;
+
+    void countDelivery(int sizeBytes) {
+      deliveredBytes.add(sizeBytes);
+      if (lastFlushNumber != flushNumber) {
+        lastFlushNumber = flushNumber;
+        writtenConnectionCount++;
+      }
+      // A pause for its bytes would only slow a lone consumer that is catching up.
+      writtenBytes += writtenConnectionCount > 1 ? sizeBytes : 0;
     }
-    // A pause for its bytes would only slow a lone consumer that is catching up.
-    writtenBytes += writtenConnectionCount > 1 ? sizeBytes : 0;
-    return flushNumber;
   }
 
   private StreamSubscribers createSubscribers(long streamId) {
