@@ -219,9 +219,10 @@ class DeduplicationTest extends DataPlaneFixture {
       other.sendAndWait(UPPER_KEY, 1);
     }
     target.complete(createOpen(LOWER, source.complete(createEnd(LOWER, target)), a, b, c));
+    // The source reaches the limit with the upper IDs.
+    source.complete(createOpen(UPPER, target.complete(createEnd(UPPER, source)), d, e, f));
 
-    // The source reaches the limit with the upper IDs, before the last page of the target's table.
-    Operation open = createOpen(UPPER, target.complete(createEnd(UPPER, source)), d, e, f);
+    Operation open = createOpen(LOWER, target.complete(createEnd(LOWER, source)), d, e, f);
     source.assign(open);
     runForMillis(10_000);
 

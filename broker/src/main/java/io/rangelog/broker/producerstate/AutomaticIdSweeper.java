@@ -23,8 +23,7 @@ final class AutomaticIdSweeper {
   }
 
   void advanceSweep(long sendSeconds, long timeoutSeconds) {
-    if (nextRow == NO_ROW
-        && sendSeconds - lastSweepSeconds < timeoutSeconds / SWEEPS_PER_TIMEOUT) {
+    if (nextRow == NO_ROW && sendSeconds - lastSweepSeconds < timeoutSeconds / SWEEPS_PER_TIMEOUT) {
       return;
     }
     int maxRow = nextRow == NO_ROW ? Integer.MAX_VALUE : nextRow;

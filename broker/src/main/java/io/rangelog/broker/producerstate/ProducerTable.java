@@ -79,7 +79,9 @@ public final class ProducerTable {
     if (sequenceSets.containsSequence(row, sequence)) {
       return SequenceStatus.STORED;
     }
-    return sequence < sequenceSets.getStaleFloor(row) ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
+    return sequence < sequenceSets.getStaleFloor(row)
+        ? SequenceStatus.STALE
+        : SequenceStatus.NOT_STORED;
   }
 
   /** Returns whether a block at or before {@code position} may hold {@code sequence}. */
@@ -272,7 +274,8 @@ public final class ProducerTable {
 
   /**
    * Removes the automatic producers whose send times are below {@code endSeconds}, from a bounded
-   * number of rows up to {@code maxRow}. Returns the row at which to continue, or {@link ProducerRows#NO_ROW}.
+   * number of rows up to {@code maxRow}. Returns the row at which to continue, or {@link
+   * ProducerRows#NO_ROW}.
    */
   int removeAutomaticProducers(int maxRow, long endSeconds) {
     int row = Math.min(maxRow, rows.getProducerCount());

@@ -8,8 +8,8 @@ import io.rangelog.protocol.SpanSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequence sets of a table's rows. A set that fits a {@link SequenceBitmap} is held in
- * its row, any other in a {@link SparseSequences}, which counts against the span budget.
+ * The sequence sets of a table's rows. A set that fits a {@link SequenceBitmap} is held in its row,
+ * any other in a {@link SparseSequences}, which counts against the span budget.
  */
 final class RowSequences {
   private final ProducerRows rows;
@@ -74,7 +74,9 @@ final class RowSequences {
         rows.getLong(row, FIRST_SEQUENCE),
         rows.getLong(row, LAST_SEQUENCE),
         rows.getLong(row, LATER_SEQUENCES));
-    if (staleFloor == 0 && scratchBitmap.addSpans(spans) && scratchBitmap.getSpanCount() <= maxResolvedSpanCount) {
+    if (staleFloor == 0
+        && scratchBitmap.addSpans(spans)
+        && scratchBitmap.getSpanCount() <= maxResolvedSpanCount) {
       return storeBitmap(row);
     }
     SparseSequences sequences = loadSequences(row);

@@ -3,9 +3,10 @@ package io.rangelog.broker.producerstate;
 import io.rangelog.protocol.SpanSet;
 
 /**
- * A set of sequences as its first span, and the later spans in 64 bits. Bit i stands for the sequence that is i + 1
- * above the first span, so bit 0 is never set. A producer that pipelines records to many leaders
- * nearly always has such spans, and an object for each would cost several cache misses per record.
+ * A set of sequences as its first span, and the later spans in 64 bits. Bit i stands for the
+ * sequence that is i + 1 above the first span, so bit 0 is never set. A producer that pipelines
+ * records to many leaders nearly always has such spans, and an object for each would cost several
+ * cache misses per record.
  */
 final class SequenceBitmap {
   /** The spans reach more than 64 sequences beyond the first one. */

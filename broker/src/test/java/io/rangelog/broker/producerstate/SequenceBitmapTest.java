@@ -23,7 +23,9 @@ class SequenceBitmapTest {
         }
       }
 
-      SequenceBitmap.addLaterSpans(SequenceBitmap.encodeLaterSpans(expected), restored);
+      SequenceBitmap bitmap = new SequenceBitmap();
+      assertThat(bitmap.addSpans(expected)).isTrue();
+      SequenceBitmap.addLaterSpans(bitmap.laterBits, restored);
 
       assertThat(restored).isEqualTo(expected);
     }
@@ -35,6 +37,6 @@ class SequenceBitmapTest {
     spans.add(0, 10);
     spans.add(74, 75);
 
-    assertThat(SequenceBitmap.encodeLaterSpans(spans)).isEqualTo(SequenceBitmap.OVERFLOW);
+    assertThat(new SequenceBitmap().addSpans(spans)).isFalse();
   }
 }
