@@ -190,3 +190,12 @@ could run in several processes. Until then, the first kill of this scenario meas
 - The report counts 5 s after a restart as disturbed, but the broker listened only after 5.5 to 6.2 s, in both commits.
   Its return recovers the two other streams, and held the maximum outside the failover in all five runs of the first table.
   The restart event should end when the broker serves. That was not changed.
+
+## Producer state without a copy
+
+A simulated run stopped for good, with healthy status. One follower had never copied the state of the topic's first stream,
+retention deleted that stream, and the two other disks were damaged one after the other. Every later Open waited for that coverage.
+
+An Open that is 5 s old now shows in health, with the sources that are down. Its leader scans the tables of all live brokers.
+Once every source has replied or is declared lost, it covers the positions that retention has deleted, and logs a warning. The timeout
+only widens the search. A retry of such an expired record is stored again, since nothing is left to recognize it by.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 
 /** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
 public final class CommandSender {
@@ -41,11 +42,17 @@ public final class CommandSender {
   private final ShardContext<?> context;
   private final ShardMetadata metadata;
   private final BrokerTracker brokers;
+  private final LongSupplier elapsedClock;
   private final CoalescedTask flushTask;
   private final TreeMap<Integer, List<StreamCommand>> commandsByBroker = new TreeMap<>();
 
   CommandSender(
-      ShardContext<?> context, EventLoop loop, ShardMetadata metadata, BrokerTracker brokers) {
+      ShardContext<?> context,
+      EventLoop loop,
+      ShardMetadata metadata,
+      BrokerTracker brokers,
+      LongSupplier elapsedClock) {
+    this.elapsedClock = elapsedClock;
     this.context = context;
     this.metadata = metadata;
     this.brokers = brokers;
@@ -246,6 +253,9 @@ public final class CommandSender {
             .getTopic()
             .getRanges(HashInterval.fromProto(pending.getInterval()))
             .forEach(range -> open.addRangeFirsts(range.interval().first()));
+        if (StalledOpens.isStalled(pending, elapsedClock.getAsLong())) {
+          open.setRepair(StalledOpens.describeRepair(stream, pending, brokers));
+        }
         OpenStream source = stream.getTopic().findEndingSource(pending.getOpen());
         if (source != null) {
           open.getPendingEndBuilder()

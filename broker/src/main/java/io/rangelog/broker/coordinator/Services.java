@@ -23,14 +23,16 @@ public record Services(
       RangeBudget rangeBudget,
       Consumer<Effects> effectsListener) {
     BrokerTracker brokers = new BrokerTracker(loop, config);
+    ChangeProposer proposer =
+        new ChangeProposer(context, loop, metadata.getElapsedNanos(), effectsListener);
     return new Services(
         config,
         loop,
         metadata,
         rangeBudget,
-        new ChangeProposer(context, loop, metadata.getElapsedNanos(), effectsListener),
+        proposer,
         brokers,
-        new CommandSender(context, loop, metadata, brokers));
+        new CommandSender(context, loop, metadata, brokers, proposer::getElapsedNanos));
   }
 
   /** Returns the shard's accumulated monotonic time, the clock of all timeouts and ages. */

@@ -24,7 +24,7 @@ public final class TransferClient {
 
   private final DataContext context;
   private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
-  private long nextRequestId;
+  private long nextRequestId = 1;
 
   public TransferClient(DataContext context) {
     this.context = context;
@@ -39,6 +39,11 @@ public final class TransferClient {
     }
     link.callbacks.put(nextRequestId, callback);
     link.connection.send(FrameType.TRANSFER_REQUEST, request.setRequestId(nextRequestId++).build());
+  }
+
+  /** Returns whether the broker sent {@code response}, even if it had nothing to return. */
+  public static boolean isReply(TransferResponse response) {
+    return response.getRequestId() != 0;
   }
 
   public void onTick() {

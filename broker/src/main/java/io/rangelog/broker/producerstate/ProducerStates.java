@@ -35,7 +35,11 @@ public final class ProducerStates {
   }
 
   public ScopeRebuilder createScopeRebuilder(long topicId) {
-    return new ScopeRebuilder(transferClient, openTopic(topicId));
+    CoverageFetcher fetcher = openTopic(topicId);
+    return new ScopeRebuilder(
+        transferClient,
+        fetcher,
+        new CoverageRepair(context.loop(), transferClient, budget, fetcher, topicId));
   }
 
   public @Nullable ProducerState findState(long topicId) {

@@ -23,11 +23,13 @@ import java.util.Set;
 
 /**
  * Builds, on a stream's leader, the producer rows of its new scopes from the surviving blocks of
- * their keys. The followers then copy them like any other producer state.
+ * their keys. The followers then copy them like any other producer state. It also starts the {@link
+ * CoverageRepair} of stalled Opens.
  */
 public final class ScopeRebuilder {
   private final TransferClient transferClient;
   private final CoverageFetcher fetcher;
+  private final CoverageRepair repair;
   private final ProducerState state;
   private final Set<String> queriedAddresses = new HashSet<>();
 
@@ -39,7 +41,8 @@ public final class ScopeRebuilder {
   private long expiredPosition;
   private boolean requesting;
 
-  ScopeRebuilder(TransferClient transferClient, CoverageFetcher fetcher) {
+  ScopeRebuilder(TransferClient transferClient, CoverageFetcher fetcher, CoverageRepair repair) {
+    this.repair = repair;
     this.transferClient = transferClient;
     this.fetcher = fetcher;
     this.state = fetcher.getState();
@@ -56,6 +59,7 @@ public final class ScopeRebuilder {
    */
   public void setOperations(List<Operation> assignedOperations) {
     operations = assignedOperations;
+    repair.startSearch(operations);
     requestBlocks();
   }
 

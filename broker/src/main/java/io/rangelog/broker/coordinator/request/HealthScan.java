@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.request;
 
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
@@ -254,6 +255,15 @@ final class HealthScan {
         && sourceIds.stream().noneMatch(id -> cluster.isAlive(id) && !stoppedIds.contains(id))) {
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
           .addStream(sourceIds)
+          .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
+    }
+    if (stoppedIds.isEmpty() && StalledOpens.isStalled(operation, services.getElapsedNanos())) {
+      List<Integer> awaitedIds =
+          StalledOpens.listRequiredBrokerIds(operation, services.brokers()).stream()
+              .filter(id -> !cluster.isAlive(id))
+              .toList();
+      scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
+          .addWait(DiskWait.newBuilder().addAllBrokerIds(awaitedIds).build())
           .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
     }
   }

@@ -1,0 +1,114 @@
+package io.rangelog.broker.producerstate;
+
+import io.rangelog.broker.data.TransferClient;
+import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Searches all brokers, one at a time, for the producer state that a stalled Open lacks. If every
+ * source has replied without the state of history that retention has deleted, all its copies are
+ * destroyed and nothing can rebuild it, so the keys continue without it.
+ */
+final class CoverageRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(CoverageRepair.class);
+
+  private final EventLoop loop;
+  private final TransferClient transferClient;
+  private final ProducerBudget budget;
+  private final CoverageFetcher fetcher;
+  private final long topicId;
+  private final Map<String, RemoteScanner> scannersByAddress = new HashMap<>();
+  private Operation.Open.Repair repair = Operation.Open.Repair.getDefaultInstance();
+  private int brokerIndex;
+  private boolean requiredReplyMissing;
+
+  CoverageRepair(
+      EventLoop loop,
+      TransferClient transferClient,
+      ProducerBudget budget,
+      CoverageFetcher fetcher,
+      long topicId) {
+    this.loop = loop;
+    this.transferClient = transferClient;
+    this.budget = budget;
+    this.fetcher = fetcher;
+    this.topicId = topicId;
+  }
+
+  /** Starts a search for all stalled Opens among {@code operations}, unless one is running. */
+  void startSearch(Iterable<Operation> operations) {
+    if (brokerIndex < repair.getBrokersCount()) {
+      return;
+    }
+    Operation.Open.Repair.Builder merged = Operation.Open.Repair.newBuilder();
+    operations.forEach(operation -> merged.mergeFrom(operation.getOpen().getRepair()));
+    List<BrokerEndpoint> brokers = merged.getBrokersList().stream().distinct().toList();
+    repair = merged.clearBrokers().addAllBrokers(brokers).build();
+    brokerIndex = 0;
+    requiredReplyMissing = false;
+    scanNextBroker();
+  }
+
+  private void scanNextBroker() {
+    if (!budget.canImportProducers()) {
+      brokerIndex = repair.getBrokersCount();
+    } else if (brokerIndex < repair.getBrokersCount()) {
+      scannersByAddress
+          .computeIfAbsent(
+              getBroker().getAddress(),
+              _ -> new RemoteScanner(loop, this::requestPage, fetcher.getWriter(), null))
+          .startScan(_ -> finishBroker(/* replied= */ true));
+    } else if (!requiredReplyMissing) {
+      repair.getDeletedRunsList().forEach(this::coverDeletedRun);
+    }
+  }
+
+  private void requestPage(FetchProducerState scan, Consumer<TransferResponse> callback) {
+    transferClient.send(
+        getBroker().getAddress(),
+        TransferRequest.newBuilder().setFetchProducerState(scan.toBuilder().setTopicId(topicId)),
+        response -> {
+          callback.accept(response);
+          if (!response.hasPage()) {
+            finishBroker(TransferClient.isReply(response));
+          }
+        });
+  }
+
+  private void finishBroker(boolean replied) {
+    requiredReplyMissing |=
+        !replied && repair.getRequiredBrokerIdsList().contains(getBroker().getBrokerId());
+    brokerIndex++;
+    scanNextBroker();
+  }
+
+  private BrokerEndpoint getBroker() {
+    return repair.getBrokers(brokerIndex);
+  }
+
+  private void coverDeletedRun(SealedRun run) {
+    HashInterval interval = HashInterval.fromProto(run.getInterval());
+    ProducerState state = fetcher.getState();
+    if (state.getCoveredThrough(interval, run.getStartPosition()) < run.getEndPosition()) {
+      LOG.warn(
+          "Every copy of the producer state of topic {} in {} before position {} is lost: a retry"
+              + " of a record that retention has deleted there may be stored again",
+          topicId,
+          interval,
+          run.getEndPosition());
+      state.addCoverage(interval, run.getStartPosition(), run.getEndPosition());
+    }
+  }
+}
