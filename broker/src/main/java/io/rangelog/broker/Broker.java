@@ -13,6 +13,7 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.policy.LeaderWeightController;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
@@ -245,6 +246,9 @@ public final class Broker {
 
   /** Moves the control plane's calls to the data loop. */
   private final class DataLoopAdapter implements DataPlane {
+    private final LeaderWeightController leaderWeight =
+        new LeaderWeightController(runtime.controlLoop());
+
     @Override
     public void start(long clusterId, BrokerIdentity identity, ControlPlane controlPlane) {
       DataContext context =
@@ -281,13 +285,17 @@ public final class Broker {
 
     @Override
     public void onBrokers(List<BrokerInfo> brokers) {
+      leaderWeight.setClusterLoads(
+          brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList());
       runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onBrokers(brokers));
     }
 
     @Override
     public BrokerLoad getLoad() {
       DataNode node = dataNode;
-      return node == null ? BrokerLoad.NONE : node.getLoad().withDelays(delays);
+      return node == null
+          ? BrokerLoad.NONE
+          : leaderWeight.addLeaderWeight(node.getLoad().withDelays(delays));
     }
   }
 }

@@ -9,13 +9,14 @@ import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.producerstate.ProducerBudget;
 import io.rangelog.broker.replica.ReplicaStore;
 import io.rangelog.protocol.proto.BrokerDelays;
+import io.rangelog.runtime.LoopUsage;
 
 /** Turns the data plane's counters into the load that the broker gossips. */
 final class LoadSampler {
   private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
 
   private record Sample(
-      long timeNanos, long recordCount, long appendedBytes, long deliveredBytes) {}
+      long timeNanos, long recordCount, long appendedBytes, long deliveredBytes, LoopUsage usage) {}
 
   private final DataContext context;
   private final LeaderTotals totals;
@@ -38,7 +39,8 @@ final class LoadSampler {
     this.totals = totals;
     this.replicas = replicas;
     this.delivery = delivery;
-    this.previous = new Sample(context.loop().getMonotonicNanos(), 0, 0, 0);
+    this.previous =
+        new Sample(context.loop().getMonotonicNanos(), 0, 0, 0, context.loop().getUsage());
   }
 
   /** Any thread may call this. */
@@ -65,7 +67,8 @@ final class LoadSampler {
             nowNanos,
             totals.getAppendedRecordCount(),
             replicas.getAppendedBytes(),
-            delivery.getDeliveredBytes());
+            delivery.getDeliveredBytes(),
+            context.loop().getUsage());
     double seconds = (nowNanos - previous.timeNanos()) / 1e9;
     load =
         new BrokerLoad(
@@ -79,7 +82,7 @@ final class LoadSampler {
             context.storage().getDiskSpace(),
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
-            BrokerUtilization.IDLE);
+            BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())));
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.runtime.LoopUsage;
+
 /**
  * How close a broker is to its limit, and how much leadership it asks for in consequence.
  *
@@ -15,6 +17,16 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
 
   /** Healing must finish on a cluster that stays saturated, too. */
   private static final double MIN_HEADROOM = 0.125;
+
+  /** At this mean queueing delay, half of a loop's idle time counts as utilized. */
+  private static final double HALVING_DELAY_NANOS = 10_000_000;
+
+  /** Idle time is worth less if the loop waits for a core whenever it has work. */
+  public static BrokerUtilization fromUsage(LoopUsage usage) {
+    double freeFraction =
+        (1 - usage.getBusyFraction()) / (1 + usage.getQueueingDelayNanos() / HALVING_DELAY_NANOS);
+    return new BrokerUtilization((int) Math.round(100 * (1 - freeFraction)), 100);
+  }
 
   /** Returns the fraction of an idle broker's background work that this one can take. */
   public double getHeadroom() {

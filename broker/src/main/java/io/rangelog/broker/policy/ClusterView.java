@@ -1,17 +1,20 @@
 package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** An immutable classification of the registered brokers. */
 public final class ClusterView {
@@ -22,10 +25,18 @@ public final class ClusterView {
   private static final double DELIVERED_BYTE_COST = 1.0 / 4096;
   private static final double LED_STREAM_COST = 10;
 
+  /** For a saturated broker that has to lead all the same. */
+  private static final double MIN_LEADER_WEIGHT = 0.25;
+
   private final TreeMap<Integer, BrokerState> brokers = new TreeMap<>();
   private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
   private final List<Integer> leaderCandidateIds = new ArrayList<>();
   private final Set<Integer> shortOfSpaceIds;
+  private final Set<Integer> saturatedIds;
+
+  /** The saturated brokers whose rack has others to follow in their stead. */
+  private final Set<Integer> excludedIds = new HashSet<>();
+
   private final long slowWriteDelayNanos;
 
   public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
@@ -35,12 +46,19 @@ public final class ClusterView {
             brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
             config.slowWriteDelayNanos());
     shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
+    List<Integer> workingIds = brokers.keySet().stream().filter(this::isUsable).toList();
+    saturatedIds = findSaturatedMinority(workingIds);
+    if (!saturatedIds.isEmpty()) {
+      workingIds.stream()
+          .collect(Collectors.groupingBy(this::getRack))
+          .forEach((_, rackIds) -> excludedIds.addAll(findSaturatedMinority(rackIds)));
+    }
     for (BrokerState broker : brokers.values()) {
       if (isUsable(broker.brokerId())) {
         usableIdsByRack
             .computeIfAbsent(broker.rack(), rack -> new ArrayList<>())
             .add(broker.brokerId());
-        if (!broker.suspected()) {
+        if (isLeaderCandidate(broker.brokerId())) {
           leaderCandidateIds.add(broker.brokerId());
         }
       }
@@ -86,6 +104,47 @@ public final class ClusterView {
   }
 
   public boolean isSlow(int brokerId) {
+    return hasSlowDisk(brokerId) || isSaturated(brokerId);
+  }
+
+  /** Returns whether the broker asks to lead nothing, and enough others can take its load. */
+  public boolean isSaturated(int brokerId) {
+    return saturatedIds.contains(brokerId);
+  }
+
+  /** Returns the broker's share of a topic's load, relative to a broker that is not slow. */
+  public double getLeaderWeight(int brokerId) {
+    return Math.max(
+        MIN_LEADER_WEIGHT, getLoad(brokerId).utilization().leaderWeightPercent() / 100.0);
+  }
+
+  /**
+   * Returns those of {@code brokerIds} that ask for no load, unless the others would be saturated
+   * by it. The estimate is the same before and after the load has moved, so it does not oscillate.
+   */
+  private Set<Integer> findSaturatedMinority(List<Integer> brokerIds) {
+    Set<Integer> ids = new HashSet<>();
+    double totalBytesPerSecond = 0;
+    double otherBytesPerSecond = 0;
+    double otherPercentSum = 0;
+    for (int brokerId : brokerIds) {
+      BrokerLoad load = getLoad(brokerId);
+      totalBytesPerSecond += load.replicatedBytesPerSecond();
+      if (load.utilization().leaderWeightPercent() == 0) {
+        ids.add(brokerId);
+      } else {
+        otherBytesPerSecond += load.replicatedBytesPerSecond();
+        otherPercentSum += load.utilization().percent();
+      }
+    }
+    int otherCount = brokerIds.size() - ids.size();
+    double growthFactor = otherBytesPerSecond == 0 ? 1 : totalBytesPerSecond / otherBytesPerSecond;
+    boolean hasRoom =
+        otherPercentSum * growthFactor <= otherCount * (double) BrokerUtilization.SATURATED_PERCENT;
+    return ids.size() <= otherCount && hasRoom ? ids : Set.of();
+  }
+
+  private boolean hasSlowDisk(int brokerId) {
     return getLoad(brokerId).writeDelayNanos() > slowWriteDelayNanos;
   }
 
@@ -98,12 +157,18 @@ public final class ClusterView {
   public boolean isUsable(int brokerId) {
     return isAlive(brokerId)
         && !isDraining(brokerId)
-        && !isSlow(brokerId)
+        && !hasSlowDisk(brokerId)
+        && !excludedIds.contains(brokerId)
         && !isShortOfSpace(brokerId);
   }
 
+  /** Returns whether the broker should keep the streams that it leads. */
+  boolean mayLead(int brokerId) {
+    return isUsable(brokerId) && !isSaturated(brokerId);
+  }
+
   public boolean isLeaderCandidate(int brokerId) {
-    return isUsable(brokerId) && !isSuspected(brokerId);
+    return mayLead(brokerId) && !isSuspected(brokerId);
   }
 
   public List<Integer> getLeaderCandidateIds() {
@@ -143,7 +208,7 @@ public final class ClusterView {
     Collections.shuffle(candidates, random);
     return candidates.stream()
         .limit(2L * count)
-        .sorted(Comparator.comparingDouble(this::getCost))
+        .sorted(Comparator.comparingDouble(this::getWeightedCost))
         .limit(count)
         .toList();
   }
@@ -164,9 +229,13 @@ public final class ClusterView {
     return candidates.stream()
         .sorted(byStreamCount)
         .limit(2L * count)
-        .sorted(byStreamCount.thenComparingDouble(this::getCost))
+        .sorted(byStreamCount.thenComparingDouble(this::getWeightedCost))
         .limit(count)
         .toList();
+  }
+
+  private double getWeightedCost(int brokerId) {
+    return getCost(brokerId) / getLeaderWeight(brokerId);
   }
 
   /** Returns the racks that have a usable broker, in name order. */

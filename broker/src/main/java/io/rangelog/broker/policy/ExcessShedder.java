@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,11 +23,18 @@ final class ExcessShedder {
     /** The stream that receives ranges for this leader. */
     final Move.Target target;
 
-    double weight;
+    final double weight;
+    double load;
     boolean exhausted;
 
-    Leader(Move.Target target) {
+    Leader(Move.Target target, IntToDoubleFunction getLeaderWeight) {
       this.target = target;
+      this.weight = getLeaderWeight.applyAsDouble(target.leaderId());
+    }
+
+    /** Returns the load that a leader which is not slow would have at the same utilization. */
+    double normalizeLoad(double addedLoad) {
+      return (load + addedLoad) / weight;
     }
   }
 
@@ -34,48 +42,56 @@ final class ExcessShedder {
   private record Piece(int startIndex, int endIndex, Leader leader, Move.Target target) {}
 
   private final List<RangeLoad> ranges;
-  private final double[] cumulativeWeights;
+  private final double[] cumulativeLoads;
   private final List<Leader> leaders = new ArrayList<>();
   private final List<Piece> pieces = new ArrayList<>();
-  private final double shareWeight;
-  private final double minWeight;
-  private final double maxWeight;
+  private final double shareLoad;
+  private final double minLoad;
+  private final double maxLoad;
 
   /**
    * Plans the transfers.
    *
-   * @param weights of each of {@code ranges}
+   * @param loads of each of {@code ranges}
    * @param addedIds new leaders, which receive their share
+   * @param getLeaderWeight returns the leader weight of a broker ID
    * @param tolerance the fraction by which a leader may stay above or below its share
    */
   ExcessShedder(
-      List<RangeLoad> ranges, double[] weights, List<Integer> addedIds, double tolerance) {
+      List<RangeLoad> ranges,
+      double[] loads,
+      List<Integer> addedIds,
+      IntToDoubleFunction getLeaderWeight,
+      double tolerance) {
     this.ranges = ranges;
-    cumulativeWeights = new double[weights.length + 1];
-    for (int index = 0; index < weights.length; index++) {
-      cumulativeWeights[index + 1] = cumulativeWeights[index] + weights[index];
+    cumulativeLoads = new double[loads.length + 1];
+    for (int index = 0; index < loads.length; index++) {
+      cumulativeLoads[index + 1] = cumulativeLoads[index] + loads[index];
     }
     Map<Integer, Leader> leadersById = new LinkedHashMap<>();
     int startIndex = 0;
     for (List<RangeLoad> run : LayoutPolicy.groupRuns(ranges)) {
       Move.Target stream = Move.ToStream.fromRange(run.getFirst());
       Leader leader =
-          leadersById.computeIfAbsent(run.getFirst().leaderId(), _ -> new Leader(stream));
+          leadersById.computeIfAbsent(
+              run.getFirst().leaderId(), _ -> new Leader(stream, getLeaderWeight));
       pieces.add(new Piece(startIndex, startIndex + run.size(), leader, stream));
-      leader.weight += getWeight(pieces.getLast());
+      leader.load += getLoad(pieces.getLast());
       startIndex += run.size();
     }
     leaders.addAll(leadersById.values());
-    addedIds.forEach(id -> leaders.add(new Leader(new Move.ToBrokers(List.of(id)))));
-    shareWeight = cumulativeWeights[weights.length] / leaders.size();
-    minWeight = shareWeight * (1 - tolerance);
-    maxWeight = shareWeight * (1 + tolerance);
+    addedIds.forEach(
+        id -> leaders.add(new Leader(new Move.ToBrokers(List.of(id)), getLeaderWeight)));
+    shareLoad =
+        cumulativeLoads[loads.length] / leaders.stream().mapToDouble(leader -> leader.weight).sum();
+    minLoad = shareLoad * (1 - tolerance);
+    maxLoad = shareLoad * (1 + tolerance);
     shedExcess();
   }
 
-  /** Returns the weight of each leader after the moves. */
-  double[] getLeaderWeights() {
-    return leaders.stream().mapToDouble(leader -> leader.weight).toArray();
+  /** Returns the normalized load of each leader after the moves. */
+  double[] getLeaderLoads() {
+    return leaders.stream().mapToDouble(leader -> leader.normalizeLoad(0)).toArray();
   }
 
   /** Returns the count of runs after the moves. */
@@ -100,11 +116,12 @@ final class ExcessShedder {
   }
 
   private void shedExcess() {
-    Comparator<Leader> byWeight = Comparator.comparingDouble(leader -> leader.weight);
+    Comparator<Leader> byLoad = Comparator.comparingDouble(leader -> leader.normalizeLoad(0));
     for (int count = 0; count < MAX_TRANSFERS_PER_LEADER * leaders.size(); count++) {
-      Leader donor = leaders.stream().filter(each -> !each.exhausted).max(byWeight).orElse(null);
-      Leader lightest = Collections.min(leaders, byWeight);
-      if (donor == null || (donor.weight <= maxWeight && lightest.weight >= minWeight)) {
+      Leader donor = leaders.stream().filter(each -> !each.exhausted).max(byLoad).orElse(null);
+      Leader lightest = Collections.min(leaders, byLoad);
+      if (donor == null
+          || (donor.normalizeLoad(0) <= maxLoad && lightest.normalizeLoad(0) >= minLoad)) {
         return;
       }
       List<Integer> pieceIndexes =
@@ -119,12 +136,12 @@ final class ExcessShedder {
 
   /** Moves the lightest piece that fits. That adds no run, and removes one if it joins another. */
   private boolean moveWholePiece(List<Integer> pieceIndexes, Leader lightest) {
-    Comparator<Integer> byWeight = Comparator.comparingDouble(i -> getWeight(pieces.get(i)));
-    for (int index : pieceIndexes.stream().sorted(byWeight).toList()) {
+    Comparator<Integer> byLoad = Comparator.comparingDouble(i -> getLoad(pieces.get(i)));
+    for (int index : pieceIndexes.stream().sorted(byLoad).toList()) {
       Piece piece = pieces.get(index);
       for (Piece receiver : listReceivers(index, lightest)) {
-        if (piece.leader.weight - getWeight(piece) >= minWeight
-            && receiver.leader.weight + getWeight(piece) <= maxWeight
+        if (piece.leader.normalizeLoad(-getLoad(piece)) >= minLoad
+            && receiver.leader.normalizeLoad(getLoad(piece)) <= maxLoad
             && transferRanges(index, piece.startIndex, piece.endIndex, receiver)) {
           return true;
         }
@@ -140,13 +157,13 @@ final class ExcessShedder {
     for (int index : pieceIndexes.stream().sorted(byStreamId.reversed()).toList()) {
       Piece piece = pieces.get(index);
       for (Piece receiver : listReceivers(index, lightest)) {
-        double weight = computeTransferWeight(piece.leader, receiver.leader);
+        double load = computeTransferLoad(piece.leader, receiver.leader);
         // A neighbor with little room would cost a handoff and gain almost nothing.
-        if (!receiver.leader.equals(lightest) && weight < (maxWeight - shareWeight) / 2) {
+        if (!receiver.leader.equals(lightest) && load < (maxLoad - shareLoad) / 2) {
           continue;
         }
-        int lowerEndIndex = findCutIndex(piece, cumulativeWeights[piece.startIndex] + weight);
-        int upperStartIndex = findCutIndex(piece, cumulativeWeights[piece.endIndex] - weight);
+        int lowerEndIndex = findCutIndex(piece, cumulativeLoads[piece.startIndex] + load);
+        int upperStartIndex = findCutIndex(piece, cumulativeLoads[piece.endIndex] - load);
         if ((receiver.startIndex != piece.endIndex
                 && transferRanges(index, piece.startIndex, lowerEndIndex, receiver))
             || (receiver.endIndex != piece.startIndex
@@ -172,18 +189,18 @@ final class ExcessShedder {
   }
 
   /** One side may pass its share, or one failed leader's load would reach all leaders. */
-  private double computeTransferWeight(Leader donor, Leader receiver) {
-    boolean isOverloaded = donor.weight > maxWeight;
-    double excessWeight = donor.weight - (isOverloaded ? shareWeight : minWeight);
-    double limitWeight = isOverloaded && receiver.weight >= minWeight ? maxWeight : shareWeight;
-    return Math.min(excessWeight, limitWeight - receiver.weight);
+  private double computeTransferLoad(Leader donor, Leader receiver) {
+    boolean isOverloaded = donor.normalizeLoad(0) > maxLoad;
+    double excessLoad = donor.load - donor.weight * (isOverloaded ? shareLoad : minLoad);
+    double limitLoad = isOverloaded && receiver.normalizeLoad(0) >= minLoad ? maxLoad : shareLoad;
+    return Math.min(excessLoad, receiver.weight * limitLoad - receiver.load);
   }
 
-  /** Returns the range boundary of {@code piece} that is nearest to {@code cumulativeWeight}. */
-  private int findCutIndex(Piece piece, double cumulativeWeight) {
+  /** Returns the range boundary of {@code piece} that is nearest to {@code cumulativeLoad}. */
+  private int findCutIndex(Piece piece, double cumulativeLoad) {
     int index = piece.startIndex;
     while (index < piece.endIndex
-        && (cumulativeWeights[index] + cumulativeWeights[index + 1]) / 2 < cumulativeWeight) {
+        && (cumulativeLoads[index] + cumulativeLoads[index + 1]) / 2 < cumulativeLoad) {
       index++;
     }
     return index;
@@ -194,11 +211,11 @@ final class ExcessShedder {
     Piece piece = pieces.get(pieceIndex);
     Piece moved = new Piece(startIndex, endIndex, receiver.leader, receiver.target);
     if (startIndex == endIndex
-        || receiver.leader.weight + getWeight(moved) >= piece.leader.weight) {
+        || receiver.leader.normalizeLoad(getLoad(moved)) >= piece.leader.normalizeLoad(0)) {
       return false;
     }
-    piece.leader.weight -= getWeight(moved);
-    receiver.leader.weight += getWeight(moved);
+    piece.leader.load -= getLoad(moved);
+    receiver.leader.load += getLoad(moved);
     pieces.remove(pieceIndex);
     pieces.addAll(
         pieceIndex,
@@ -211,7 +228,7 @@ final class ExcessShedder {
     return true;
   }
 
-  private double getWeight(Piece piece) {
-    return cumulativeWeights[piece.endIndex] - cumulativeWeights[piece.startIndex];
+  private double getLoad(Piece piece) {
+    return cumulativeLoads[piece.endIndex] - cumulativeLoads[piece.startIndex];
   }
 }

@@ -35,7 +35,8 @@ public final class HealingPolicy {
       List<Integer> brokerIds, List<Integer> failedIds, boolean mayRetryFailed) {
     Quality current = computeQuality(brokerIds, failedIds);
     int replicationFactor = cluster.getReplicationFactor();
-    if (current.workingCount >= replicationFactor
+    if (current.leaderUsable
+        && current.workingCount >= replicationFactor
         && current.rackCount >= Math.min(replicationFactor, cluster.getUsableRacks().size())) {
       return Optional.empty();
     }
@@ -48,7 +49,7 @@ public final class HealingPolicy {
   /** A follower is the best new leader, since it has the producer state. */
   private int selectLeader(List<Integer> brokerIds, List<Integer> failedIds) {
     int leaderId = brokerIds.getFirst();
-    if (cluster.isUsable(leaderId)) {
+    if (cluster.mayLead(leaderId)) {
       return leaderId;
     }
     List<Integer> followerIds =
@@ -65,7 +66,7 @@ public final class HealingPolicy {
     List<Integer> workingIds =
         brokerIds.stream().filter(id -> cluster.isUsable(id) && !failedIds.contains(id)).toList();
     return new Quality(
-        cluster.isUsable(brokerIds.getFirst()),
+        cluster.mayLead(brokerIds.getFirst()),
         workingIds.size(),
         cluster.countRacks(workingIds),
         brokerIds.size());

@@ -10,11 +10,11 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides which broker leads which ranges of a topic. The target layout gives each leader exactly
- * one run of equal load and keeps the present leaders in their hash order. A plan is the difference
- * to that layout, so it mostly shifts the boundaries between runs, and churn cannot accumulate
- * fragments. But one more or one fewer leader shifts every boundary, so a topic with many leaders
- * uses {@link ExcessShedder} until its runs reach a limit. Input ranges are in hash order; the
- * layout skips any gaps between them.
+ * one run, with a load in proportion to its leader weight, and keeps the present leaders in their
+ * hash order. A plan is the difference to that layout, so it mostly shifts the boundaries between
+ * runs, and churn cannot accumulate fragments. But one more or one fewer leader shifts every
+ * boundary, so a topic with many leaders uses {@link ExcessShedder} until its runs reach a limit.
+ * Input ranges are in hash order; the layout skips any gaps between them.
  */
 public final class LayoutPolicy {
   /** The hysteresis: a topic gives up leaders only below this fraction of the load per leader. */
@@ -32,7 +32,7 @@ public final class LayoutPolicy {
   private static final double MAX_QUIET_RUNS_PER_LEADER = 1.25;
 
   /** One leader's run in the target layout. */
-  private record Slot(Move.Target target, double weight) {}
+  private record Slot(Move.Target target, double load) {}
 
   private final PlacementConfig config;
   private final ClusterView cluster;
@@ -69,27 +69,33 @@ public final class LayoutPolicy {
     List<Integer> addedIds =
         cluster.selectLeaders(Math.max(0, expectedCount - leaderIds.size()), leaderIds, random);
     int slotCount = Math.min(expectedCount, leaderIds.size() + addedIds.size());
-    double[] weights = computeWeights(ranges, slotCount);
-    int[] slotSizes = divideEvenly(weights, slotCount);
+    double[] loads = computeLoads(ranges, slotCount);
     int[] runSizes = runs.stream().mapToInt(List::size).toArray();
-    double[] runWeights = sumGroups(weights, runSizes);
-    double[] targetWeights = sumGroups(weights, slotSizes);
+    double[] runLoads = sumGroups(loads, runSizes);
+    List<Move.Target> targets = orderTargets(runs, runLoads, slotCount, addedIds);
+    double[] leaderWeights =
+        targets.stream()
+            .mapToDouble(target -> cluster.getLeaderWeight(target.leaderId()))
+            .toArray();
+    int[] slotSizes = divideProportionally(loads, leaderWeights);
+    double[] targetLoads = sumGroups(loads, slotSizes);
+    Arrays.setAll(targetLoads, slot -> targetLoads[slot] / leaderWeights[slot]);
     boolean isBalanced =
         leaderIds.size() == slotCount
-            && !isWorthRebalancing(sumByLeader(runs, runWeights), targetWeights);
+            && !isWorthRebalancing(sumByLeader(runs, runLoads), targetLoads);
     if (isBalanced && runs.size() <= getMaxRunCount(ranges, slotCount)) {
       return Plan.EMPTY;
     }
     if (!isBalanced && slotCount > MAX_COMPACT_LEADER_COUNT && leaderIds.size() <= slotCount) {
       ExcessShedder shedder =
-          new ExcessShedder(ranges, weights, addedIds, config.imbalanceTolerance() / 2);
+          new ExcessShedder(
+              ranges, loads, addedIds, cluster::getLeaderWeight, config.imbalanceTolerance() / 2);
       if (shedder.countRuns() <= getMaxRunCount(ranges, slotCount)
-          && !isWorthRebalancing(shedder.getLeaderWeights(), targetWeights)) {
+          && !isWorthRebalancing(shedder.getLeaderLoads(), targetLoads)) {
         return Plan.ofMoves(shedder.getMoves());
       }
     }
 
-    List<Move.Target> targets = orderTargets(runs, runWeights, slotCount, addedIds);
     List<Move> moves = new ArrayList<>();
     int rangeIndex = 0;
     for (int slot = 0; slot < slotCount; slot++) {
@@ -113,10 +119,13 @@ public final class LayoutPolicy {
     List<Integer> excludedIds =
         new ArrayList<>(runs.stream().map(run -> run.getFirst().leaderId()).toList());
     double meanRate =
-        cluster.getLeaderCandidateIds().stream().mapToDouble(this::getLedRate).average().orElse(0);
+        cluster.getLeaderCandidateIds().stream()
+            .mapToDouble(this::getNormalizedLedRate)
+            .average()
+            .orElse(0);
     List<Move> moves = new ArrayList<>();
     for (List<RangeLoad> run : runs) {
-      double brokerRate = getLedRate(run.getFirst().leaderId());
+      double brokerRate = getNormalizedLedRate(run.getFirst().leaderId());
       double runRate = run.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
       if (runRate == 0
           || brokerRate <= meanRate * (1 + config.imbalanceTolerance() / 2)
@@ -125,11 +134,13 @@ public final class LayoutPolicy {
       }
       // The destination must end up clearly below the source's present load, or the run would
       // move back.
-      double maxRate =
-          Math.min(meanRate, brokerRate - 1.5 * runRate - 2 * getNoiseRecordsPerSecond(config));
+      double maxRate = brokerRate - 2 * getNoiseRecordsPerSecond(config);
       List<Integer> unsuitableIds = new ArrayList<>(excludedIds);
       cluster.getLeaderCandidateIds().stream()
-          .filter(id -> getLedRate(id) > maxRate)
+          .filter(
+              id ->
+                  getNormalizedLedRate(id)
+                      > Math.min(meanRate, maxRate - 1.5 * runRate / cluster.getLeaderWeight(id)))
           .forEach(unsuitableIds::add);
       List<Integer> destination = cluster.selectLeaders(1, unsuitableIds, random);
       if (!destination.isEmpty()) {
@@ -164,16 +175,18 @@ public final class LayoutPolicy {
     return (int) (leaderCount * (isQuiet ? MAX_QUIET_RUNS_PER_LEADER : MAX_RUNS_PER_LEADER));
   }
 
-  private static double[] sumByLeader(List<List<RangeLoad>> runs, double[] runWeights) {
-    Map<Integer, Double> weightsByLeader = new LinkedHashMap<>();
+  /** Returns each leader's load, divided by its leader weight. */
+  private double[] sumByLeader(List<List<RangeLoad>> runs, double[] runLoads) {
+    Map<Integer, Double> loadsByLeader = new LinkedHashMap<>();
     for (int i = 0; i < runs.size(); i++) {
-      weightsByLeader.merge(runs.get(i).getFirst().leaderId(), runWeights[i], Double::sum);
+      int leaderId = runs.get(i).getFirst().leaderId();
+      loadsByLeader.merge(leaderId, runLoads[i] / cluster.getLeaderWeight(leaderId), Double::sum);
     }
-    return weightsByLeader.values().stream().mapToDouble(Double::doubleValue).toArray();
+    return loadsByLeader.values().stream().mapToDouble(Double::doubleValue).toArray();
   }
 
-  private double getLedRate(int brokerId) {
-    return cluster.getLoad(brokerId).ledRecordsPerSecond();
+  private double getNormalizedLedRate(int brokerId) {
+    return cluster.getLoad(brokerId).ledRecordsPerSecond() / cluster.getLeaderWeight(brokerId);
   }
 
   private int computeLeaderCount(
@@ -192,79 +205,81 @@ public final class LayoutPolicy {
 
   /**
    * Returns each range's load plus a term proportional to its width, which divides an idle topic by
-   * hash and hides the noise of a quiet one. A weight is capped at one leader's share, because the
+   * hash and hides the noise of a quiet one. A load is capped at one leader's share, because the
    * excess of a hot key cannot be moved and must not mask the imbalance of the rest.
    */
-  private double[] computeWeights(List<RangeLoad> ranges, int slotCount) {
-    double widthWeight = getNoiseRecordsPerSecond(config) * slotCount;
-    double[] weights =
+  private double[] computeLoads(List<RangeLoad> ranges, int slotCount) {
+    double widthLoad = getNoiseRecordsPerSecond(config) * slotCount;
+    double[] loads =
         ranges.stream()
             .mapToDouble(
                 range ->
-                    range.recordsPerSecond()
-                        + Math.scalb(widthWeight, -range.interval().getDepth()))
+                    range.recordsPerSecond() + Math.scalb(widthLoad, -range.interval().getDepth()))
             .toArray();
-    double[] sorted = weights.clone();
+    double[] sorted = loads.clone();
     Arrays.sort(sorted);
-    double remainingWeight = Arrays.stream(sorted).sum();
+    double remainingLoad = Arrays.stream(sorted).sum();
     int cappedCount = 0;
     while (cappedCount < slotCount - 1
-        && sorted[sorted.length - 1 - cappedCount] > remainingWeight / (slotCount - cappedCount)) {
-      remainingWeight -= sorted[sorted.length - 1 - cappedCount++];
+        && sorted[sorted.length - 1 - cappedCount] > remainingLoad / (slotCount - cappedCount)) {
+      remainingLoad -= sorted[sorted.length - 1 - cappedCount++];
     }
-    double share = remainingWeight / (slotCount - cappedCount);
-    return Arrays.stream(weights).map(weight -> Math.min(weight, share)).toArray();
+    double share = remainingLoad / (slotCount - cappedCount);
+    return Arrays.stream(loads).map(load -> Math.min(load, share)).toArray();
   }
 
-  /** Returns the sizes of {@code groupCount} non-empty consecutive groups of similar weight. */
-  private static int[] divideEvenly(double[] weights, int groupCount) {
+  /** Returns the sizes of non-empty consecutive groups whose loads follow {@code leaderWeights}. */
+  private static int[] divideProportionally(double[] loads, double[] leaderWeights) {
+    int groupCount = leaderWeights.length;
+    double remainingWeight = Arrays.stream(leaderWeights).sum();
     int[] sizes = new int[groupCount];
-    double remainingWeight = Arrays.stream(weights).sum();
+    double remainingLoad = Arrays.stream(loads).sum();
     int index = 0;
     for (int group = 0; group < groupCount - 1; group++) {
-      double share = remainingWeight / (groupCount - group);
-      int endIndex = weights.length - (groupCount - group - 1);
-      double weight = 0;
+      double share = remainingLoad * leaderWeights[group] / remainingWeight;
+      remainingWeight -= leaderWeights[group];
+      int endIndex = loads.length - (groupCount - group - 1);
+      double load = 0;
       do {
-        weight += weights[index++];
+        load += loads[index++];
         sizes[group]++;
-      } while (index < endIndex && weight + weights[index] / 2 < share);
-      remainingWeight -= weight;
+      } while (index < endIndex && load + loads[index] / 2 < share);
+      remainingLoad -= load;
     }
-    sizes[groupCount - 1] = weights.length - index;
+    sizes[groupCount - 1] = loads.length - index;
     return sizes;
   }
 
-  private static double[] sumGroups(double[] weights, int[] groupSizes) {
+  private static double[] sumGroups(double[] loads, int[] groupSizes) {
     double[] sums = new double[groupSizes.length];
     int index = 0;
     for (int group = 0; group < groupSizes.length; group++) {
-      sums[group] = Arrays.stream(weights, index, index + groupSizes[group]).sum();
+      sums[group] = Arrays.stream(loads, index, index + groupSizes[group]).sum();
       index += groupSizes[group];
     }
     return sums;
   }
 
-  private boolean isWorthRebalancing(double[] currentWeights, double[] targetWeights) {
-    double currentMax = Arrays.stream(currentWeights).max().orElseThrow();
-    double targetMax = Arrays.stream(targetWeights).max().orElseThrow();
+  private boolean isWorthRebalancing(double[] currentLoads, double[] targetLoads) {
+    double currentMax = Arrays.stream(currentLoads).max().orElseThrow();
+    double targetMax = Arrays.stream(targetLoads).max().orElseThrow();
     return currentMax > targetMax * (1 + config.imbalanceTolerance());
   }
 
   /** Returns the stream for each slot, in hash order, so that few ranges change their stream. */
   private static List<Move.Target> orderTargets(
-      List<List<RangeLoad>> runs, double[] runWeights, int slotCount, List<Integer> addedIds) {
+      List<List<RangeLoad>> runs, double[] runLoads, int slotCount, List<Integer> addedIds) {
     // Each leader stays where its heaviest run is. The lightest leaders are dropped.
     Map<Integer, Integer> runIndexByLeader = new LinkedHashMap<>();
     for (int i = 0; i < runs.size(); i++) {
       runIndexByLeader.merge(
           runs.get(i).getFirst().leaderId(),
           i,
-          (old, next) -> runWeights[next] > runWeights[old] ? next : old);
+          (old, next) -> runLoads[next] > runLoads[old] ? next : old);
     }
     List<Integer> keptIndexes =
         runIndexByLeader.values().stream()
-            .sorted(Comparator.comparingDouble(index -> -runWeights[index]))
+            .sorted(Comparator.comparingDouble(index -> -runLoads[index]))
             .limit(slotCount)
             .sorted()
             .toList();
@@ -275,17 +290,17 @@ public final class LayoutPolicy {
       slots.add(
           new Slot(
               Move.ToStream.fromRange(runs.get(keptIndexes.get(i)).getFirst()),
-              Arrays.stream(runWeights, i == 0 ? 0 : keptIndexes.get(i), endIndex).sum()));
+              Arrays.stream(runLoads, i == 0 ? 0 : keptIndexes.get(i), endIndex).sum()));
     }
     for (int leaderId : addedIds) {
-      Slot heaviest = slots.stream().max(Comparator.comparingDouble(Slot::weight)).orElseThrow();
+      Slot heaviest = slots.stream().max(Comparator.comparingDouble(Slot::load)).orElseThrow();
       int index = slots.indexOf(heaviest);
       // The first kept run may follow runs that lost their leader, which the new one then takes.
       boolean insertsBefore = index == 0 && keptIndexes.getFirst() > 0;
-      slots.set(index, new Slot(heaviest.target, heaviest.weight / 2));
+      slots.set(index, new Slot(heaviest.target, heaviest.load / 2));
       slots.add(
           insertsBefore ? index : index + 1,
-          new Slot(new Move.ToBrokers(List.of(leaderId)), heaviest.weight / 2));
+          new Slot(new Move.ToBrokers(List.of(leaderId)), heaviest.load / 2));
     }
     return slots.stream().map(Slot::target).toList();
   }

@@ -165,6 +165,10 @@ public final class StreamReplacer {
     if (areAllReplicasWorking(stream)) {
       return 0;
     }
+    if (stream.getBrokerIds().stream().anyMatch(cluster::isSaturated)) {
+      // The broker has confirmed that itself.
+      return 0;
+    }
     return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
         ? config.intervalNanos() / 2
         : config.replacementDelayNanos();

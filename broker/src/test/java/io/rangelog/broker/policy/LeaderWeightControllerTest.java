@@ -1,0 +1,106 @@
+package io.rangelog.broker.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.simulated.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.DoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class LeaderWeightControllerTest {
+  private static final int PEER_PERCENT = 45;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final LeaderWeightController controller =
+      new LeaderWeightController(scheduler.createProcess("broker").createLoop("control"));
+  private final List<Integer> weightPercents = new ArrayList<>(List.of(100));
+  private int peerPercent = PEER_PERCENT;
+
+  @Test
+  void slowMachineSettlesAtOneWeight() {
+    runSeconds(3600, weight -> createLoadAtSpeed(weight, 1 / 1.4));
+
+    assertThat(weightPercents).hasSize(2);
+    assertThat(weightPercents.getLast()).isBetween(35, 50);
+  }
+
+  @Test
+  void weightReturnsWhenTheMachineIsFastAgain() {
+    runSeconds(4, weight -> createLoadAtSpeed(weight, 0.25));
+    assertThat(weightPercents).containsExactly(100, 0);
+
+    runSeconds(180, weight -> createLoadAtSpeed(weight, 1));
+    assertThat(weightPercents).containsExactly(100, 0, 25, 50, 75, 100);
+  }
+
+  @Test
+  void saturatedMachineIsRetriedRarelyAndWithLittleLoad() {
+    runSeconds(3600, weight -> createLoadAtSpeed(weight, 0.25));
+
+    assertThat(weightPercents.stream().skip(1)).containsOnly(0, 25).hasSizeBetween(3, 13);
+  }
+
+  @Test
+  void pauseAndItsBacklogChangeNothing() {
+    for (int pause = 0; pause < 10; pause++) {
+      runSeconds(2, _ -> createLoad(1, 1, 100));
+      runSeconds(1, _ -> createLoad(1, 1, PEER_PERCENT));
+    }
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void brokerThatLeadsTwiceTheLoadKeepsItsWeight() {
+    runSeconds(60, _ -> createLoadAtSpeed(2, 1));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void overloadOfAllBrokersChangesNothing() {
+    peerPercent = 90;
+    runSeconds(60, _ -> createLoad(1, 1, 100));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void slowMachineWithLittleLoadKeepsItsWeight() {
+    peerPercent = 10;
+    runSeconds(60, _ -> createLoad(1, 1, 40));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  private void runSeconds(int seconds, DoubleFunction<BrokerLoad> createLoadForWeight) {
+    for (int step = 0; step < 2 * seconds; step++) {
+      scheduler.runFor(500_000_000);
+      controller.setClusterLoads(Collections.nCopies(9, createLoad(1, 1, peerPercent)));
+      BrokerLoad load = createLoadForWeight.apply(weightPercents.getLast() / 100.0);
+      int weightPercent = controller.addLeaderWeight(load).utilization().leaderWeightPercent();
+      if (weightPercent != weightPercents.getLast()) {
+        weightPercents.add(weightPercent);
+      }
+    }
+  }
+
+  /** A broker follows two streams of the mean load, unless it leads nothing. */
+  private static BrokerLoad createLoadAtSpeed(double ledShare, double speed) {
+    double followedShare = ledShare == 0 ? 0 : 1;
+    double percent = PEER_PERCENT * (ledShare + followedShare) / 2 / speed;
+    return createLoad(ledShare, followedShare, (int) Math.min(100, percent));
+  }
+
+  private static BrokerLoad createLoad(double ledShare, double followedShare, int percent) {
+    long replicatedBytes = (long) (1e6 * (ledShare + 2 * followedShare));
+    return new BrokerLoad(
+            (long) (1e4 * ledShare), replicatedBytes, 0, 1, 0, false, ByteString.EMPTY)
+        .withUtilization(new BrokerUtilization(percent, 100));
+  }
+}
