@@ -17,6 +17,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.ProcessNames;
 import io.rangelog.runtime.netty.TlsContext;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,13 +49,19 @@ final class DefaultClient implements RangelogClient {
   private final GroupJoiner groupJoiner;
   private final GroupAdmin groupAdmin;
   private final Runnable stopThreads;
+  private final String defaultWorkerName;
   private final Set<ConsumerHandle> consumers = new LinkedHashSet<>();
   private final AtomicBoolean closing = new AtomicBoolean();
   private final CompletableFuture<Void> closeFuture = new GuardedFuture<>();
   private final AtomicInteger consumerCount = new AtomicInteger();
   private boolean stopped;
 
-  DefaultClient(ClientConfig config, List<EventLoop> loops, Network network, Runnable stopThreads) {
+  DefaultClient(
+      ClientConfig config,
+      List<EventLoop> loops,
+      Network network,
+      Runnable stopThreads,
+      String defaultWorkerName) {
     if (loops.isEmpty()) {
       throw new IllegalArgumentException("loops must not be empty");
     }
@@ -81,6 +88,7 @@ final class DefaultClient implements RangelogClient {
     this.groupJoiner = new GroupJoiner(groupContext);
     this.groupAdmin = new GroupAdminClient(groupContext, admin);
     this.stopThreads = stopThreads;
+    this.defaultWorkerName = defaultWorkerName;
     loops.get(0).execute(sender::start);
   }
 
@@ -97,7 +105,9 @@ final class DefaultClient implements RangelogClient {
       loop.execute(Futures::markIoThread);
       loops.add(loop);
     }
-    DefaultClient client = new DefaultClient(config, loops, runtime.getNetwork(), runtime::close);
+    DefaultClient client =
+        new DefaultClient(
+            config, loops, runtime.getNetwork(), runtime::close, ProcessNames.readOwnName());
     var unused = fatalError.thenAccept(client::abortAfterFatalError);
     return client;
   }
@@ -143,7 +153,9 @@ final class DefaultClient implements RangelogClient {
     Objects.requireNonNull(topic, "topic");
     Objects.requireNonNull(group, "group");
     Objects.requireNonNull(options, "options");
-    return calls.submitCall(future -> groupJoiner.joinGroup(topic, group, options, future));
+    GroupOptions namedOptions =
+        options.workerName().isEmpty() ? options.withWorkerName(defaultWorkerName) : options;
+    return calls.submitCall(future -> groupJoiner.joinGroup(topic, group, namedOptions, future));
   }
 
   @Override

@@ -36,7 +36,7 @@ public interface RangelogClient extends AutoCloseable {
    * trusted.
    */
   static RangelogClient create(ClientConfig config, List<EventLoop> loops, Network network) {
-    return new DefaultClient(config, loops, network, () -> {});
+    return new DefaultClient(config, loops, network, () -> {}, /* defaultWorkerName= */ "");
   }
 
   /** Creates a producer with a random ID and automatic sequences, for an existing topic. */

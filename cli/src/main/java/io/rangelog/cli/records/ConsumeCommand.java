@@ -10,7 +10,6 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -117,10 +116,7 @@ public final class ConsumeCommand implements Callable<Integer> {
           cursorFile);
     }
     GroupOptions groupOptions =
-        GroupOptions.createDefault()
-            .withStart(start)
-            .withConsumerOptions(options)
-            .withWorkerName(ManagementFactory.getRuntimeMXBean().getName());
+        GroupOptions.createDefault().withStart(start).withConsumerOptions(options);
     return new GroupSource(client.joinGroup(topic, group, groupOptions), streams);
   }
 }

@@ -87,6 +87,9 @@ class GroupIT {
             return group.get("workerCount").asInt() == 2
                 && group.get("state").asString().equals("stable");
           });
+      assertThat(describeGroup("parcels tracking").get("workers").findValuesAsString("name"))
+          .anyMatch(name -> name.startsWith(process.pid() + "@"))
+          .anyMatch(name -> name.startsWith(ProcessHandle.current().pid() + "@"));
       CLUSTER
           .tryCommand("group delete parcels tracking", "")
           .requireFailure("GROUP_NOT_EMPTY", "worker count is 2");
