@@ -18,14 +18,20 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
   /** Healing must finish on a cluster that stays saturated, too. */
   private static final double MIN_HEADROOM = 0.125;
 
-  /** At this mean queueing delay, half of a loop's idle time counts as utilized. */
-  private static final double HALVING_DELAY_NANOS = 10_000_000;
+  /** The mean queueing delay of a loop that is half utilized. */
+  private static final double HALF_UTILIZED_DELAY_NANOS = 1_500_000;
 
-  /** Idle time is worth less if the loop waits for a core whenever it has work. */
+  /**
+   * Inverts the waiting time of a queue with random arrivals. Busy time counts only near its limit,
+   * because batching keeps it high at any load (journal/utilization.md).
+   */
   public static BrokerUtilization fromUsage(LoopUsage usage) {
-    double freeFraction =
-        (1 - usage.getBusyFraction()) / (1 + usage.getQueueingDelayNanos() / HALVING_DELAY_NANOS);
-    return new BrokerUtilization((int) Math.round(100 * (1 - freeFraction)), 100);
+    double delayNanos = (double) usage.getQueueingDelayNanos();
+    double fraction =
+        Math.max(
+            delayNanos / (delayNanos + HALF_UTILIZED_DELAY_NANOS),
+            usage.getBusyFraction() * usage.getBusyFraction());
+    return new BrokerUtilization((int) Math.round(100 * fraction), 100);
   }
 
   /** Returns the fraction of an idle broker's background work that this one can take. */

@@ -38,6 +38,7 @@ public final class ClusterView {
   private final Set<Integer> excludedIds = new HashSet<>();
 
   private final long slowWriteDelayNanos;
+  private final double busyStreamRecordsPerSecond;
 
   public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
     brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
@@ -45,6 +46,7 @@ public final class ClusterView {
         BrokerLoad.computeSlowWriteDelayNanos(
             brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
             config.slowWriteDelayNanos());
+    busyStreamRecordsPerSecond = config.recordsPerSecondPerLeader() / 2;
     shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
     List<Integer> workingIds = brokers.keySet().stream().filter(this::isUsable).toList();
     saturatedIds = findSaturatedMinority(workingIds);
@@ -185,6 +187,13 @@ public final class ClusterView {
 
   public BrokerLoad getLoad(int brokerId) {
     return getBroker(brokerId).load();
+  }
+
+  /** Returns whether one of the broker's streams could overload the broker that takes it over. */
+  public boolean leadsBusyStreams(int brokerId) {
+    BrokerLoad load = getLoad(brokerId);
+    return load.ledRecordsPerSecond()
+        > busyStreamRecordsPerSecond * Math.max(1, load.ledStreamCount());
   }
 
   /** Returns the broker's total load, deliveries included, in led records per second. */

@@ -31,6 +31,9 @@ public final class LeaderWeightController {
   /** Spans three samples, since a pause and the backlog after it raise two. */
   private static final long CONFIRMATION_NANOS = SECONDS.toNanos(2);
 
+  /** Short of saturation, single seconds vary more than machines do. This averages about 8 s. */
+  private static final int SMOOTHING_DIVISOR = 16;
+
   private static final int STEP_PERCENT = 25;
   private static final int MIN_CHANGE_PERCENT = STEP_PERCENT / 2;
   private static final long STEP_INTERVAL_NANOS = SECONDS.toNanos(10);
@@ -42,6 +45,7 @@ public final class LeaderWeightController {
   private final Backoff increaseBackoff;
   private List<BrokerLoad> busyLoads = List.of();
   private int weightPercent = 100;
+  private double smoothedPercent;
   private int overloadPercent;
   private long overloadStartNanos;
   private long increaseNanos;
@@ -57,10 +61,15 @@ public final class LeaderWeightController {
     busyLoads = loads.stream().filter(load -> load.replicatedBytesPerSecond() > 0).toList();
   }
 
-  /** Takes this broker's latest load, at least once a second, and returns it with the weight. */
+  /** Takes this broker's latest load, twice a second, and returns it with the weight. */
   public BrokerLoad addLeaderWeight(BrokerLoad load) {
     long nowNanos = loop.getMonotonicNanos();
-    int percent = load.utilization().percent();
+    int latestPercent = load.utilization().percent();
+    smoothedPercent += (latestPercent - smoothedPercent) / SMOOTHING_DIVISOR;
+    int percent =
+        latestPercent >= BrokerUtilization.SATURATED_PERCENT
+            ? latestPercent
+            : Math.min(latestPercent, (int) Math.round(smoothedPercent));
     int targetPercent = computeTargetPercent();
     if (percent <= OVERLOAD_FACTOR * targetPercent || load.replicatedBytesPerSecond() == 0) {
       overloadPercent = 0;
@@ -68,7 +77,7 @@ public final class LeaderWeightController {
       boolean isNeeded =
           increaseDelayNanos > 0 && targetPercent >= BrokerUtilization.SATURATED_PERCENT;
       if (weightPercent < 100 && (nowNanos >= increaseNanos || isNeeded)) {
-        increaseWeight(load, percent, targetPercent);
+        increaseWeight(load, Math.max(latestPercent, (int) smoothedPercent), targetPercent);
       }
     } else if (overloadPercent == 0) {
       overloadPercent = percent;
@@ -77,7 +86,7 @@ public final class LeaderWeightController {
       decreaseWeight(load, (overloadPercent + percent) / 2, targetPercent);
       overloadPercent = 0;
     }
-    return load.withUtilization(new BrokerUtilization(percent, weightPercent));
+    return load.withUtilization(new BrokerUtilization(latestPercent, weightPercent));
   }
 
   /**

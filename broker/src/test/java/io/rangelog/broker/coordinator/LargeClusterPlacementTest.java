@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.Collection;
@@ -83,6 +84,21 @@ class LargeClusterPlacementTest {
     cluster.runForSeconds(30);
     assertThat(countMovedRanges(leaderIds, topic)).isLessThan(RANGE_COUNT * 2 / 5);
     assertBalanced(BROKER_COUNT);
+  }
+
+  @Test
+  void drainedLeadersLoadGoesToBothFollowers() {
+    Topic topic = createBusyTopic();
+    OpenStream stream = cluster.getStream();
+    HashInterval interval = stream.getOwnedIntervals().getFirst();
+
+    cluster.getReplica(stream, 0).draining = true;
+    cluster.publishGossip();
+    cluster.waitUntilReplaced(stream, 1);
+
+    assertThat(List.of(interval.first(), interval.last()))
+        .map(hash -> topic.getOwner(hash).getLeaderId())
+        .containsExactlyInAnyOrderElementsOf(stream.getBrokerIds().subList(1, 3));
   }
 
   @Test

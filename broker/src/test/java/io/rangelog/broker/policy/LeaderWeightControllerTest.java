@@ -23,10 +23,10 @@ class LeaderWeightControllerTest {
 
   @Test
   void slowMachineSettlesAtOneWeight() {
-    runSeconds(3600, weight -> createLoadAtSpeed(weight, 1 / 1.4));
+    runSeconds(3600, weight -> createLoadAtSpeed(weight, 1 / 1.5));
 
     assertThat(weightPercents).hasSize(2);
-    assertThat(weightPercents.getLast()).isBetween(35, 50);
+    assertThat(weightPercents.getLast()).isBetween(35, 65);
   }
 
   @Test

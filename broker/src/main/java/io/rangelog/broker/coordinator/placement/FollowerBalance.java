@@ -18,10 +18,10 @@ import java.util.stream.Collectors;
  */
 final class FollowerBalance {
   /** A broker is overloaded with more than one replica above this factor of its rack's mean. */
-  private static final double OVERLOAD_FACTOR = 1.5;
+  private static final double OVERLOAD_FACTOR = 1.25;
 
   /** A shard with few streams has them on adjacent leaders, which share their followers. */
-  private static final int MIN_LIMIT_COUNT = 6;
+  private static final int MIN_LIMIT_COUNT = 4;
 
   private static final class Rack {
     int registeredCount;

@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
@@ -38,8 +39,8 @@ public final class Planner {
         && assignments.isAvailable(stream);
   }
 
-  boolean isAlive(int brokerId) {
-    return services.brokers().getView().isAlive(brokerId);
+  ClusterView getView() {
+    return services.brokers().getView();
   }
 
   public void onLoad(Topic topic, LeaderStatus.Load load) {

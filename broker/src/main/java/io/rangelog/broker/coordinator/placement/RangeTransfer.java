@@ -29,7 +29,7 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
 
   @Override
   public boolean isObsolete(Planner planner) {
-    return !planner.isAlive(target.leaderId());
+    return !planner.getView().isAlive(target.leaderId());
   }
 
   /** Ranges that join a stream during its replacement would stay behind on it. */

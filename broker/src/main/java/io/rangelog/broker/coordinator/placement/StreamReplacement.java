@@ -1,14 +1,18 @@
 package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Hands all ranges of {@code stream} to a new stream on {@code brokerIds}, the leader first. */
 record StreamReplacement(OpenStream stream, List<Integer> brokerIds) implements ProposedHandoff {
   @Override
   public boolean isObsolete(Planner planner) {
-    return !planner.isAvailable(stream) || !planner.isAlive(brokerIds.getFirst());
+    return !planner.isAvailable(stream) || !planner.getView().isAlive(brokerIds.getFirst());
   }
 
   @Override
@@ -31,6 +35,28 @@ record StreamReplacement(OpenStream stream, List<Integer> brokerIds) implements 
   @Override
   public List<Move> createMoves(Planner planner) {
     Move.Target target = new Move.ToBrokers(brokerIds);
-    return stream.getOwnedIntervals().stream().map(each -> new Move(each, target)).toList();
+    if (!shouldDivide(planner.getView())) {
+      return stream.getOwnedIntervals().stream().map(each -> new Move(each, target)).toList();
+    }
+    List<Integer> upperIds = new ArrayList<>(brokerIds);
+    Collections.swap(upperIds, 0, 1);
+    Move.Target upperTarget = new Move.ToBrokers(upperIds);
+    List<Range> ranges = new ArrayList<>();
+    stream.getOwnedIntervals().forEach(each -> ranges.addAll(stream.getTopic().getRanges(each)));
+    List<Move> moves = new ArrayList<>();
+    for (int index = 0; index < ranges.size(); index++) {
+      Move.appendCoalesced(
+          moves, ranges.get(index).interval(), 2 * index < ranges.size() ? target : upperTarget);
+    }
+    return moves;
+  }
+
+  /** As in a recovery, two brokers share a busy stream whose leader leaves. */
+  private boolean shouldDivide(ClusterView cluster) {
+    return stream.getTopic().getSettings().getAutoscale()
+        && !cluster.isLeaderCandidate(stream.getLeaderId())
+        && cluster.leadsBusyStreams(stream.getLeaderId())
+        && brokerIds.size() > 1
+        && brokerIds.subList(0, 2).stream().allMatch(cluster::isLeaderCandidate);
   }
 }

@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.metadata.OpenStream;
@@ -21,8 +20,6 @@ import java.util.List;
  */
 record SuccessorSelector(
     Services services, OpenStream stream, long endPosition, List<Integer> otherLeaderIds) {
-  /** Below this fraction of the load per leader, a stream overloads no survivor. */
-  private static final double MIN_DIVIDED_LOAD_FRACTION = 0.5;
 
   /**
    * Returns a change that has only its successors.
@@ -59,11 +56,8 @@ record SuccessorSelector(
    */
   private boolean shouldDivide(List<Reply> survivors) {
     ClusterView cluster = services.brokers().getView();
-    BrokerLoad load = cluster.getLoad(stream.getLeaderId());
-    double minRate =
-        MIN_DIVIDED_LOAD_FRACTION * services.config().placement().recordsPerSecondPerLeader();
     return stream.getTopic().getSettings().getAutoscale()
-        && load.ledRecordsPerSecond() > minRate * Math.max(1, load.ledStreamCount())
+        && cluster.leadsBusyStreams(stream.getLeaderId())
         && survivors.size() == 2
         && survivors.stream()
             .allMatch(
