@@ -78,13 +78,11 @@ class SingleBrokerIT {
     CLUSTER.runCommand("topic alter sized --retention-bytes 10KB");
     TestCluster.waitUntil(
         "the stream has rolled",
-        () ->
-            CLUSTER
-                    .runCommand("topic describe sized --json")
-                    .parseOutput()
-                    .get("handoffCount")
-                    .asInt()
-                > 0);
+        () -> {
+          JsonNode topic = CLUSTER.runCommand("topic describe sized --json").parseOutput();
+          return topic.get("handoffCount").asInt() > 0
+              && topic.get("pendingOperationCount").asInt() == 0;
+        });
     CLUSTER.tryCommand("produce sized", NumberedRecords.createInput(1000, 2000)).requireSuccess();
     TestCluster.waitUntil(
         "the first stream is deleted",
