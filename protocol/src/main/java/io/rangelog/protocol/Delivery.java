@@ -22,6 +22,9 @@ public final class Delivery {
   private int remainingInSlice;
   private long position;
 
+  /** Consecutive blocks of one stream, whose records count in (afterPosition, throughPosition]. */
+  public record Part(long afterPosition, long throughPosition, List<Block> blocks) {}
+
   private record Slice(Block block, int fromIndex, int toIndex) {
     int getSizeBytes() {
       return block.getRecordOffset(toIndex) - block.getRecordOffset(fromIndex);
@@ -49,7 +52,16 @@ public final class Delivery {
       long afterPosition,
       long throughPosition,
       List<Block> blocks) {
-    List<Slice> slices = findSlices(intervals, afterPosition, throughPosition, blocks);
+    return write(writer, intervals, List.of(new Part(afterPosition, throughPosition, blocks)));
+  }
+
+  /** Encodes the records of {@code intervals} in consecutive parts, and returns their count. */
+  public static int write(WireWriter writer, IntervalSet intervals, List<Part> parts) {
+    long throughPosition = parts.get(parts.size() - 1).throughPosition();
+    List<Slice> slices = new ArrayList<>();
+    for (Part part : parts) {
+      addSlices(intervals, part, slices);
+    }
     int recordCount = 0;
     int maxSizeBytes = 0;
     for (Slice slice : slices) {
@@ -112,12 +124,14 @@ public final class Delivery {
     return record;
   }
 
-  private static List<Slice> findSlices(
-      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
-    List<Slice> slices = new ArrayList<>(blocks.size());
-    for (Block block : blocks) {
-      int minIndex = countRecordsThrough(block, afterPosition);
-      int maxIndex = countRecordsThrough(block, throughPosition);
+  private static void addSlices(IntervalSet intervals, Part part, List<Slice> slices) {
+    List<Block> blocks = part.blocks();
+    for (int index = SortedLists.countAtMost(blocks, Block::getLastPosition, part.afterPosition());
+        index < blocks.size() && blocks.get(index).getPreviousPosition() < part.throughPosition();
+        index++) {
+      Block block = blocks.get(index);
+      int minIndex = countRecordsThrough(block, part.afterPosition());
+      int maxIndex = countRecordsThrough(block, part.throughPosition());
       for (HashInterval interval : intervals) {
         int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
         int to =
@@ -129,7 +143,6 @@ public final class Delivery {
         }
       }
     }
-    return slices;
   }
 
   private static int countRecordsThrough(Block block, long position) {

@@ -36,6 +36,8 @@ final class ConsumeConnection implements ConnectionHandler {
   private static final long MAX_CREDIT_BYTES = 1L << 40;
   private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
 
+  private static final int MAX_RECENT_STREAM_COUNT = 8;
+
   private final DeliveryWorker worker;
   private final DeliveryWorker.SocketMeter meter;
   private final EventLoop loop;
@@ -44,6 +46,10 @@ final class ConsumeConnection implements ConnectionHandler {
   private final ClientHeartbeat heartbeat;
   private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
+
+  /** The consumer may read these, and they belong to its topic. The last subscribed one is last. */
+  private final LinkedHashSet<Long> recentStreamIds = new LinkedHashSet<>();
+
   private long subscriptionCount;
   private long creditBytes;
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
@@ -101,6 +107,15 @@ final class ConsumeConnection implements ConnectionHandler {
     return creditBytes;
   }
 
+  /** Returns the current views of the streams to which the consumer has recently subscribed. */
+  Map<Long, StreamView> getRecentViews() {
+    return worker.getViews(recentStreamIds);
+  }
+
+  void clearRecentStreams() {
+    recentStreamIds.clear();
+  }
+
   void sendDelivery(DeliveryFrame frame) {
     // Credit bounds the consumer's memory, which holds deliveries at their full size.
     creditBytes -= frame.getPayload().getSize();
@@ -137,6 +152,10 @@ final class ConsumeConnection implements ConnectionHandler {
       intervalsByPosition
           .computeIfAbsent(entry.getPosition(), _ -> new ArrayList<>())
           .add(HashInterval.fromProto(entry.getInterval()));
+    }
+    recentStreamIds.addLast(request.getStreamId());
+    if (recentStreamIds.size() > MAX_RECENT_STREAM_COUNT) {
+      recentStreamIds.removeFirst();
     }
     intervalsByPosition.forEach(
         (position, intervalList) -> {

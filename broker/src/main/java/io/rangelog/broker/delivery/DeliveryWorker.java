@@ -91,6 +91,18 @@ final class DeliveryWorker {
         .add(new Subscription(consumer, intervals, position));
   }
 
+  /** Leaves out the streams whose views this loop no longer receives. */
+  Map<Long, StreamView> getViews(Set<Long> streamIds) {
+    Map<Long, StreamView> views = new LinkedHashMap<>();
+    for (long streamId : streamIds) {
+      StreamSubscribers subscribers = subscribersByStreamId.get(streamId);
+      if (subscribers != null) {
+        views.put(streamId, subscribers.useLatestView());
+      }
+    }
+    return views;
+  }
+
   void removeConnection(ConsumeConnection consumer) {
     connections.remove(consumer);
     subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
@@ -160,7 +172,7 @@ final class DeliveryWorker {
   private void onTick() {
     for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
       subscribers.onTick(config.holdTimeoutNanos());
-      if (subscribers.isEmpty()) {
+      if (subscribers.isUnused()) {
         subscribersByStreamId.remove(subscribers.getStreamId());
         viewFeed.removeSubscribers(subscribers.getStreamId());
       }

@@ -3,10 +3,14 @@ package io.rangelog.broker.delivery;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.SortedLists;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable record of which hash intervals a stream owned at which positions. */
@@ -17,7 +21,7 @@ public final class Ownership {
   /** The stream owned an interval in (startPosition, endPosition]. */
   public record Span(long startPosition, long endPosition, @Nullable StreamRoute successor) {}
 
-  // Covers the hash space. The lists are immutable.
+  // Covers the hash space. The lists are immutable, and in position order.
   private final IntervalMap<List<Span>> spans;
 
   private Ownership(IntervalMap<List<Span>> spans) {
@@ -26,16 +30,31 @@ public final class Ownership {
 
   /** Returns the ownership that a closed stream's metadata states. */
   public static Ownership fromSealedRuns(List<SealedRun> runs) {
-    IntervalMap<List<Span>> spans = createEmptyMap();
-    for (SealedRun run : runs) {
-      if (run.getLost()) {
-        // A subscriber that reaches it is redirected, and learns of the loss from the coordinator.
-        continue;
-      }
-      Span span = new Span(run.getStartPosition(), run.getEndPosition(), null);
-      spans.update(
-          HashInterval.fromProto(run.getInterval()), List.of(), list -> appendSpan(list, span));
+    // A subscriber that reaches a lost run is redirected, and learns of it from the coordinator.
+    List<SealedRun> sortedRuns =
+        runs.stream()
+            .filter(run -> !run.getLost())
+            .sorted(Comparator.comparingLong(SealedRun::getEndPosition))
+            .toList();
+    // Each list extends to the next key. Copying a list for each run would take quadratic time.
+    TreeMap<Long, List<Span>> listsByFirstHash = new TreeMap<>(Long::compareUnsigned);
+    for (SealedRun run : sortedRuns) {
+      HashInterval interval = HashInterval.fromProto(run.getInterval());
+      listsByFirstHash.putIfAbsent(interval.first(), new ArrayList<>());
+      listsByFirstHash.putIfAbsent(interval.last() + 1, new ArrayList<>());
     }
+    for (SealedRun run : sortedRuns) {
+      HashInterval interval = HashInterval.fromProto(run.getInterval());
+      Span span = new Span(run.getStartPosition(), run.getEndPosition(), null);
+      listsByFirstHash
+          .subMap(interval.first(), true, interval.last(), true)
+          .values()
+          .forEach(list -> list.add(span));
+    }
+    IntervalMap<List<Span>> spans = createEmptyMap();
+    listsByFirstHash.forEach(
+        (firstHash, list) ->
+            spans.put(new HashInterval(firstHash, HashInterval.ALL.last()), List.copyOf(list)));
     return new Ownership(spans);
   }
 
@@ -57,6 +76,15 @@ public final class Ownership {
   /** Returns entries that cover {@code interval}; a hash that was never owned has an empty list. */
   public List<IntervalMap.Entry<List<Span>>> getSpans(HashInterval interval) {
     return spans.getEntries(interval);
+  }
+
+  /** Returns the span in which the stream owns {@code hash} right after {@code position}. */
+  @Nullable Span findSpan(long hash, long position) {
+    List<Span> list = Objects.requireNonNull(spans.get(hash));
+    int index = SortedLists.countAtMost(list, Span::endPosition, position);
+    return index < list.size() && list.get(index).startPosition() <= position
+        ? list.get(index)
+        : null;
   }
 
   private static IntervalMap<List<Span>> createEmptyMap() {

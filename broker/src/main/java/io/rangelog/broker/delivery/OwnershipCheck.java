@@ -2,6 +2,7 @@ package io.rangelog.broker.delivery;
 
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.SortedLists;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,15 +25,21 @@ final class OwnershipCheck {
   OwnershipCheck(Subscription subscription, StreamView view) {
     for (HashInterval interval : subscription.intervals) {
       for (IntervalMap.Entry<List<Ownership.Span>> entry : view.ownership().getSpans(interval)) {
-        classify(entry.interval(), entry.value(), subscription.position, view.complete());
+        classify(
+            entry.interval(),
+            entry.value(),
+            subscription.position,
+            view.complete() || subscription.followedHandoffs);
       }
     }
   }
 
   private void classify(
-      HashInterval interval, List<Ownership.Span> spans, long position, boolean complete) {
-    Redirect.Builder redirect = complete ? Redirect.newBuilder().setOwnershipEnded(true) : null;
-    for (Ownership.Span span : spans) {
+      HashInterval interval, List<Ownership.Span> spans, long position, boolean expectsNoOpen) {
+    Redirect.Builder redirect =
+        expectsNoOpen ? Redirect.newBuilder().setOwnershipEnded(true) : null;
+    int passedCount = SortedLists.countAtMost(spans, Ownership.Span::endPosition, position - 1);
+    for (Ownership.Span span : spans.subList(passedCount, spans.size())) {
       if (span.startPosition() <= position && position < span.endPosition()) {
         owned.add(interval);
         ownedThroughPosition = Math.min(ownedThroughPosition, span.endPosition());
@@ -43,9 +50,10 @@ final class OwnershipCheck {
         if (span.successor() != null) {
           redirect.setSuccessor(span.successor());
         }
-      } else if (span.startPosition() > position && redirect == null) {
+      } else {
         // Another stream owns the positions before this span.
-        redirect = Redirect.newBuilder().setOwnershipEnded(true);
+        redirect = redirect != null ? redirect : Redirect.newBuilder().setOwnershipEnded(true);
+        break;
       }
     }
     if (redirect == null) {

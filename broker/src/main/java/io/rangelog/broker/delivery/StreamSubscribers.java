@@ -25,6 +25,9 @@ final class StreamSubscribers {
   /** Bounds the heap that one flush holds for subscribers at many different positions. */
   private static final int MAX_SHARED_READ_COUNT = 16;
 
+  /** Keeps the view of a stream without subscriptions for {@link HandoffChains}. */
+  private static final long UNUSED_TIMEOUT_NANOS = 1_000_000_000;
+
   private record ReadKey(long afterPosition, long maxPosition) {}
 
   /** Consecutive blocks that advance a subscriber through a position, and their frames. */
@@ -44,6 +47,7 @@ final class StreamSubscribers {
   private StreamView latestView = StreamView.UNKNOWN;
   private boolean serviceRequested;
   private boolean mergeRequested;
+  private long unusedNanos;
 
   StreamSubscribers(
       long streamId, BlockReader blockReader, Consumer<StreamSubscribers> serviceQueue) {
@@ -56,8 +60,13 @@ final class StreamSubscribers {
     return streamId;
   }
 
-  boolean isEmpty() {
-    return subscriptions.isEmpty();
+  boolean isUnused() {
+    return unusedNanos >= UNUSED_TIMEOUT_NANOS;
+  }
+
+  StreamView useLatestView() {
+    unusedNanos = 0;
+    return latestView;
   }
 
   void add(Subscription subscription) {
@@ -108,6 +117,7 @@ final class StreamSubscribers {
 
   /** Sends postponed advances, and redirects what this replica has been unable to serve. */
   void onTick(long holdTimeoutNanos) {
+    unusedNanos = subscriptions.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
     for (Subscription subscription : subscriptions) {
       if (subscription.removed || subscription.reading) {
         continue;
@@ -116,8 +126,9 @@ final class StreamSubscribers {
         sendAdvance(subscription);
       }
       boolean held =
-          !subscription.isOwned()
-              || (!view.advancing() && getMaxPosition(subscription) <= subscription.position);
+          subscription.checkedOwnership != null
+              && (!subscription.isOwned()
+                  || (!view.advancing() && getMaxPosition(subscription) <= subscription.position));
       subscription.heldNanos = held ? subscription.heldNanos + DataPlaneConfig.TICK_NANOS : 0;
       if (subscription.heldNanos >= holdTimeoutNanos) {
         redirectUnavailable(subscription);
@@ -133,6 +144,7 @@ final class StreamSubscribers {
     long afterPosition = subscription.position;
     long maxPosition = getMaxPosition(subscription);
     if (subscription.removed
+        || subscription.reading
         || maxPosition <= afterPosition
         || !subscription.consumer.requestWindow(this)) {
       return;
@@ -195,9 +207,7 @@ final class StreamSubscribers {
   }
 
   private long getMaxPosition(Subscription subscription) {
-    return view.complete()
-        ? subscription.ownedThroughPosition
-        : Math.min(subscription.ownedThroughPosition, view.readablePosition());
+    return view.limitPosition(subscription.ownedThroughPosition);
   }
 
   private @Nullable Read findCachedRead(long afterPosition, long maxPosition) {
@@ -265,6 +275,10 @@ final class StreamSubscribers {
   /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
   private void checkOwnership(Subscription subscription) {
     OwnershipCheck check = new OwnershipCheck(subscription, view);
+    if (!check.redirected.isEmpty() && tryFollowHandoffs(subscription, check)) {
+      return;
+    }
+    subscription.followedHandoffs = false;
     if (subscription.hasUnsentAdvance && !(check.redirected.isEmpty() && check.awaited.isEmpty())) {
       sendAdvance(subscription);
     }
@@ -286,6 +300,55 @@ final class StreamSubscribers {
       IntervalSet awaited = IntervalSet.copyOf(check.awaited);
       add(new Subscription(subscription.consumer, awaited, subscription.position));
     }
+  }
+
+  /** Returns false unless an interval that would be redirected has been handed off again since. */
+  private boolean tryFollowHandoffs(Subscription subscription, OwnershipCheck check) {
+    Map<Long, StreamView> views = subscription.consumer.getRecentViews();
+    if (check.redirected.values().stream()
+        .noneMatch(
+            intervals -> HandoffChains.hasHandoff(intervals, subscription.position, views))) {
+      return false;
+    }
+    subscription.checkedOwnership = null;
+    subscription.ownedThroughPosition = 0;
+    if (!subscription.consumer.requestWindow(this)) {
+      return true;
+    }
+    HandoffChains chains =
+        HandoffChains.followIntervals(subscription.intervals, subscription.position, views);
+    IntervalSet otherIntervals = subscription.intervals.subtract(chains.getIntervals());
+    if (!otherIntervals.isEmpty()) {
+      Subscription other =
+          new Subscription(subscription.consumer, otherIntervals, subscription.position);
+      other.hasUnsentAdvance = subscription.hasUnsentAdvance;
+      other.followedHandoffs = subscription.followedHandoffs;
+      add(other);
+      subscription.intervals = chains.getIntervals();
+    }
+    subscription.reading = true;
+    blockReader.readStreams(
+        chains.listReads(),
+        chains.getEndPosition(),
+        blocks -> deliverChains(subscription, chains, blocks));
+    return true;
+  }
+
+  private void deliverChains(
+      Subscription subscription, HandoffChains chains, BlockReader.CombinedBlocks blocks) {
+    subscription.reading = false;
+    requestService();
+    if (subscription.removed || blocks.throughPosition() == subscription.position) {
+      // A block is unreadable. After a redirect, the consumer can try that stream's other replicas.
+      subscription.consumer.clearRecentStreams();
+      return;
+    }
+    subscription.position = blocks.throughPosition();
+    subscription.followedHandoffs = true;
+    subscription.hasUnsentAdvance = false;
+    chains
+        .encodeFrames(subscription.position, blocks.blocksByStreamId())
+        .forEach(subscription.consumer::sendDelivery);
   }
 
   private static void sendAdvance(Subscription subscription) {

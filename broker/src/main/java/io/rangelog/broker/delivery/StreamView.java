@@ -10,4 +10,9 @@ package io.rangelog.broker.delivery;
 public record StreamView(
     Ownership ownership, long readablePosition, boolean complete, boolean advancing) {
   static final StreamView UNKNOWN = new StreamView(Ownership.NONE, 0, false, false);
+
+  /** Returns how far a subscriber may advance if the stream owns its keys through a position. */
+  long limitPosition(long ownedThroughPosition) {
+    return complete ? ownedThroughPosition : Math.min(ownedThroughPosition, readablePosition);
+  }
 }

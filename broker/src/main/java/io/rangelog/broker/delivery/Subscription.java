@@ -23,6 +23,9 @@ final class Subscription {
   /** A disk read is in flight, until which only the read before it may change this subscription. */
   boolean reading;
 
+  /** The position was reached along {@link HandoffChains}, so other streams may own intervals. */
+  boolean followedHandoffs;
+
   /** How long the replica has been unable to advance the subscription. */
   long heldNanos;
 

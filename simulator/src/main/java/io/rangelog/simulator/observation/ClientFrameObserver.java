@@ -27,9 +27,11 @@ import io.rangelog.simulator.observation.ClusterListener.Subscription;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Follows each produce and consume connection from the broker's side, and publishes its answers.
@@ -43,6 +45,7 @@ public final class ClientFrameObserver implements FrameObserver {
     final List<SentRecord> recordsBySerialNumber = new ArrayList<>();
     final Map<Long, IntervalMap<StreamPosition>> subscriptionsBySessionId = new HashMap<>();
     final Map<Long, Barrier> barriersByRequestId = new HashMap<>();
+    final Map<Long, Set<Long>> streamIdsBySessionId = new HashMap<>();
     long requestSessionId;
     long responseSessionId;
     byte[] lastDelivery = {};
@@ -124,10 +127,21 @@ public final class ClientFrameObserver implements FrameObserver {
   }
 
   private IntervalMap<StreamPosition> getSubscriptions(Frame frame) {
-    ConnectionState state = getState(frame);
-    return state.subscriptionsBySessionId.computeIfAbsent(
-        frame.fromClient() ? state.requestSessionId : state.responseSessionId,
-        _ -> new IntervalMap<>());
+    return getState(frame)
+        .subscriptionsBySessionId
+        .computeIfAbsent(getSessionId(frame), _ -> new IntervalMap<>());
+  }
+
+  private Set<Long> getSubscribedStreamIds(Frame frame) {
+    return getState(frame)
+        .streamIdsBySessionId
+        .computeIfAbsent(getSessionId(frame), _ -> new LinkedHashSet<>());
+  }
+
+  private long getSessionId(Frame frame) {
+    return frame.fromClient()
+        ? getState(frame).requestSessionId
+        : getState(frame).responseSessionId;
   }
 
   private void recordProduce(Frame frame) {
@@ -143,6 +157,7 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private void recordSubscribe(Frame frame) {
     Subscribe subscribe = Messages.parse(Subscribe.parser(), frame.payload());
+    getSubscribedStreamIds(frame).add(subscribe.getStreamId());
     for (IntervalPosition entry : subscribe.getPositionsList()) {
       getSubscriptions(frame)
           .put(
@@ -194,8 +209,13 @@ public final class ClientFrameObserver implements FrameObserver {
       SentRecord record = model.resolveRecord(delivery.getRecord());
       records.add(new DeliveredRecord(record, delivery.getPosition()));
     }
-    model.publish(
-        listener -> listener.onDelivery(brokerId, subscriptions, throughPosition, records));
+    ObservedDelivery whole = new ObservedDelivery(subscriptions, throughPosition, records);
+    for (ObservedDelivery part : whole.splitByOwner(model, getSubscribedStreamIds(frame))) {
+      model.publish(
+          listener ->
+              listener.onDelivery(
+                  brokerId, part.subscriptions(), part.throughPosition(), part.records()));
+    }
   }
 
   private void publishBarrier(Frame frame) {
