@@ -44,3 +44,39 @@ pending Open already inherits the Open's sources. It also shortens each failover
 - A target that polled for coverage from the seal on would scan whole tables for 500 ms. It asks the source to answer when E is committed.
 - Four of the first 300 seeds failed in `SealChecker`. An accepted loss divides a sealed run into a surviving and a lost part, which
   only this change makes common. The checker now compares the outer bounds.
+
+## Measurements
+
+`latency.json` with `--rate-scale 0.6` (300,000 records/s of 216 B, 3,000 ranges, one service), a fsync delay of 2 ms, no events and a
+retention of 16 s, so that each stream rolls every 5 s. It ran on 3 brokers of 4 pinned cores of an idle 32-core AMD EPYC virtual machine,
+alternately, with 14 s measured after 14 s of warm-up. Both versions roll in one step. All runs had 0 violations. Times are in ms.
+
+| | Boundary p99 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| Before (`9ece99d`) | 18.7, 20.5, 14.9 | 10.0, 9.2, 9.3 | 24.3, 24.7, 20.9 | 37, 33, 38 |
+| After (`63bd4e2`) | 8.8, 9.1, 8.9 | 10.0, 9.3, 9.5 | 14.8, 13.1, 13.4 | 20, 17, 17 |
+
+The p99 within 0.5 s of a roll is now below that of the whole run.
+
+## The coordinator's cost in a failover
+
+On 90 brokers, a new coordinator took 3 to 5 s for 30 recoveries. The guess was that recoveries are expensive per range. The real
+coordinator with the fake brokers of its unit tests (32,768 ranges, 1.5 M records/s) was sampled under `-Xint`, which stands for code
+that a new coordinator has not compiled. These are milliseconds of thread CPU time, one run each, on a busy machine.
+
+| In the first 2.2 s after the loss of a rack | ms |
+|---|---|
+| Reading load reports | 963 |
+| Evaluating splits and the layout | 313 |
+| Applying the 30 recoveries | 90 |
+| Fences, replies and assignments | 110 |
+
+The guess was wrong: the recoveries queue behind steady per-range work, at each of their steps. While recoveries run, the coordinator now
+keeps only each stream's latest load report and evaluates nothing, for at most 3 s. From the cut to the last recovery, with commands delayed
+by 0.4 s, its CPU time fell from 518 to 280 ms. Deferring the reports removed 265 ms, and computing successors per run 31 of 81 ms.
+A recovery still visits each range, to set its segment start and list it for the new leader. That is under 2 ms per stream in the interpreter, and was left.
+
+## A follower's copy of producer state
+
+An import takes about 3 ms of the data loop per 64 KiB page, and pages followed each other after one round trip. No record waits for a
+follower now, so it copies 5 MB/s per source, which by that figure is a quarter of its loop. A leader's copy is not paced. The gain was not measured alone.

@@ -15,7 +15,7 @@ tests (90 brokers, 35,000 ranges, 1.5 M records/s, virtual time, no CPU cost) gi
 Of 81,098 handoffs, 63,890 (79%) only replace a follower, once per stream and phase. The counter counts
 ranges, while the operations are per run, and the topic never had more than 148 runs. No pacing can remove them: every stream has
 a replica in the lost rack. What hurts is that a follower replacement pauses its keys like a change of leader.
-The remedy is to switch streams at a marker under the same leader, which is not built.
+The remedy is to switch streams at a marker under the same leader ([promised-end.md](promised-end.md)).
 
 # Forced splits and merges
 

@@ -47,3 +47,8 @@ a quiet machine, with steps. Its three streams began their first roll in the run
 of 2.3 ms, so other keys did not queue, but a p99 of 72 ms and a maximum of 83 ms, against a p99 of 4 to 10 ms before it.
 The first steps moved a third of the ranges together, and their hold was not traced; it is the JVMs' first handoff.
 The whole run had a p99 of 6.6 ms and a p99.9 of 63 ms. Shortening the hold itself remains to be done.
+
+## Replaced
+
+The steps, and the allowance of 16 GiB for young streams, are deleted. A roll now holds records for one commit, and does not
+show in the p99 ([promised-end.md](promised-end.md)).

@@ -158,7 +158,6 @@ final class TopicCoordinator implements ShardCoordinator {
     } else if (sender.getBrokerId() == stream.getLeaderId()
         && sender.getIncarnation() == stream.getLeaderIncarnation()) {
       assignments.onLeaderStatus(stream, status);
-      detector.onLeaderStatus(stream, status);
       loadReports.addStatus(status);
     }
   }
@@ -231,7 +230,6 @@ final class TopicCoordinator implements ShardCoordinator {
   private void onStreamEnded(long streamId) {
     recoveries.onStreamEnded(streamId);
     assignments.onStreamEnded(streamId);
-    detector.onStreamEnded(streamId);
     replacer.onStreamEnded(streamId);
     truncations.onStreamChanged(streamId);
   }

@@ -19,7 +19,6 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.Marker;
-import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.LatencyStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,11 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's records and markers into blocks, and commits them. */
 public final class StreamLeader implements ReplicaRole {
-  private static final long LOAD_REPORT_INTERVAL_NANOS = 1_000_000_000;
-  private static final long MARKER_REPORT_INTERVAL_NANOS = 200_000_000;
-
-  /** Only a report makes the coordinator repeat the Delete of a deleted topic's stream. */
-  private static final long IDLE_REPORT_INTERVAL_NANOS = 30_000_000_000L;
 
   private static final Marker BARRIER =
       Marker.newBuilder()
@@ -63,7 +57,7 @@ public final class StreamLeader implements ReplicaRole {
   private final BlockBuilder blockBuilder;
   private final Deque<UncommittedBlock> uncommittedBlocks = new ArrayDeque<>();
   private final List<ObjLongConsumer<IntervalSet>> barrierCallbacks = new ArrayList<>();
-  private final CoalescedTask reportTask;
+  private final LeaderReporter reporter;
   private final long[] durablePositions;
   private CommitActions nextBlockActions = new CommitActions();
   private long nextBlockStartNanos;
@@ -71,8 +65,6 @@ public final class StreamLeader implements ReplicaRole {
   private long sizeBytes;
   private long uncommittedBytes;
   private long nanosSinceCommit;
-  private long nanosSinceReport;
-  private long lastLoadReportNanos;
   private boolean attached;
   private boolean flushRequested;
   private boolean commitUnsent;
@@ -89,7 +81,7 @@ public final class StreamLeader implements ReplicaRole {
     this.producerTable = replica.getProducerState().getTable();
     this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
-    this.reportTask = new CoalescedTask(context.loop(), () -> sendReport(createStatus()));
+    this.reporter = new LeaderReporter(services, this, loadMeter);
     this.endSchedule = new EndSchedule(context.loop(), this);
     this.operations =
         new LeaderOperations(
@@ -100,7 +92,6 @@ public final class StreamLeader implements ReplicaRole {
       FollowerLink link = services.links().getLink(follower.getEndpoint());
       followers.add(new FollowerProgress(context, this, replica, follower, link));
     }
-    this.lastLoadReportNanos = context.loop().getMonotonicNanos();
     services.totals().leaderCount++;
   }
 
@@ -234,25 +225,12 @@ public final class StreamLeader implements ReplicaRole {
     followers.forEach(FollowerProgress::onTick);
     nanosSinceCommit =
         uncommittedBlocks.isEmpty() ? 0 : nanosSinceCommit + DataPlaneConfig.TICK_NANOS;
-    nanosSinceReport += DataPlaneConfig.TICK_NANOS;
     updateStalled();
     if (refusesProducerIds == canAdmitProducer(/* established= */ false)) {
       refusesProducerIds = !refusesProducerIds;
       requestReport();
     }
-    long durationNanos = context.loop().getMonotonicNanos() - lastLoadReportNanos;
-    if (durationNanos >= LOAD_REPORT_INTERVAL_NANOS) {
-      lastLoadReportNanos += durationNanos;
-      LeaderStatus.Builder status = createStatus();
-      if (loadMeter.hasLoad() || stalled || status.getFailedFollowerBrokerIdsCount() > 0) {
-        sendReport(status.setLoad(loadMeter.takeLoad(durationNanos)));
-      }
-    }
-    if (nanosSinceReport >= IDLE_REPORT_INTERVAL_NANOS
-        || (nanosSinceReport >= MARKER_REPORT_INTERVAL_NANOS
-            && (operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL))) {
-      requestReport();
-    }
+    reporter.onTick(operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL);
   }
 
   LeaderOperations getOperations() {
@@ -279,7 +257,7 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   void requestReport() {
-    reportTask.request();
+    reporter.requestReport();
   }
 
   void flushRecords() {
@@ -493,7 +471,7 @@ public final class StreamLeader implements ReplicaRole {
     }
   }
 
-  private LeaderStatus.Builder createStatus() {
+  LeaderStatus.Builder createStatus() {
     LeaderStatus.Builder status =
         LeaderStatus.newBuilder()
             .setStreamId(replica.getStreamId())
@@ -509,12 +487,5 @@ public final class StreamLeader implements ReplicaRole {
       }
     }
     return status;
-  }
-
-  private void sendReport(LeaderStatus.Builder status) {
-    if (!stopped) {
-      nanosSinceReport = 0;
-      services.reportSender().send(status.build());
-    }
   }
 }

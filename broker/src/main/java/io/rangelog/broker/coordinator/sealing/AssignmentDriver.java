@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.Services;
@@ -26,22 +27,10 @@ public final class AssignmentDriver {
   private static final long NO_VERSION = -1;
   private static final int POLLS_PER_RESEND = 4;
 
-  /** A leader that its followers monitor may be silent for this many response timeouts. */
-  static final int MONITORED_TIMEOUT_FACTOR = 3;
-
-  /** Spans a busy leader's report interval, and the longest silence after it. */
-  private static final long MONITORED_NANOS = 3_000_000_000L;
-
-  /** Assumed until the leader's first status. */
-  private static final LeaderStatus INITIAL_STATUS =
-      LeaderStatus.newBuilder().setHasQuorum(true).build();
-
   private static final class LeaderState {
     final OpenStream stream;
-    LeaderStatus status = INITIAL_STATUS;
-    long statusNanos;
+    final StreamHealth health;
     long sentNanos;
-    long monitoredUntilNanos = Long.MIN_VALUE;
     long sentVersion = NO_VERSION;
 
     /** The version of the oldest unanswered Assign. */
@@ -50,7 +39,8 @@ public final class AssignmentDriver {
     /** Counting polls, not time, keeps a pause of this process from looking like a timeout. */
     int unansweredPollCount;
 
-    LeaderState(OpenStream stream) {
+    LeaderState(OpenStream stream, SealConfig config) {
+      this.health = new StreamHealth(stream, config);
       this.stream = stream;
     }
   }
@@ -87,41 +77,34 @@ public final class AssignmentDriver {
     }
   }
 
-  /** Probes a leader that a follower suspects, with the shortest timeout. */
-  void probeSuspectedLeader(OpenStream stream) {
-    getState(stream).monitoredUntilNanos = Long.MIN_VALUE;
-    probeLeader(stream);
+  StreamHealth getHealth(OpenStream stream) {
+    return getState(stream).health;
   }
 
-  /**
-   * Returns whether a live follower would report the leader's failure, and none has. Silence toward
-   * the coordinator alone then more likely means overload, which a recovery would add to.
-   */
-  boolean isLeaderMonitored(OpenStream stream) {
-    LeaderState state = getState(stream);
-    return services.getElapsedNanos() < state.monitoredUntilNanos
-        && stream.getBrokerIds().stream()
-            .skip(1)
-            .filter(id -> !state.status.getFailedFollowerBrokerIdsList().contains(id))
-            .anyMatch(services.brokers().getView()::isAlive);
+  /** Must follow each change of the stream's {@link StreamHealth} that can indicate a failure. */
+  void recoverIfFailed(OpenStream stream) {
+    BrokerTracker brokers = services.brokers();
+    getHealth(stream)
+        .findFailure(brokers.getView(), brokers.getLosses(), services.getElapsedNanos())
+        .ifPresent(cause -> recoveries.startRecovery(stream, cause));
   }
 
   /** Probes the leader if its latest status is older than {@code maxAgeNanos}. */
   public void refreshStatus(OpenStream stream, long maxAgeNanos) {
-    if (services.getElapsedNanos() - getState(stream).statusNanos > maxAgeNanos) {
+    if (services.getElapsedNanos() - getHealth(stream).getStatusNanos() > maxAgeNanos) {
       probeLeader(stream);
     }
   }
 
   /** Returns the leader's latest status, without completions and load. */
   public LeaderStatus getStatus(OpenStream stream) {
-    return getState(stream).status;
+    return getHealth(stream).getStatus();
   }
 
   /** Returns the size in the leader's latest status, or 0 after {@link #onStreamEnded}. */
   public long getReportedSizeBytes(long streamId) {
     LeaderState state = statesByStreamId.get(streamId);
-    return state == null ? 0 : state.status.getSizeBytes();
+    return state == null ? 0 : state.health.getStatus().getSizeBytes();
   }
 
   /** Returns whether the stream can be expected to commit a marker. */
@@ -139,20 +122,11 @@ public final class AssignmentDriver {
   public void onLeaderStatus(OpenStream stream, LeaderStatus status) {
     LeaderState state = getState(stream);
     long version = status.getAssignmentVersion();
-    if (version >= state.status.getAssignmentVersion()) {
-      state.status = status.toBuilder().clearCompletions().clearLoad().build();
-      state.statusNanos = services.getElapsedNanos();
-      // A new leader reports a quorum before any follower knows the stream.
-      boolean hasFollowers =
-          status.getHasQuorum()
-              && state.statusNanos - stream.getOpenElapsedNanos()
-                  >= 2 * config.quorumTimeoutNanos();
-      state.monitoredUntilNanos =
-          hasFollowers ? state.statusNanos + MONITORED_NANOS : Long.MIN_VALUE;
-    }
+    state.health.recordStatus(status, services.brokers().getView(), services.getElapsedNanos());
     if (state.awaitedVersion != NO_VERSION && version >= state.awaitedVersion) {
       state.awaitedVersion = version < state.sentVersion ? state.sentVersion : NO_VERSION;
       state.unansweredPollCount = 0;
+      state.health.setUnansweredNanos(0);
     }
     for (LeaderStatus.Completion completion : status.getCompletionsList()) {
       PendingOperation operation = stream.findOperation(completion.getOperationId());
@@ -163,6 +137,7 @@ public final class AssignmentDriver {
         proposeCompletion(stream, operation, completion);
       }
     }
+    recoverIfFailed(stream);
   }
 
   public void onStreamEnded(long streamId) {
@@ -170,7 +145,8 @@ public final class AssignmentDriver {
   }
 
   private LeaderState getState(OpenStream stream) {
-    return statesByStreamId.computeIfAbsent(stream.getStreamId(), id -> new LeaderState(stream));
+    return statesByStreamId.computeIfAbsent(
+        stream.getStreamId(), id -> new LeaderState(stream, config));
   }
 
   private static boolean isIncomplete(PendingOperation operation) {
@@ -222,20 +198,18 @@ public final class AssignmentDriver {
           || (!isAwaitingStatus
               && stream.getOperations().stream().noneMatch(AssignmentDriver::isIncomplete))) {
         activeStates.remove(state);
-      } else if (isAwaitingStatus
-          && state.unansweredPollCount++ * pollIntervalNanos >= getResponseTimeoutNanos(stream)) {
-        recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_SILENT);
-      } else if (services.getElapsedNanos() - state.sentNanos >= config.resendIntervalNanos()) {
+        continue;
+      }
+      if (isAwaitingStatus) {
+        state.health.setUnansweredNanos(state.unansweredPollCount++ * pollIntervalNanos);
+        recoverIfFailed(stream);
+      }
+      if (services.getElapsedNanos() - state.sentNanos >= config.resendIntervalNanos()) {
         dropStalledHandoffs(stream);
         sendAssign(state);
       }
     }
     return !activeStates.isEmpty();
-  }
-
-  private long getResponseTimeoutNanos(OpenStream stream) {
-    return config.responseTimeoutNanos()
-        * (isLeaderMonitored(stream) ? MONITORED_TIMEOUT_FACTOR : 1);
   }
 
   private void dropStalledHandoffs(OpenStream stream) {

@@ -3,11 +3,9 @@ package io.rangelog.broker.coordinator.sealing;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.Services;
-import io.rangelog.broker.coordinator.sealing.RecoveryDriver.Cause;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -16,12 +14,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides when an open stream is recovered, and which of its followers have failed. Gossip acts
+ * Records the gossip and the replicas' reports in each stream's {@link StreamHealth}. Gossip acts
  * only when it changes, so gossip that stays wrong cannot make recoveries loop.
  */
 public final class FailureDetector {
-  /** A follower repeats its suspicion once per resend interval; this many losses are tolerated. */
-  private static final int SUSPICION_LIFETIME_INTERVALS = 3;
 
   /** A leader does not report that its fault is over, so it is asked after this many timeouts. */
   private static final int FAULT_LIFETIME_TIMEOUTS = 4;
@@ -30,10 +26,6 @@ public final class FailureDetector {
   private final SealConfig config;
   private final AssignmentDriver assignments;
   private final RecoveryDriver recoveries;
-  private final Map<Long, Long> quorumLossNanosByStreamId = new HashMap<>();
-
-  /** For each stream, when each follower last suspected the leader. */
-  private final Map<Long, Map<Integer, Long>> suspicionNanosByStreamId = new HashMap<>();
 
   public FailureDetector(
       Services services, AssignmentDriver assignments, RecoveryDriver recoveries) {
@@ -55,35 +47,11 @@ public final class FailureDetector {
         if (leader != null && !leader.alive()) {
           onLeaderDown(stream);
         } else if (leader != null) {
+          assignments.getHealth(stream).recordLeaderAlive();
           // The gossip's incarnation may be older than the stream's, so the broker itself is asked.
           assignments.probeLeader(stream);
         }
       }
-    }
-  }
-
-  public void onLeaderStatus(OpenStream stream, LeaderStatus status) {
-    long lostCount =
-        stream.getReplicas().stream().filter(services.brokers()::isDeclaredLost).count();
-    if (stream.getReplicas().size() - lostCount < stream.getMajorityCount()) {
-      recoveries.startRecovery(stream, Cause.REPLICA_STOPPED);
-      return;
-    }
-    // Without a live majority, no fence could succeed, and the leader resumes when one returns.
-    ClusterView cluster = services.brokers().getView();
-    if (status.getHasQuorum()
-        || cluster.countAlive(stream.getBrokerIds()) < stream.getMajorityCount()) {
-      quorumLossNanosByStreamId.remove(stream.getStreamId());
-      return;
-    }
-    long nowNanos = services.getElapsedNanos();
-    long lossNanos =
-        quorumLossNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
-    // While one follower is dead, the other's suspicion and this report are all the evidence.
-    boolean isConfirmed =
-        stream.getBrokerIds().stream().anyMatch(id -> isSuspectingLeader(stream, id));
-    if (isConfirmed || nowNanos - lossNanos >= config.quorumTimeoutNanos()) {
-      recoveries.startRecovery(stream, Cause.LEADER_ISOLATED);
     }
   }
 
@@ -102,7 +70,8 @@ public final class FailureDetector {
                 && services.getElapsedNanos() - stream.getOpenElapsedNanos()
                     < config.quorumTimeoutNanos();
         if (!isDeferred) {
-          recoveries.startRecovery(stream, Cause.REPLICA_STOPPED);
+          assignments.getHealth(stream).recordStoppedReplica();
+          assignments.recoverIfFailed(stream);
         }
         recoveries.onReplicaStatus(sender, status);
       }
@@ -129,57 +98,34 @@ public final class FailureDetector {
         .filter(
             follower ->
                 reportedIds.contains(follower.brokerId())
-                    || isSuspectingLeader(stream, follower.brokerId())
+                    || assignments
+                        .getHealth(stream)
+                        .isSuspectingLeader(follower.brokerId(), services.getElapsedNanos())
                     || !services.brokers().getCurrentReplica(follower).equals(follower))
         .map(ReplicaId::brokerId)
         .toList();
   }
 
-  public void onStreamEnded(long streamId) {
-    quorumLossNanosByStreamId.remove(streamId);
-    suspicionNanosByStreamId.remove(streamId);
-  }
-
   private void onLeaderSuspected(OpenStream stream, int followerId) {
-    suspicionNanosByStreamId
-        .computeIfAbsent(stream.getStreamId(), id -> new HashMap<>())
-        .put(followerId, services.getElapsedNanos());
-    long suspectingCount =
-        stream.getBrokerIds().stream().filter(id -> isSuspectingLeader(stream, id)).count();
-    if (!services.brokers().getView().isAlive(stream.getLeaderId())) {
-      recoveries.startRecovery(stream, Cause.LEADER_DEAD);
-    } else if (2 * suspectingCount > stream.getReplicas().size() - 1) {
-      recoveries.startRecovery(stream, Cause.LEADER_ISOLATED);
-    } else {
-      assignments.probeSuspectedLeader(stream);
-    }
+    assignments.getHealth(stream).recordSuspicion(followerId, services.getElapsedNanos());
+    assignments.recoverIfFailed(stream);
+    assignments.probeLeader(stream);
   }
 
-  /** The followers of a monitored leader confirm a real failure as fast as the gossip finds it. */
   private void onLeaderDown(OpenStream stream) {
-    if (!assignments.isLeaderMonitored(stream)) {
-      recoveries.startRecovery(stream, Cause.LEADER_DEAD);
-      return;
-    }
     long delayNanos =
-        (AssignmentDriver.MONITORED_TIMEOUT_FACTOR - 1) * config.responseTimeoutNanos();
-    services
-        .loop()
-        .schedule(
-            delayNanos,
-            () -> {
-              if (services.metadata().findOpenStream(stream.getStreamId()) != null
-                  && services.brokers().isDownFor(stream.getLeaderId(), delayNanos)) {
-                recoveries.startRecovery(stream, Cause.LEADER_DEAD);
-              }
-            });
+        assignments
+            .getHealth(stream)
+            .recordLeaderDown(services.brokers().getView(), services.getElapsedNanos());
+    assignments.recoverIfFailed(stream);
+    if (delayNanos > 0) {
+      services.loop().schedule(delayNanos, () -> recoverIfOpenAndFailed(stream));
+    }
   }
 
-  private boolean isSuspectingLeader(OpenStream stream, int followerId) {
-    Long suspicionNanos =
-        suspicionNanosByStreamId.getOrDefault(stream.getStreamId(), Map.of()).get(followerId);
-    return suspicionNanos != null
-        && services.getElapsedNanos() - suspicionNanos
-            <= SUSPICION_LIFETIME_INTERVALS * config.resendIntervalNanos();
+  private void recoverIfOpenAndFailed(OpenStream stream) {
+    if (services.metadata().findOpenStream(stream.getStreamId()) != null) {
+      assignments.recoverIfFailed(stream);
+    }
   }
 }
