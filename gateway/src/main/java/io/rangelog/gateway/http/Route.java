@@ -3,7 +3,6 @@ package io.rangelog.gateway.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * One operation of the server.
@@ -21,10 +20,5 @@ public record Route(HttpMethod method, String path, List<String> queryParameters
   public static Route create(
       HttpMethod method, String path, Handler handler, String... queryParameters) {
     return new Route(method, path, List.of(queryParameters), handler);
-  }
-
-  /** Returns a GET route without parameters, such as a health check. */
-  public static Route createGet(String path, Supplier<Response> responseSupplier) {
-    return create(HttpMethod.GET, path, _ -> responseSupplier.get());
   }
 }

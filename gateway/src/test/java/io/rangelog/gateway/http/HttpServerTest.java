@@ -236,11 +236,14 @@ class HttpServerTest {
         List.of(
             Route.create(HttpMethod.POST, "/echo/{name}", this::echoBody, "id"),
             Route.create(HttpMethod.POST, "/block", this::blockHandler),
-            Route.createGet(
-                "/stream", () -> Response.createStream("text/plain", new EndlessChunks())),
-            Route.createGet(
+            Route.create(
+                HttpMethod.GET,
+                "/stream",
+                _ -> Response.createStream("text/plain", new EndlessChunks())),
+            Route.create(
+                HttpMethod.GET,
                 "/defect",
-                () -> {
+                _ -> {
                   throw new IllegalStateException("planted");
                 })));
   }

@@ -34,7 +34,8 @@ final class ClusterLoad {
     this.shape = shape;
     this.cluster = cluster;
     // Few bursts are cheaper to simulate, but would queue on a CPU of limited speed.
-    sendIntervalNanos = shape.hardware().equals(Hardware.UNLIMITED) ? 100_000_000 : 10_000_000;
+    sendIntervalNanos =
+        shape.hardware().equals(SimulatedHardware.UNLIMITED) ? 100_000_000 : 10_000_000;
     SimulatedProcess process = cluster.getScheduler().createProcess(CLIENT_HOST);
     loop = process.createLoop("io");
     client =

@@ -20,7 +20,7 @@ record ClusterShape(
     double peakRecordsPerSecond,
     double splitRecordsPerSecond,
     int rateDivisor,
-    Hardware hardware) {
+    SimulatedHardware hardware) {
   static final int RACK_COUNT = 3;
   private static final int QUIET_TOPIC_RANGE_COUNT = 16;
   private static final double QUIET_LOAD_FRACTION = 0.05;

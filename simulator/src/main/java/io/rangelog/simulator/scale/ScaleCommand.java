@@ -172,7 +172,7 @@ public final class ScaleCommand {
               peakRecordsPerSecond,
               splitRecordsPerSecond,
               rateDivisor,
-              new Hardware(
+              new SimulatedHardware(
                   coreCount == 0
                       ? CpuModel.UNLIMITED
                       : BrokerCosts.createModel(coreCount, writeNanos, rateDivisor),

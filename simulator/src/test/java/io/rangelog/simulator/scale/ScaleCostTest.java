@@ -75,7 +75,7 @@ class ScaleCostTest {
             peakRecordsPerSecond,
             /* splitRecordsPerSecond= */ 300,
             /* rateDivisor= */ 100,
-            Hardware.UNLIMITED);
+            SimulatedHardware.UNLIMITED);
     return new ScaleRun(shape, report -> reports.put(report.name(), report));
   }
 }

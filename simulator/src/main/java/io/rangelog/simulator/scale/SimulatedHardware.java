@@ -7,6 +7,6 @@ import io.rangelog.simulated.CpuModel;
  *
  * @param networkBytesPerSecond the outgoing bandwidth, or 0 for no limit
  */
-record Hardware(CpuModel cpu, long networkBytesPerSecond) {
-  static final Hardware UNLIMITED = new Hardware(CpuModel.UNLIMITED, 0);
+record SimulatedHardware(CpuModel cpu, long networkBytesPerSecond) {
+  static final SimulatedHardware UNLIMITED = new SimulatedHardware(CpuModel.UNLIMITED, 0);
 }
