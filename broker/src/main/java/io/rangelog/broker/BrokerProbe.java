@@ -43,6 +43,10 @@ public final class BrokerProbe {
         callback -> callback.accept(Optional.ofNullable(clusterNode.getMemberStatus())));
   }
 
+  public int getBrokerId() {
+    return brokerId;
+  }
+
   /** The result is empty until the disk is registered. */
   public CompletableFuture<Optional<DataStatistics>> readDataStatistics() {
     return runOn(

@@ -131,7 +131,19 @@ final class BrokerMetrics {
         forwarding.channelCount());
   }
 
-  void addCluster(BrokerMode ownMode, ClusterStatus status) {
+  void addCluster(int ownId, BrokerMode ownMode, ClusterStatus status) {
+    for (ClusterStatus.Broker broker : status.getBrokersList()) {
+      if (broker.getEndpoint().getBrokerId() == ownId) {
+        addGauge(
+            "utilization_ratio",
+            "How near the thread that carries records is to its limit.",
+            broker.getUtilizationPercent() / 100.0);
+        addGauge(
+            "leader_weight_ratio",
+            "This broker's share of the load, relative to a broker that is not slow.",
+            broker.getLeaderWeightPercent() / 100.0);
+      }
+    }
     for (BrokerMode mode : BrokerMode.values()) {
       if (mode != BrokerMode.UNRECOGNIZED) {
         addGauge(

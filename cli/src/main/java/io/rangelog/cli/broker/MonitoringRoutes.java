@@ -120,7 +120,8 @@ final class MonitoringRoutes {
       metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
       data.ifPresent(metrics::addDataPlane);
       if (member.isPresent()) {
-        metrics.addCluster(member.get().mode(), readValue(probe.readClusterStatus()));
+        metrics.addCluster(
+            probe.getBrokerId(), member.get().mode(), readValue(probe.readClusterStatus()));
         Health health = readValue(probe.readHealth());
         metrics.addShards(health);
         metrics.addDiskWaits(member.get().waits(), health);

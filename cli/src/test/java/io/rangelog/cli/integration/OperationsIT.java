@@ -61,7 +61,8 @@ class OperationsIT {
     waitUntil("the metrics show the splits", () -> sumMetric("rangelog_ranges") == 202);
     assertThat(listSeries()).isEqualTo(series);
     assertThat(sendGet(0, "/metrics").body())
-        .contains("jvm_memory_used_bytes")
+        .contains(
+            "jvm_memory_used_bytes", "rangelog_utilization_ratio", "rangelog_leader_weight_ratio")
         .doesNotContain("measured");
   }
 

@@ -42,7 +42,9 @@ public final class Reports {
           .put("address", broker.getEndpoint().getAddress())
           .put("alive", broker.getAlive())
           .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
-          .put("recordsPerSecond", broker.getLedRecordsPerSecond());
+          .put("recordsPerSecond", broker.getLedRecordsPerSecond())
+          .put("utilizationPercent", broker.getUtilizationPercent())
+          .put("leaderWeightPercent", broker.getLeaderWeightPercent());
     }
     ArrayNode delays = report.putArray("delays");
     for (ClusterStatus.Broker broker : status.getBrokersList()) {

@@ -246,6 +246,8 @@ public final class RequestRouter {
             .setAlive(broker.alive())
             .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
             .setDelays(broker.load().delays())
+            .setUtilizationPercent(broker.alive() ? broker.load().utilization().percent() : 0)
+            .setLeaderWeightPercent(broker.load().utilization().leaderWeightPercent())
             .setMode(broker.mode());
       }
     }
