@@ -83,6 +83,7 @@ final class LoadSampler {
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
             BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())));
+    replicas.setHeadroom(load.utilization().getHeadroom());
     previous = current;
     writeDelaySumNanos = 0;
     tickCount = 0;

@@ -24,6 +24,14 @@ public final class Backoff {
     return new Backoff(loop, 5_000_000, 100_000_000);
   }
 
+  /**
+   * Returns a tenth of {@code waitedNanos}, from one to ten times {@code minDelayNanos}. Use it
+   * where doubling would lengthen a failover: it adds at most a tenth to a long wait.
+   */
+  public static long computeProportionalDelayNanos(long waitedNanos, long minDelayNanos) {
+    return Math.max(minDelayNanos, Math.min(waitedNanos / 10, 10 * minDelayNanos));
+  }
+
   public void reset() {
     delayNanos = 0;
   }

@@ -34,6 +34,10 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
     return new BrokerUtilization((int) Math.round(100 * fraction), 100);
   }
 
+  public boolean isSaturated() {
+    return percent >= SATURATED_PERCENT;
+  }
+
   /** Returns the fraction of an idle broker's background work that this one can take. */
   public double getHeadroom() {
     return Math.max(MIN_HEADROOM, 1 - (double) percent / SATURATED_PERCENT);

@@ -32,7 +32,7 @@ public final class ClusterView {
   private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
   private final List<Integer> leaderCandidateIds = new ArrayList<>();
   private final Set<Integer> shortOfSpaceIds;
-  private final Set<Integer> saturatedIds;
+  private final Set<Integer> sheddingIds;
 
   /** The saturated brokers whose rack has others to follow in their stead. */
   private final Set<Integer> excludedIds = new HashSet<>();
@@ -49,11 +49,11 @@ public final class ClusterView {
     busyStreamRecordsPerSecond = config.recordsPerSecondPerLeader() / 2;
     shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
     List<Integer> workingIds = brokers.keySet().stream().filter(this::isUsable).toList();
-    saturatedIds = findSaturatedMinority(workingIds);
-    if (!saturatedIds.isEmpty()) {
+    sheddingIds = findSheddingBrokers(workingIds);
+    if (!sheddingIds.isEmpty()) {
       workingIds.stream()
           .collect(Collectors.groupingBy(this::getRack))
-          .forEach((_, rackIds) -> excludedIds.addAll(findSaturatedMinority(rackIds)));
+          .forEach((_, rackIds) -> excludedIds.addAll(findSheddingBrokers(rackIds)));
     }
     for (BrokerState broker : brokers.values()) {
       if (isUsable(broker.brokerId())) {
@@ -106,12 +106,12 @@ public final class ClusterView {
   }
 
   public boolean isSlow(int brokerId) {
-    return hasSlowDisk(brokerId) || isSaturated(brokerId);
+    return hasSlowDisk(brokerId) || isShedding(brokerId);
   }
 
   /** Returns whether the broker asks to lead nothing, and enough others can take its load. */
-  public boolean isSaturated(int brokerId) {
-    return saturatedIds.contains(brokerId);
+  public boolean isShedding(int brokerId) {
+    return sheddingIds.contains(brokerId);
   }
 
   /** Returns the broker's share of a topic's load, relative to a broker that is not slow. */
@@ -124,7 +124,7 @@ public final class ClusterView {
    * Returns those of {@code brokerIds} that ask for no load, unless the others would be saturated
    * by it. The estimate is the same before and after the load has moved, so it does not oscillate.
    */
-  private Set<Integer> findSaturatedMinority(List<Integer> brokerIds) {
+  private Set<Integer> findSheddingBrokers(List<Integer> brokerIds) {
     Set<Integer> ids = new HashSet<>();
     double totalBytesPerSecond = 0;
     double otherBytesPerSecond = 0;
@@ -166,7 +166,7 @@ public final class ClusterView {
 
   /** Returns whether the broker should keep the streams that it leads. */
   boolean mayLead(int brokerId) {
-    return isUsable(brokerId) && !isSaturated(brokerId);
+    return isUsable(brokerId) && !isShedding(brokerId);
   }
 
   public boolean isLeaderCandidate(int brokerId) {

@@ -67,7 +67,7 @@ public final class LeaderWeightController {
     int latestPercent = load.utilization().percent();
     smoothedPercent += (latestPercent - smoothedPercent) / SMOOTHING_DIVISOR;
     int percent =
-        latestPercent >= BrokerUtilization.SATURATED_PERCENT
+        load.utilization().isSaturated()
             ? latestPercent
             : Math.min(latestPercent, (int) Math.round(smoothedPercent));
     int targetPercent = computeTargetPercent();

@@ -64,6 +64,7 @@ public final class ReplicaStore {
   private @Nullable AccessControl accessControl;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
   private long repairBudgetBytes;
+  private double headroom = 1;
   private long appendedBytes;
 
   public ReplicaStore(
@@ -219,9 +220,14 @@ public final class ReplicaStore {
     return appendedBytes;
   }
 
+  /** Scales the rate of repair by the fraction of this broker that is free. */
+  public void setHeadroom(double headroom) {
+    this.headroom = headroom;
+  }
+
   public void onTick() {
     long tickBudgetBytes =
-        context.config().repairBytesPerSecond()
+        (long) (headroom * context.config().repairBytesPerSecond())
             / (TimeUnit.SECONDS.toNanos(1) / DataPlaneConfig.TICK_NANOS);
     repairBudgetBytes = Math.min(repairBudgetBytes + tickBudgetBytes, tickBudgetBytes);
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {

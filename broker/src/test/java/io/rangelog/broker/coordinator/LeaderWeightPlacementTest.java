@@ -52,14 +52,14 @@ class LeaderWeightPlacementTest {
   }
 
   @Test
-  void saturatedBrokerKeepsLeadingIfTheOthersAreSaturatedToo() {
+  void nothingMovesWhileAllBrokersAreSaturated() {
     FakeCluster cluster = startLoadedCluster(9);
 
     cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(85, 100));
     cluster.brokers.get(1).utilization = SATURATED;
     cluster.runForSeconds(10);
 
-    assertThat(cluster.brokers.get(1).ledRecordsPerSecond).isBetween(2_000L, 3_500L);
+    assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isZero();
   }
 
   private static FakeCluster startLoadedCluster(int brokerCount) {

@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.Network;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,17 @@ final class OutboundLink implements ConnectionHandler {
   private long lastSendNanos;
   private long dialNanos;
   private long redialNanos;
-  private long backoffNanos;
+  private final Backoff backoff;
+
+  /** The first redial after a working connection is immediate. */
+  private boolean hasFailed;
 
   /** When the oldest frame after the last acknowledgement was sent. */
   private long waitingSinceNanos = NOT_WAITING;
 
   OutboundLink(LocalBroker local, Network network, PeerLinks.Listener listener, String address) {
     this.local = local;
+    this.backoff = new Backoff(local.getLoop(), LocalBroker.TICK_NANOS, MAX_BACKOFF_NANOS);
     this.network = network;
     this.listener = listener;
     this.address = address;
@@ -106,7 +111,8 @@ final class OutboundLink implements ConnectionHandler {
     }
     PeerFrame frame = current.parseFrame(type, payload);
     waitingSinceNanos = NOT_WAITING;
-    backoffNanos = 0;
+    backoff.reset();
+    hasFailed = false;
     loggedRefusalCode = null;
     if (local.isForeign(current.getPeer())) {
       setDown(true);
@@ -124,8 +130,8 @@ final class OutboundLink implements ConnectionHandler {
       LOG.warn("{} refuses this broker: {}: {}", address, failure.getCode(), failure.getMessage());
     }
     channel = null;
-    redialNanos = local.getUptimeNanos() + backoffNanos;
-    backoffNanos = Math.clamp(2 * backoffNanos, LocalBroker.TICK_NANOS, MAX_BACKOFF_NANOS);
+    redialNanos = local.getUptimeNanos() + (hasFailed ? backoff.computeNextDelayNanos() : 0);
+    hasFailed = true;
     setDown(true);
   }
 

@@ -14,6 +14,7 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.runtime.Backoff;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The latest known leader of each Raft group. */
 public final class LeaderTable {
   private static final long MIN_REQUEST_INTERVAL_NANOS = 100_000_000;
-  private static final long MAX_REQUEST_INTERVAL_NANOS = 1_000_000_000;
-
-  /** A new leader announces itself, so the brokers of an isolated rack may ask rarely. */
-  private static final int REQUEST_BACKOFF_DIVISOR = 10;
 
   private static final Comparator<GroupLeader> AGE_ORDER =
       Comparator.comparingLong(GroupLeader::getTerm).thenComparingLong(GroupLeader::getRevision);
@@ -78,11 +75,10 @@ public final class LeaderTable {
     }
     Search search = searchesByGroup.getOrDefault(group, new Search(now, now));
     if (now >= search.nextRequestNanos) {
+      // A new leader announces itself, so the brokers of an isolated rack may ask rarely.
       long intervalNanos =
-          Math.clamp(
-              (now - search.startNanos) / REQUEST_BACKOFF_DIVISOR,
-              MIN_REQUEST_INTERVAL_NANOS,
-              MAX_REQUEST_INTERVAL_NANOS);
+          Backoff.computeProportionalDelayNanos(
+              now - search.startNanos, MIN_REQUEST_INTERVAL_NANOS);
       searchesByGroup.put(group, new Search(search.startNanos, now + intervalNanos));
       Set<Integer> brokerIds = new TreeSet<>(store.getView().getPlacement(group));
       brokerIds.addAll(getVoterIds(group));

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
@@ -27,9 +28,16 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
         .toList();
   }
 
+  /**
+   * A saturated leader appends what it can and not what is offered, so it may look the least
+   * loaded. More ranges would only add the cost of their handoff.
+   */
   @Override
   public boolean isObsolete(Planner planner) {
-    return !planner.getView().isAlive(target.leaderId());
+    ClusterView cluster = planner.getView();
+    return !cluster.isAlive(target.leaderId())
+        || (target instanceof Move.ToStream
+            && cluster.getLoad(target.leaderId()).utilization().isSaturated());
   }
 
   /** Ranges that join a stream during its replacement would stay behind on it. */

@@ -165,7 +165,7 @@ public final class StreamReplacer {
     if (areAllReplicasWorking(stream)) {
       return 0;
     }
-    if (stream.getBrokerIds().stream().anyMatch(cluster::isSaturated)) {
+    if (stream.getBrokerIds().stream().anyMatch(cluster::isShedding)) {
       // The broker has confirmed that itself.
       return 0;
     }
