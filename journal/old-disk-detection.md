@@ -172,3 +172,16 @@ for it. A machine that is rolled back as a whole has none either; no protocol ca
 Seed 9315304 had two causes. A ballot among one voter, one lost voter and a learner made the first the sole voter, which
 committed entries on its disk alone. The simulator then destroyed that disk, because its oracle assumed two holders for every
 committed entry. A ballot now adds a second responder, and a leader no longer removes one of two voters.
+
+## Joint consensus after all
+
+The design asked that a majority of the old voters know each change, and the first version left that out. Once the
+Spin model allowed more than one undetected fault, it found why. Of four voters, two committed the removal of a third with the new
+majority alone. Both were then declared lost. The other two still counted four voters, saw no lost majority, and continued without the flag.
+
+While a change is uncommitted, commits and majority ballots now need the previous voters' majority too. The feared cost was real but small:
+a candidate may not know that its change is committed, and then waits for a removed voter whose log is longer (1 of 2,500 seeds of the Raft
+simulation). Vote responses therefore carry the commit index. With that, 4,000 seeds of each simulation pass.
+
+The model's second counterexample had a learner hold the only copy while no survivor knew of it. A leader now adds a learner only
+once a majority of the voters holds the placement durably, which also puts it into their watermarks.

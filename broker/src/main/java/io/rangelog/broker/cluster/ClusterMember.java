@@ -210,7 +210,7 @@ final class ClusterMember implements ControlPlane {
     if (hint.getGroup() == ClusterView.ROOT_GROUP
         && !hint.getResigned()
         && hint.getLeader().equals(sender.getIdentity())) {
-      environment.store().getWatermark().onRootLeaderVersion(senderStateVersion);
+      environment.store().onRootLeaderVersion(senderStateVersion);
     }
   }
 

@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -266,6 +267,34 @@ class OldDiskTest {
         .isFalse();
     assertThat(findRootStatus(subject).orElseThrow().term()).isGreaterThan(waitingTerm);
     assertThat(findRootStatus(subject).orElseThrow().leader()).isNotNull();
+  }
+
+  @Test
+  void learnerIsAddedOnlyOnceAMajorityHoldsItsPlacementDurably() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    cluster.runFor(10_000);
+    TestBroker replaced = findBroker(broker -> findRootStatus(broker).isEmpty());
+    TestBroker replacement = findBroker(broker -> !hasShardMember(broker));
+    replaced.crash();
+    cluster.runFor(10_000);
+    TestBroker follower =
+        findBroker(
+            broker -> !List.of(replaced, replacement, cluster.findCoordinator(0)).contains(broker));
+
+    follower.disk.setHung(true);
+    cluster.runFor(OUTAGE_MILLIS);
+    assertThat(hasShardMember(replacement)).isFalse();
+
+    follower.disk.setHung(false);
+    cluster.waitUntil(() -> hasShardMember(replacement), 10_000);
+  }
+
+  private TestBroker findBroker(Predicate<TestBroker> condition) {
+    return cluster.brokers.stream().filter(condition).findFirst().orElseThrow();
+  }
+
+  private static boolean hasShardMember(TestBroker broker) {
+    return broker.node.getMemberStatus().raftStatusesByGroup().containsKey(0);
   }
 
   @Test

@@ -32,6 +32,7 @@ final class Ballot {
   private final VoteRequest request;
   private final MemberId self;
   private final Membership membership;
+  private final List<Membership> quorumMemberships;
 
   /** Another leader may have continued in any of these, if a later one was never committed. */
   private final List<Membership> unsettledMemberships;
@@ -52,6 +53,7 @@ final class Ballot {
     this.request = request;
     this.self = self;
     this.membership = log.getMembership();
+    this.quorumMemberships = log.listQuorumMemberships();
     this.unsettledMemberships = log.listUnsettledMemberships();
     this.disks = disks;
     unsettledMemberships
@@ -81,12 +83,14 @@ final class Ballot {
     if (response.getGranted()) {
       grantorsByDisk.put(responder.withoutLineage(), responder);
       salvagedRecordsByGrantor.put(responder, response.getSalvagedRecordsList());
-      response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
     }
+    response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
   }
 
   boolean hasMajority() {
-    return !request.getNeedsUnanimity() && membership.hasMajority(grantorsByDisk::containsValue);
+    return !request.getNeedsUnanimity()
+        && quorumMemberships.stream()
+            .allMatch(members -> members.hasMajority(grantorsByDisk::containsValue));
   }
 
   boolean isUnanimous() {
@@ -190,7 +194,7 @@ final class Ballot {
    */
   private boolean mayNeedUnanimity() {
     return !membership.contains(self)
-        || membership.voters().stream()
+        || listQuorumVoters()
             .anyMatch(
                 voter ->
                     disks.isDeclaredLost(voter)
@@ -199,7 +203,11 @@ final class Ballot {
   }
 
   private Stream<MemberId> listAskedMembers() {
-    return mayNeedUnanimity() ? listRequiredMembers() : membership.voters().stream();
+    return mayNeedUnanimity() ? listRequiredMembers() : listQuorumVoters();
+  }
+
+  private Stream<MemberId> listQuorumVoters() {
+    return quorumMemberships.stream().flatMap(members -> members.voters().stream()).distinct();
   }
 
   private Stream<MemberId> listRequiredMembers() {

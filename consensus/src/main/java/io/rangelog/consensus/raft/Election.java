@@ -72,7 +72,9 @@ final class Election {
     if (grantPending || (voteBallot != null && !voteBallot.hasSentRequests())) {
       return false;
     }
-    boolean soleVoter = log.getMembership().voters().equals(List.of(context.self()));
+    boolean soleVoter =
+        log.listQuorumMemberships().stream()
+            .allMatch(membership -> membership.voters().equals(List.of(context.self())));
     return context.getNanos() >= deadlineNanos || (soleVoter && voteBallot == null);
   }
 
@@ -195,6 +197,12 @@ final class Election {
   }
 
   void onVoteResponse(MemberId voter, long term, VoteResponse response) {
+    // Once a change is known to be committed, the next ballot needs no previous voter.
+    if (preVoteBallot != null
+        && log.isChangeInProgress()
+        && log.matches(response.getCommitIndex(), response.getCommitTerm())) {
+      log.commit(response.getCommitIndex());
+    }
     if (timedOutBallot != null) {
       timedOutBallot.onResponse(voter, response);
     }
@@ -250,7 +258,10 @@ final class Election {
   }
 
   private void sendResponse(MemberId candidate, VoteResponse.Builder response) {
-    response.setRolledBack(context.host().isRolledBack());
+    response
+        .setRolledBack(context.host().isRolledBack())
+        .setCommitIndex(log.getCommitIndex())
+        .setCommitTerm(log.getTerm(log.getCommitIndex()));
     context.host().listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
     context.send(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }

@@ -27,7 +27,7 @@ final class Leader<R> {
   private final long term;
   private final long termStartIndex;
 
-  /** One for each other member of the latest membership. */
+  /** One for each other member of the latest membership, and for a voter that is being removed. */
   private final TreeMap<MemberId, Replicator> replicators = new TreeMap<>();
 
   /** One for each unapplied command of this term, in log order. */
@@ -150,14 +150,19 @@ final class Leader<R> {
   }
 
   void advanceCommitIndex() {
+    boolean wasChangeInProgress = log.isChangeInProgress();
     long majorityIndex =
-        log.getMembership()
-            .getMajorityValue(
-                voter ->
-                    isSelf(voter) ? log.getDurableIndex() : getReplicator(voter).getMatchIndex());
+        log.listQuorumMemberships().stream()
+            .mapToLong(membership -> membership.getMajorityValue(this::getMatchIndex))
+            .min()
+            .orElseThrow();
     // An entry of an earlier term can still be overwritten although a majority holds it.
     if (majorityIndex >= termStartIndex) {
       log.commit(majorityIndex);
+    }
+    if (wasChangeInProgress && !log.isChangeInProgress()) {
+      updateReplicators();
+      advanceCommitIndex();
     }
     if (removedMember != null && !log.isChangeInProgress()) {
       RemovalNotice.Builder notice =
@@ -187,7 +192,8 @@ final class Leader<R> {
     if (isRemoved()) {
       return "it was removed";
     }
-    if (!hasMajority(log.getMembership(), replicator -> !replicator.isTimedOut())) {
+    if (!log.listQuorumMemberships().stream()
+        .allMatch(membership -> hasMajority(membership, replicator -> !replicator.isTimedOut()))) {
       return "no majority responds";
     }
     if (context.durableState().isWriteStalled()) {
@@ -232,7 +238,8 @@ final class Leader<R> {
   }
 
   private void updateReplicators() {
-    List<MemberId> members = log.getMembership().getMembers();
+    List<MemberId> members = new ArrayList<>(log.getMembership().getMembers());
+    members.addAll(log.listQuorumMemberships().getLast().voters());
     replicators.keySet().retainAll(members);
     for (MemberId member : members) {
       if (!isSelf(member) && !replicators.containsKey(member)) {
@@ -278,6 +285,10 @@ final class Leader<R> {
 
   private boolean hasMajority(Membership membership, Predicate<Replicator> condition) {
     return membership.hasMajority(voter -> isSelf(voter) || condition.test(getReplicator(voter)));
+  }
+
+  private long getMatchIndex(MemberId member) {
+    return isSelf(member) ? log.getDurableIndex() : getReplicator(member).getMatchIndex();
   }
 
   private Replicator getReplicator(MemberId member) {

@@ -36,7 +36,7 @@ public record Membership(List<MemberId> voters, List<MemberId> learners) {
   }
 
   /** Returns whether {@code condition} holds for a majority of the voters. */
-  boolean hasMajority(Predicate<MemberId> condition) {
+  public boolean hasMajority(Predicate<MemberId> condition) {
     int count = 0;
     for (MemberId voter : voters) {
       count += condition.test(voter) ? 1 : 0;

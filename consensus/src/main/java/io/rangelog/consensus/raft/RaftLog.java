@@ -106,6 +106,18 @@ final class RaftLog {
         memberships.tailMap(Objects.requireNonNull(memberships.floorKey(commitIndex))).values());
   }
 
+  /**
+   * Returns the memberships in each of which a commit or an election needs a majority. A change
+   * needs the previous voters too, or losing half of them could hide it from the rest. The change
+   * that starts a term is exempt, because a unanimous ballot has decided it.
+   */
+  List<Membership> listQuorumMemberships() {
+    long index = getMembershipIndex();
+    return isChangeInProgress() && index > 1 && getTerm(index - 1) == getTerm(index)
+        ? List.of(getMembership(), getMembershipAt(index - 1))
+        : List.of(getMembership());
+  }
+
   long getMembershipIndex() {
     return memberships.lastKey();
   }

@@ -16,6 +16,22 @@ class RaftMembershipTest {
   }
 
   @Test
+  void changeNeedsAMajorityOfThePreviousVoters() {
+    RaftCluster cluster = RaftCluster.createWithLeader(4);
+    SimulatedMember leader = cluster.getMember(0);
+    cluster.dropFilter = createPartitionFilter(0, 1);
+
+    assertThat(leader.node.removeMember(cluster.getMember(3).id)).isTrue();
+    leader.propose(8);
+    cluster.runForMillis(5000);
+
+    assertThat(cluster.checker.getAppliedCount()).isZero();
+    assertThat(cluster.checker.getLeaderCount()).isEqualTo(1);
+    cluster.dropFilter = createPartitionFilter(3);
+    cluster.waitUntil("the commit", () -> cluster.checker.getAppliedCount() == 1);
+  }
+
+  @Test
   void removedCandidateDoesNotCountOwnVote() {
     RaftCluster cluster = RaftCluster.createWithLeader(4);
     SimulatedMember removed = cluster.getMember(0);

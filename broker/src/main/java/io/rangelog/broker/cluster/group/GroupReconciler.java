@@ -9,7 +9,9 @@ import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.Membership;
 import io.rangelog.consensus.raft.RaftNode;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Moves a group that this broker leads toward its placement, one Raft change at a time. A voter is
@@ -24,6 +26,7 @@ final class GroupReconciler {
   private final MembershipStore store;
   private final BrokerDirectory directory;
   private final RaftNode<?> node;
+  private final Map<Integer, Long> stateVersionsByBrokerId = new HashMap<>();
   private long nextTransferNanos;
 
   GroupReconciler(int group, GroupEnvironment environment, RaftNode<?> node) {
@@ -35,7 +38,12 @@ final class GroupReconciler {
     this.nextTransferNanos = local.getUptimeNanos() + PREFERRED_LEADER_DELAY_NANOS;
   }
 
+  void onStateVersion(int brokerId, long durableVersion) {
+    stateVersionsByBrokerId.put(brokerId, durableVersion);
+  }
+
   void reconcile() {
+    onStateVersion(local.getBrokerId(), store.getDurableVersion());
     ClusterView view = store.getView();
     Membership membership = node.getStatus().membership();
     // Raft itself finds the current lineage of a disk.
@@ -84,6 +92,11 @@ final class GroupReconciler {
     // With two disks of one broker as voters, the loss of the newer one could end the majority.
     if (membership.getMembers().stream()
         .anyMatch(member -> view.isRetired(member.brokerId(), member.diskId()))) {
+      return true;
+    }
+    // A learner receives committed entries, so each later ballot must know to ask its broker.
+    if (!membership.hasMajority(
+        voter -> stateVersionsByBrokerId.getOrDefault(voter.brokerId(), 0L) >= view.getVersion())) {
       return true;
     }
     for (MemberId target : targets) {

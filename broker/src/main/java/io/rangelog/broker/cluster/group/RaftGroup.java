@@ -87,6 +87,13 @@ final class RaftGroup<R> implements RaftHost {
     return node;
   }
 
+  void receiveMessage(RaftMessage message, long senderStateVersion) {
+    if (leadership != null) {
+      leadership.reconciler().onStateVersion(message.getSender().getBrokerId(), senderStateVersion);
+    }
+    node.receive(message);
+  }
+
   void tickNode() {
     if (leadership != null) {
       // Brokers route to the highest term, even if restored backups produced it and then stopped.
@@ -127,7 +134,10 @@ final class RaftGroup<R> implements RaftHost {
   @Override
   public void send(MemberId recipient, RaftMessage message) {
     GroupMessage.Builder envelope =
-        GroupMessage.newBuilder().setGroup(group).setPayload(message.toByteString());
+        GroupMessage.newBuilder()
+            .setGroup(group)
+            .setPayload(message.toByteString())
+            .setDurableStateVersion(environment.store().getDurableVersion());
     environment.directory().send(recipient.brokerId(), PeerFrame.newBuilder().setRaft(envelope));
   }
 

@@ -113,7 +113,7 @@ public final class RaftGroups {
     if ((hasSameLosses || !message.hasVoteRequest())
         && message.getRecipient().getDiskId() == local.getDiskId()
         && environment.store().getView().hasGroup(envelope.getGroup())) {
-      openGroup(envelope.getGroup()).getNode().receive(message);
+      openGroup(envelope.getGroup()).receiveMessage(message, envelope.getDurableStateVersion());
     }
   }
 

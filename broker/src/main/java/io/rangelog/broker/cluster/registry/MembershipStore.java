@@ -23,6 +23,7 @@ public final class MembershipStore {
   private final RegistryWatermark watermark;
   private ClusterView initialView = ClusterView.EMPTY;
   private ClusterView view = ClusterView.EMPTY;
+  private ClusterView durableView = ClusterView.EMPTY;
   private volatile boolean durable;
   private boolean writable;
   private boolean writing;
@@ -58,7 +59,7 @@ public final class MembershipStore {
       local.setDiskId(membership.getDiskId());
     }
     adoptCluster(membership.getCluster());
-    durable = true;
+    markDurable(view);
   }
 
   public ClusterView getView() {
@@ -72,6 +73,16 @@ public final class MembershipStore {
 
   public RegistryWatermark getWatermark() {
     return watermark;
+  }
+
+  /** Returns the version that the data directory holds, and that the watermark has reached. */
+  public long getDurableVersion() {
+    return durableView.getVersion();
+  }
+
+  /** The root group's leader is below the watermark only if the whole cluster was restored. */
+  public void onRootLeaderVersion(long version) {
+    watermark.lowerVersion(Math.max(version, getDurableVersion()));
   }
 
   public boolean hasCluster() {
@@ -129,6 +140,12 @@ public final class MembershipStore {
     write(onDurable);
   }
 
+  private void markDurable(ClusterView writtenView) {
+    durableView = writtenView;
+    watermark.raise(writtenView);
+    durable = true;
+  }
+
   private void setState(ClusterState state) {
     view = new ClusterView(state);
     local.setCluster(state.getClusterId(), state.getVersion());
@@ -155,9 +172,8 @@ public final class MembershipStore {
     log.replace(
         List.of(membership.toByteArray()),
         () -> {
-          watermark.raise(writtenView);
           writing = false;
-          durable = true;
+          markDurable(writtenView);
           onDurable.run();
           writeNewerState();
         });

@@ -33,8 +33,7 @@ public final class RegistryWatermark {
     }
   }
 
-  /** The root group's leader has a lower version only if the whole cluster was restored. */
-  public void onRootLeaderVersion(long version) {
+  void lowerVersion(long version) {
     memory.setValue(VERSION_SLOT, Math.min(version, memory.getValue(VERSION_SLOT)));
   }
 }
