@@ -12,16 +12,16 @@
 #ifndef MAX_ENTRY_COUNT
 #define MAX_ENTRY_COUNT 2
 #endif
+#ifndef PLACEMENT_SIZE
+#define PLACEMENT_SIZE 3
+#endif
 #ifndef MAX_FAULT_COUNT
 #define MAX_FAULT_COUNT 1
-#endif
-/* Bounds the lost disks plus the rollbacks that a reboot hides. */
-#ifndef MAX_UNDETECTED_COUNT
-#define MAX_UNDETECTED_COUNT 1
 #endif
 
 #define DISK_COUNT 4
 #define ALL_DISKS 15
+#define NEW_DISK 3 /* The only disk that the first entry may not name. */
 #define TERM_JUMP 16
 #define BIT(bit_index) (1 << (bit_index))
 #define HAS(set, bit_index) (((set) >> (bit_index)) & 1)
@@ -38,7 +38,7 @@ byte voters[ENTRY_LIMIT];
 byte learners[ENTRY_LIMIT];
 byte verified[ENTRY_LIMIT]; /* The members whose lineage has not ended. */
 byte acknowledgers[ENTRY_LIMIT];
-byte committed_entries;
+byte committed_entries; /* Those that have been a commit index. */
 /* The entries that a majority has acknowledged, and that some disk has held ever since. */
 byte surviving_entries;
 
@@ -49,7 +49,11 @@ byte lost_disks;
 byte rolled_back_disks; /* Lineage.isRolledBack. */
 byte jump_count;
 byte fault_count;
-byte undetected_count;
+/*
+ * The brokers that have stored a placement with NEW_DISK. RegistryWatermark detects a restore from
+ * before that, so a broker stays in this set.
+ */
+byte informed_disks;
 
 hidden byte bit_index, entry, next_term, required_disks, held_entries, grantors, is_granted;
 
@@ -62,10 +66,14 @@ hidden byte bit_index, entry, next_term, required_disks, held_entries, grantors,
 #define CAN_APPEND (IS_LEADING && entry_count < ENTRY_LIMIT && HAS(committed_entries, LAST))
 #define IS_NEWER(a, b) (entry_term[a] > entry_term[b] || (entry_term[a] == entry_term[b] && a > b))
 
+/* A member gives up its log with its removal. */
+#define HAS_LOG(disk) (IS_RUNNING(disk) && \
+    (HAS(MEMBERS(last_entry[disk]), disk) || !HAS(MEMBERS(1), disk)))
+
 inline update_surviving_entries() {
   held_entries = 0;
   for (bit_index : 0 .. DISK_COUNT - 1) {
-    held_entries = held_entries | (IS_RUNNING(bit_index) -> prefix[last_entry[bit_index]] : 0)
+    held_entries = held_entries | (HAS_LOG(bit_index) -> prefix[last_entry[bit_index]] : 0)
   }
   surviving_entries = surviving_entries & held_entries
 }
@@ -150,6 +158,9 @@ inline run_unanimous_election() {
   od;
 #endif
 #ifndef BUG_NO_WITNESSES
+  required_disks = required_disks | (required_disks & informed_disks & ~lost_disks -> BIT(NEW_DISK) : 0);
+  /* After an accepted loss, every running broker is asked. */
+  required_disks = (IS_MAJORITY(lost_disks, voters[LAST]) -> ALL_DISKS : required_disks);
   required_disks = (required_disks & rolled_back_disks & ~lost_disks -> ALL_DISKS : required_disks);
 #endif
   grantors = required_disks & ~lost_disks;
@@ -159,7 +170,12 @@ inline run_unanimous_election() {
   collect_votes();
   if
   :: is_granted ->
-     required_disks = (voters[LAST] & grantors -> voters[LAST] & grantors : BIT(SELF));
+     /* Ballot.ensureSecondVoter adds the candidate, and then any grantor. */
+     required_disks = voters[LAST] & grantors;
+     required_disks = required_disks | (SIZE(required_disks) < 2 -> BIT(SELF) : 0);
+     for (bit_index : 0 .. DISK_COUNT - 1) {
+       required_disks = required_disks | (SIZE(required_disks) < 2 -> grantors & BIT(bit_index) : 0)
+     }
      become_leader(required_disks, 0, grantors, 1)
   :: else
   fi
@@ -202,6 +218,9 @@ inline end_lineage() {
 inline restore_log(restored_entry) {
   LAST = restored_entry;
   term[SELF] = entry_term[LAST];
+#ifdef BUG_NO_WATERMARK
+  informed_disks = informed_disks & ~BIT(SELF);
+#endif
   end_lineage()
 }
 
@@ -209,24 +228,39 @@ inline restore_log(restored_entry) {
   :: d_step { CAN_RESTORE(e) -> \
        rolled_back_disks = rolled_back_disks | BIT(SELF); \
        restore_log(e) } \
-  :: d_step { CAN_RESTORE(e) && undetected_count < MAX_UNDETECTED_COUNT -> \
-       undetected_count++; \
+  :: d_step { CAN_RESTORE(e) -> \
        rolled_back_disks = rolled_back_disks & ~BIT(SELF); \
        restore_log(e) }
 
-/* A leader never leaves a group with one voter. */
+/* A leader never leaves a group with one voter, and with two only if the third is lost. */
 #define IS_REMOVABLE(disk) (SIZE(voters[LAST] & ~BIT(disk)) >= 2 || !HAS(voters[LAST], disk))
+
+#ifdef BUG_LEARNER_BEFORE_PLACEMENT
+#define IS_PLACED(disk) true
+#else
+#define IS_PLACED(disk) (disk != NEW_DISK || IS_MAJORITY(informed_disks, voters[LAST]))
+#endif
 
 /* Replicates; adds a learner, which replaces its predecessor; promotes; removes a voter. */
 #define LEADER_STEPS(disk) \
   :: d_step { CAN_REPLICATE_TO(disk) -> replicate_entry(disk) } \
-  :: d_step { CAN_APPEND && IS_RUNNING(disk) && !HAS(verified[LAST], disk) && IS_REMOVABLE(disk) -> \
+  :: d_step { CAN_APPEND && IS_RUNNING(disk) && !HAS(verified[LAST], disk) && IS_REMOVABLE(disk) && \
+         IS_PLACED(disk) -> \
        append_entry(voters[LAST] & ~BIT(disk), learners[LAST] | BIT(disk), \
            verified[LAST] | BIT(disk)) } \
   :: d_step { CAN_APPEND && HAS(learners[LAST], disk) -> \
        append_entry(voters[LAST] | BIT(disk), learners[LAST] & ~BIT(disk), verified[LAST]) } \
-  :: d_step { CAN_APPEND && HAS(voters[LAST], disk) && IS_REMOVABLE(disk) -> \
+  :: d_step { CAN_APPEND && HAS(voters[LAST], disk) && IS_REMOVABLE(disk) && \
+         (SIZE(voters[LAST]) > PLACEMENT_SIZE || !IS_RUNNING(disk)) -> \
        append_entry(voters[LAST] & ~BIT(disk), learners[LAST], verified[LAST]) }
+
+/* A change also needs the previous voters, unless their unanimous ballot has made it. */
+#ifdef BUG_CHANGE_WITHOUT_PREVIOUS_MAJORITY
+#define HAS_PREVIOUS_MAJORITY true
+#else
+#define HAS_PREVIOUS_MAJORITY (entry_term[parent[LAST]] != entry_term[LAST] || \
+    IS_MAJORITY(acknowledgers[LAST], voters[parent[LAST]]))
+#endif
 
 proctype member() {
   byte selection;
@@ -250,23 +284,22 @@ end:
        d_step { run_majority_election(); selection = 0 } }
   :: d_step { IS_RUNNING(SELF) && LAST != 0 && ((voters[LAST] | BIT(SELF)) & ~verified[LAST]) != 0 ->
        run_unanimous_election() }
+  :: d_step { IS_RUNNING(SELF) -> informed_disks = informed_disks | BIT(SELF) }
   /* Appends a command. */
   :: d_step { CAN_APPEND -> append_entry(voters[LAST], learners[LAST], verified[LAST]) }
   :: d_step { IS_LEADING && !HAS(committed_entries, LAST) &&
-         IS_MAJORITY(acknowledgers[LAST], voters[LAST]) ->
+         IS_MAJORITY(acknowledgers[LAST], voters[LAST]) && HAS_PREVIOUS_MAJORITY ->
        for (bit_index : 1 .. ENTRY_LIMIT - 1) {
          assert(!HAS(surviving_entries & ~prefix[LAST], bit_index) || HAS(prefix[bit_index], LAST))
        }
        acknowledgers[LAST] = 0;
-       committed_entries = committed_entries | prefix[LAST];
+       committed_entries = committed_entries | BIT(LAST);
        surviving_entries = surviving_entries | BIT(LAST);
        leaders = (HAS(voters[LAST], SELF) -> leaders : leaders & ~BIT(SELF)) }
-  /* A reboot. After a rollback it counts as the undetected rollback above. */
+  /* A reboot. After a rollback it is the second of the RESTORE_STEPS. */
   :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT && !HAS(rolled_back_disks, SELF) ->
        end_lineage() }
-  :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT &&
-         undetected_count < MAX_UNDETECTED_COUNT ->
-       undetected_count++;
+  :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT ->
        lost_disks = lost_disks | BIT(SELF);
        end_lineage() }
   od
@@ -288,6 +321,7 @@ init {
       committed_entries = BIT(1);
       surviving_entries = BIT(1);
       leaders = BIT(0);
+      informed_disks = (HAS(MEMBERS(1), NEW_DISK) -> ALL_DISKS : BIT(NEW_DISK));
       for (bit_index : 0 .. DISK_COUNT - 1) {
         last_entry[bit_index] = HAS(MEMBERS(1), bit_index);
         term[bit_index] = last_entry[bit_index]

@@ -2,8 +2,8 @@
  * Recovery of one stream with three replicas whose disks may lose durable writes.
  *
  * A log is a block count. Any step may be delayed forever. Restarts, rollbacks to a prefix, damage
- * and declarations of loss are unlimited, and a process on a disk that is declared lost keeps
- * running. The coordinator holds one arbitrarily old reply of each replica. Copy commands of
+ * and declarations of loss are unlimited, and a process on a disk that is declared lost
+ * stops. The coordinator holds one arbitrarily old reply of each replica. Copy commands of
  * earlier coordinators may arrive at any time, so every fenced replica may fetch blocks. The seal
  * depends only on replies, so it is the last step without loss of generality.
  *
@@ -52,15 +52,18 @@ byte reply_count[REPLICA_COUNT] = NONE;
 bool is_reply_verified[REPLICA_COUNT];
 bool is_reply_damaged[REPLICA_COUNT];
 bool has_named_leader_reply;
-byte sealed_count = NONE;
-bool is_possible_loss;
+/* FenceRound. A restart or new damage makes the replica's next reply differ from its last one. */
+bool is_reply_current[REPLICA_COUNT];
+bool is_round_started;
+bool is_confirmed[REPLICA_COUNT];
+hidden byte sealed_count, is_possible_loss;
 
-/* For the properties only: the blocks that a disk has held without interruption since its reply. */
-byte retained_count[REPLICA_COUNT];
+/* For the properties only. */
 bool has_undetected_rollback;
 
-#define IS_SEALED (sealed_count != NONE)
 #define IS_LEADING (incarnation[LEADER] == NAMED && !is_fenced[LEADER])
+/* The properties concern only committed blocks, so the search ends where there can be none. */
+#define MAY_HAVE_COMMIT (committed_count > 0 || IS_LEADING)
 #define SELF _pid
 
 #ifdef BUG_UNNAMED_INCARNATION_ACKNOWLEDGES
@@ -80,13 +83,14 @@ inline clear_leader_memory() {
 
 inline restart_process(next_incarnation) {
   incarnation[SELF] = next_incarnation;
+  is_reply_current[SELF] = false;
   is_fenced[SELF] = is_fenced[SELF] || durable_count[SELF] > 0;
   clear_leader_memory()
 }
 
-inline drop_last_block() {
-  durable_count[SELF]--;
-  retained_count[SELF] = MIN(retained_count[SELF], durable_count[SELF])
+inline cancel_round() {
+  is_round_started = false;
+  is_confirmed[0] = false; is_confirmed[1] = false; is_confirmed[2] = false
 }
 
 #ifdef BUG_SECOND_RESTART_VERIFIES
@@ -96,17 +100,16 @@ inline drop_last_block() {
 #endif
 #define HAS_LONGER_LOG(id) (durable_count[id] > durable_count[SELF])
 
-active [REPLICA_COUNT] proctype replica() provided (!IS_SEALED) {
+active [REPLICA_COUNT] proctype replica() provided (!is_declared_lost[SELF] && MAY_HAVE_COMMIT) {
 end:
   do
-  /* The broker was down when the stream was created. */
-  :: d_step { SELF != LEADER && block_count == 0 && !is_fenced[SELF] ->
+  /* The broker was down when the stream was created. With two such, nothing commits. */
+  :: d_step { SELF == 2 && block_count == 0 && !is_fenced[SELF] ->
        is_unnamed[SELF] = true;
        incarnation[SELF] = OTHER_LINEAGE }
   :: d_step { SELF == LEADER && IS_LEADING && block_count < RECOVERY_BLOCK_COUNT -> block_count++ }
   :: d_step { MAY_ACKNOWLEDGE && durable_count[SELF] < block_count ->
        durable_count[SELF]++;
-       retained_count[SELF] = durable_count[SELF];
        acknowledged_count[SELF] = (IS_LEADING -> durable_count[SELF] : 0) }
   :: d_step { SELF == LEADER && IS_LEADING ->
        committed_count = MEDIAN(acknowledged_count[0], acknowledged_count[1], acknowledged_count[2]) }
@@ -116,8 +119,15 @@ end:
        is_fenced[SELF] = true;
        clear_leader_memory() }
   :: d_step { is_fenced[SELF] ->
+#ifndef BUG_NEW_PROCESS_CONFIRMS
+       if
+       :: !is_reply_current[SELF] -> cancel_round()
+       :: else
+       fi;
+#endif
+       is_reply_current[SELF] = true;
+       is_confirmed[SELF] = is_round_started;
        reply_count[SELF] = durable_count[SELF];
-       retained_count[SELF] = durable_count[SELF];
        is_reply_damaged[SELF] = is_damaged[SELF];
 #ifdef BUG_DAMAGED_COPY_VERIFIED
        is_reply_verified[SELF] = incarnation[SELF] != OTHER_LINEAGE;
@@ -132,13 +142,7 @@ end:
 #endif
        :: else
        fi }
-  :: d_step { is_fenced[SELF] && COUNT(HAS_LONGER_LOG) > 0 ->
-       durable_count[SELF]++;
-#ifdef COUNT_UNREPORTED_FETCHES
-       /* Violates SURVIVAL: see docs/verification.md. */
-       retained_count[SELF] = durable_count[SELF]
-#endif
-     }
+  :: d_step { is_fenced[SELF] && COUNT(HAS_LONGER_LOG) > 0 -> durable_count[SELF]++ }
 
   /* A kill, and a reboot. */
   :: d_step { restart_process(INCARNATION_AFTER_KILL) }
@@ -149,12 +153,13 @@ end:
        is_damaged[SELF] = false;
        restart_process(OTHER_LINEAGE) }
   :: d_step { durable_count[SELF] > 0 ->
-       drop_last_block();
+       durable_count[SELF]--;
        has_undetected_rollback = true;
        restart_process(OTHER_LINEAGE) }
   /* A checksum reveals damage. */
   :: d_step { durable_count[SELF] > 0 ->
-       drop_last_block();
+       durable_count[SELF]--;
+       is_reply_current[SELF] = false;
        is_damaged[SELF] = true;
        is_fenced[SELF] = true;
        clear_leader_memory() }
@@ -167,48 +172,66 @@ end:
 #define IS_VERIFIED(id) (is_unnamed[id] || is_reply_verified[id])
 #define VERIFIED_COUNT(id) \
     (is_unnamed[id] -> 0 : (is_reply_verified[id] -> reply_count[id] : NONE))
-#define IS_AWAITED(id) (!HAS_REPLIED(id) && !is_unnamed[id])
 #ifdef BUG_DAMAGE_NOT_REPORTED
 #define IS_LOST_OR_DAMAGED(id) is_declared_lost[id]
 #else
-#define IS_LOST_OR_DAMAGED(id) (is_declared_lost[id] || is_reply_damaged[id])
+#define IS_LOST_OR_DAMAGED(id) (!is_unnamed[id] && (is_declared_lost[id] || is_reply_damaged[id]))
 #endif
 
-/* After the seal the replies have no further use, and clearing them merges states. */
-inline clear_replies() {
-  reply_count[0] = NONE; reply_count[1] = NONE; reply_count[2] = NONE;
-  is_reply_verified[0] = false; is_reply_verified[1] = false; is_reply_verified[2] = false;
-  is_reply_damaged[0] = false; is_reply_damaged[1] = false; is_reply_damaged[2] = false;
-  has_named_leader_reply = false
+#ifdef BUG_NO_SECOND_ROUND
+#define IS_UNCONFIRMED(id) false
+#else
+#define IS_UNCONFIRMED(id) (HAS_REPLIED(id) && !is_confirmed[id])
+#endif
+
+#define HOLDS_OMITTED_BLOCK(id) (durable_count[id] > sealed_count)
+
+/* A seal is only checked, so the search continues with the later seals that are possible. */
+inline check_seal() {
+  CHECK(SURVIVAL, committed_count <= sealed_count || COUNT(HOLDS_OMITTED_BLOCK) == 0);
+  CHECK(REPORTED_LOSS,
+      committed_count <= sealed_count || is_possible_loss || has_undetected_rollback)
+}
+
+/* Clearing the replica merges states. */
+inline declare_lost_if_silent(replica_id) {
+  if
+  :: !HAS_REPLIED(replica_id) ->
+     is_declared_lost[replica_id] = true;
+     incarnation[replica_id] = OTHER_LINEAGE;
+     is_fenced[replica_id] = true;
+     is_damaged[replica_id] = false;
+     durable_count[replica_id] = 0
+  :: else
+  fi
 }
 
 /* RecoveryRule. seal.pml covers the copy to a majority and competing proposals. */
 active proctype coordinator() {
 end:
-  if
+  do
   /* The median is the longest log of the verified majority with the shortest logs. */
   :: d_step { COUNT(IS_VERIFIED) >= MAJORITY_COUNT ->
-       sealed_count = MEDIAN(VERIFIED_COUNT(0), VERIFIED_COUNT(1), VERIFIED_COUNT(2)); clear_replies() }
-  :: d_step { has_named_leader_reply -> sealed_count = reply_count[LEADER]; clear_replies() }
-  /* The operator declares every silent disk lost. */
-  :: d_step { COUNT(HAS_REPLIED) > 0 ->
-       is_declared_lost[0] = IS_AWAITED(0);
-       is_declared_lost[1] = IS_AWAITED(1);
-       is_declared_lost[2] = IS_AWAITED(2);
+       sealed_count = MEDIAN(VERIFIED_COUNT(0), VERIFIED_COUNT(1), VERIFIED_COUNT(2));
+       is_possible_loss = false;
+       check_seal() }
+  :: d_step { has_named_leader_reply ->
+       sealed_count = reply_count[LEADER];
+       is_possible_loss = false;
+       check_seal() }
+  /* The operator declares every silent disk lost. One that the stream does not name counts as lost. */
+  :: d_step { COUNT(HAS_REPLIED) > 0 && !is_round_started ->
+       declare_lost_if_silent(0); declare_lost_if_silent(1); declare_lost_if_silent(2);
+       is_round_started = true }
+  :: d_step { is_round_started && COUNT(IS_UNCONFIRMED) == 0 ->
+       sealed_count = LONGEST_COUNT;
        is_possible_loss = COUNT(IS_LOST_OR_DAMAGED) >= MAJORITY_COUNT;
-       sealed_count = LONGEST_COUNT; clear_replies() }
+       check_seal() }
 #ifdef BUG_TIMEOUT_REPLACES_REPLY
   :: d_step { COUNT(HAS_REPLIED) >= MAJORITY_COUNT ->
-       sealed_count = LONGEST_COUNT; clear_replies() }
+       sealed_count = LONGEST_COUNT;
+       is_possible_loss = false;
+       check_seal() }
 #endif
-  fi
-}
-
-#define HOLDS_OMITTED_BLOCK(id) (!is_declared_lost[id] && retained_count[id] > sealed_count)
-
-active proctype checker() {
-end:
-  d_step { IS_SEALED && committed_count > sealed_count ->
-    CHECK(SURVIVAL, COUNT(HOLDS_OMITTED_BLOCK) == 0);
-    CHECK(REPORTED_LOSS, is_possible_loss || has_undetected_rollback) }
+  od
 }
