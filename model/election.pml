@@ -295,6 +295,7 @@ end:
        acknowledgers[LAST] = 0;
        committed_entries = committed_entries | BIT(LAST);
        surviving_entries = surviving_entries | BIT(LAST);
+       update_surviving_entries();
        leaders = (HAS(voters[LAST], SELF) -> leaders : leaders & ~BIT(SELF)) }
   /* A reboot. After a rollback it is the second of the RESTORE_STEPS. */
   :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT && !HAS(rolled_back_disks, SELF) ->

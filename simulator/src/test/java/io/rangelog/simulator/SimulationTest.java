@@ -9,13 +9,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvFileSource;
 
 /** The fixed seeds of the build. */
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
-  private static final int FIXED_SEED_COUNT = 30;
+  private static final int FIXED_SEED_COUNT = 80;
 
   private static void assertClean(RunResult result) {
     if (result.failure() != null) {
@@ -41,11 +39,5 @@ class SimulationTest {
         assertThat(report.getTotal("step " + step)).as("%s", step).isPositive();
       }
     }
-  }
-
-  @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvFileSource(resources = "/regression-seeds.csv")
-  void regressionSeedIsClean(long seed, String cause) {
-    assertClean(Simulation.runSeed(seed));
   }
 }

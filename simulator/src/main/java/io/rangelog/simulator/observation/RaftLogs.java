@@ -1,8 +1,11 @@
 package io.rangelog.simulator.observation;
 
 import io.rangelog.consensus.proto.LogEntry;
+import io.rangelog.consensus.proto.RaftMember;
 import io.rangelog.consensus.proto.RaftMembership;
 import io.rangelog.consensus.proto.StoredRecord;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class RaftLogs {
       for (LogEntry entry : record.getEntriesList()) {
         membershipsByIndex.tailMap(index).clear();
         if (entry.hasMembership()) {
+          checkVoters(entry.getMembership().getVotersList());
           membershipsByIndex.put(index, entry.getMembership());
         }
         lastEntry = new EntryId(entry.getTerm(), index++);
@@ -49,6 +53,16 @@ public final class RaftLogs {
       Long committedIndex = membershipsByIndex.floorKey(record.getCommitIndex());
       if (committedIndex != null) {
         membershipsByIndex.headMap(committedIndex).clear();
+      }
+    }
+
+    /** Only one disk of a broker runs at a time, so a second voter only raises the majority. */
+    private static void checkVoters(List<RaftMember> voters) {
+      if (voters.stream().map(RaftMember::getBrokerId).distinct().count() < voters.size()) {
+        throw new Violation(
+            Property.P5,
+            "two of the voters %s are on one broker",
+            voters.stream().map(RaftMember::getBrokerId).toList());
       }
     }
 
