@@ -12,11 +12,14 @@ import java.util.random.RandomGenerator;
  * A second round of replies, for an end that no verified copy proves. A block can move to a replica
  * after that one has replied, and vanish from its source before the source replies. The log of one
  * process only grows, so if each process replies both before and after the round starts, the
- * replies cover every block that existed at that time.
+ * replies cover every block that existed at that time. New damage shortens a log, and therefore
+ * needs a new round.
  */
 final class FenceRound {
+  private record CopyState(BrokerIdentity process, long unreadablePosition) {}
+
   private final Set<BrokerIdentity> awaitedProcesses = new HashSet<>();
-  private List<BrokerIdentity> processes = List.of();
+  private List<CopyState> copyStates = List.of();
   private long roundId;
 
   /** Returns 0 before the first round. */
@@ -28,14 +31,14 @@ final class FenceRound {
    * Starts a round and returns true, unless the current one is for the senders of {@code replies}.
    */
   boolean startIfOutdated(Collection<Reply> replies, RandomGenerator random) {
-    List<BrokerIdentity> senders = replies.stream().map(Reply::sender).toList();
-    if (senders.equals(processes)) {
+    List<CopyState> states = replies.stream().map(reply -> new CopyState(reply.sender(), reply.status().getUnreadablePosition())).toList();
+    if (states.equals(copyStates)) {
       return false;
     }
-    processes = senders;
+    copyStates = states;
     roundId = random.nextLong(1, Long.MAX_VALUE);
     awaitedProcesses.clear();
-    awaitedProcesses.addAll(senders);
+    states.forEach(state -> awaitedProcesses.add(state.process()));
     return true;
   }
 
