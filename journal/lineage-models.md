@@ -19,3 +19,18 @@ busy machine.
 
 With the final property, the search with 3 entries and 2 faults was stopped after 20 minutes, with no
 violation until then.
+
+## Removing the two exemptions
+
+Each exemption hid a defect of the code.
+
+| Finding | Result |
+|---|---|
+| A replica fetches the last copy of a block after its reply, and fails. The source is restored, and the coordinator seals on the stale reply. | Reproduced as an I4 violation in `StalledRecoveryTest`. An end that no verified copy proves needs a second reply from every process (`FenceRound`). A new process or new damage restarts the round; without that, the block can move again. |
+| Of four voters, two commit the removal of the fourth and further entries, and are then lost. The other two see no lost majority, and continue without an accepted loss. | A change needs a majority of the previous voters too. |
+| A learner holds the only copy, the leader is lost, and the follower that knew the learner is restored. | A learner is added only after a majority of the voters has stored the placement, which their watermarks protect. |
+| A member that was removed holds the only copy. | The property counts only the logs of members. |
+| A group that was shrunk to two healthy voters loses one, and a former member becomes the second voter. The other is restored. | An error of the model: a placement has at least three brokers. |
+
+The second round took the recovery model from 2.8 M to 21 M states. Checking a seal without storing it left 16 M. Ending the
+search where no block can commit any more, with only one replica that may be unnamed, left 5.5 M.

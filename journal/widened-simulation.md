@@ -95,3 +95,53 @@ Seed 9315304 comes first, because two members applied different commands at inde
 Broker 1 led the shard at 16.79 s, and got an empty disk at 16.83 s. At 31.84 s it was restored to a backup of its earlier
 disk. Broker 3 won a unanimous ballot at 35.44 s, and broker 1 then led again under the earlier disk ID. It is not
 established whether any copy of the first command survived.
+
+## The open failures, diagnosed
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 10260759, 10040718, 10105280, 10150521, 9095428 | With two live brokers, a new stream listed one that had been destroyed long before, because its rack was unused, and named its last process. One more fault then stopped the keys, or made a lost majority. | The broker that went down last is listed, and a lost one is named with no process (`DeadReplicaTest`). |
+| 10145243, 10090385, 10040720, 10090947 | Checker. The leader's copy had blocks behind an unreadable one, and both followers had rebooted. A restored follower looks the same, and those blocks would then be acknowledged, so the demand for an acceptance is forced. | `LossDemandChecker` |
+| 9590756 | Checker. A stream was proposed before two disks were damaged, and committed after both counted as repaired. | The same |
+| 10025265, 10145411 | Harness. Repair was progressing, but the count of remaining work had one item per broker or stream. | It has one item per copy. |
+| 10041074, 10235885 | All three seeds lost their disks, so none offered the cluster. | A broker with `cluster-id` [joins through any member](cluster-formation.md), and the operator sets it. |
+
+The first idea for the second row was to drop the demand, since a wiped leader needs none. That would silently give up
+intact blocks, which may be the only copy.
+
+## Restrictions removed
+
+Every demand for `--accept-data-loss` is now judged, also after an acceptance. The operator accepts losses amid faults, and
+faults resume right after a declaration in about 7% of the runs. Clusters of three lose brokers for good. Data loss may start
+before the cluster is fully replicated. A partial or one-way partition of one broker has the failover deadline.
+
+## Restrictions kept
+
+| Restriction | Why it is an assumption of the product |
+|---|---|
+| A copy survives | Promise 1 is stated that way. Without it, no checker can tell a defect from the injected loss. |
+| No data loss before the first topic | Until then the simulated operator repeats `cluster init`, which on wiped seeds rightly forms a second cluster. |
+| At most two destroyed brokers | A new client needs one bootstrap address that answers. |
+| A broker with flipped bits restarts | Most files are read only then. Without the restart the damage has no effect, and no repair could be demanded. |
+| `declare-lost` for a running broker only between faults | The manual tells the operator to make sure of the broker's state. Amid faults, an unreachable disk also looks missing, so a refusal there is cautious and changes nothing. |
+| New clients get the cluster ID beside a second cluster | They have no other knowledge of their cluster. |
+| No deadline if two groups of brokers are partitioned | A stream may have lost its quorum. |
+
+## The regression seeds
+
+The 51 seeds of `regression-seeds.csv` no longer replayed their faults, so they were only 51 more random runs. The fixed seeds
+went from 30 to 80 instead. About a third had been errors of the harness, or concerned disk confirmation and the timed wait for a third replica, which no longer exist.
+
+| Cause | Scripted test |
+|---|---|
+| Repair unlisted a lost holder; dropped its candidates; a Delete raced with a listing | `RepairRegressionTest`; `repairResumesAfterAnOutageBetweenTwoScans`; `reportFromBeforeAListingMarksNothingComplete` |
+| A copy without metadata was never deleted | `DamageRegressionTest` |
+| A Raft group kept or removed the wrong failed member | `dropsFailedMembersWithoutReplacementOnlyIfTheMajorityShrinks`, `shrinkingGroupRemovesVoterWithLongestDowntimeFirst` |
+| Two disks of one broker were voters | New: `RaftLogs` fails every run in which that happens. |
+| A checkpoint did not sync a salvaged file | `salvagedFileThatReplayRestoresToItsCatalogSizeIsSynced` |
+| A lost Delete was repeated late or never | `idleLeaderReportsRarelySoThatALostDeleteIsRepeated`. The inventory's batch size has no test. |
+| A new stream listed lost disks | `topicIsCreatedOnlyWithALiveMajorityOfReplicas`, `DeadReplicaTest` |
+| A broker with a hung disk never rejected its producers | New: `HungDiskTest`, which fails with the fix reverted |
+| A caught-up group's cursor expired | New: `IdleGroupTest`, which fails with the fix reverted |
+| A delayed start bound a follower to a closed connection | `followerAcknowledgesAfterADelayedStartFromAnAbandonedConnection` |
+| A recovery waited for a replaced disk; a Prepare lacked producer state; a refusal was overtaken | `recoveryDoesNotWaitForAReplacedDisk`; `ProducerStateCopyTest`; `recordDoesNotOvertakeOneWhoseRefusalIsLost` |

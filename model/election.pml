@@ -21,7 +21,6 @@
 
 #define DISK_COUNT 4
 #define ALL_DISKS 15
-#define NEW_DISK 3 /* The only disk that the first entry may not name. */
 #define TERM_JUMP 16
 #define BIT(bit_index) (1 << (bit_index))
 #define HAS(set, bit_index) (((set) >> (bit_index)) & 1)
@@ -50,8 +49,8 @@ byte rolled_back_disks; /* Lineage.isRolledBack. */
 byte jump_count;
 byte fault_count;
 /*
- * The brokers that have stored a placement with NEW_DISK. RegistryWatermark detects a restore from
- * before that, so a broker stays in this set.
+ * The brokers that have stored the placement from which learners are added. RegistryWatermark
+ * detects a restore from before that, so a broker stays in this set.
  */
 byte informed_disks;
 
@@ -158,7 +157,11 @@ inline run_unanimous_election() {
   od;
 #endif
 #ifndef BUG_NO_WITNESSES
-  required_disks = required_disks | (required_disks & informed_disks & ~lost_disks -> BIT(NEW_DISK) : 0);
+  /* An informed responder names each disk that was added as a learner. */
+  for (bit_index : 1 .. ENTRY_LIMIT - 1) {
+    required_disks = required_disks | (required_disks & informed_disks & ~lost_disks ->
+        learners[bit_index] & ~MEMBERS(parent[bit_index]) : 0)
+  }
   /* After an accepted loss, every running broker is asked. */
   required_disks = (IS_MAJORITY(lost_disks, voters[LAST]) -> ALL_DISKS : required_disks);
   required_disks = (required_disks & rolled_back_disks & ~lost_disks -> ALL_DISKS : required_disks);
@@ -238,7 +241,7 @@ inline restore_log(restored_entry) {
 #ifdef BUG_LEARNER_BEFORE_PLACEMENT
 #define IS_PLACED(disk) true
 #else
-#define IS_PLACED(disk) (disk != NEW_DISK || IS_MAJORITY(informed_disks, voters[LAST]))
+#define IS_PLACED(disk) (HAS(MEMBERS(LAST), disk) || IS_MAJORITY(informed_disks, voters[LAST]))
 #endif
 
 /* Replicates; adds a learner, which replaces its predecessor; promotes; removes a voter. */
@@ -322,7 +325,7 @@ init {
       committed_entries = BIT(1);
       surviving_entries = BIT(1);
       leaders = BIT(0);
-      informed_disks = (HAS(MEMBERS(1), NEW_DISK) -> ALL_DISKS : BIT(NEW_DISK));
+      informed_disks = (HAS(MEMBERS(1), 3) -> ALL_DISKS : BIT(3));
       for (bit_index : 0 .. DISK_COUNT - 1) {
         last_entry[bit_index] = HAS(MEMBERS(1), bit_index);
         term[bit_index] = last_entry[bit_index]

@@ -41,9 +41,6 @@ public final class LossBudget {
   /** The end of the latest fault, by which it has stopped the process that knew the old disk. */
   private final Map<Integer, Long> lossEndNanosByBrokerId = new HashMap<>();
 
-  /** A loss before each founder has its Raft logs could take the only copy of the cluster. */
-  private boolean formed;
-
   private int repairCount;
 
   private static final class Loss {
@@ -110,7 +107,8 @@ public final class LossBudget {
   boolean admitsLoss(BrokerHost broker) {
     Set<Integer> damagedIds = new HashSet<>(lossesByBrokerId.keySet());
     damagedIds.add(broker.getBrokerId());
-    return formed
+    // Before the first topic, the operator still repeats the request to form a cluster.
+    return !model.getTopics().isEmpty()
         && !broker.isDestroyed()
         && damagedIds.size() <= maxDamagedBrokerCount
         && model.hasCopiesOutside(damagedIds);
@@ -148,11 +146,10 @@ public final class LossBudget {
 
   private void pollRepairs() {
     scheduler.schedule(POLL_INTERVAL_NANOS, this::pollRepairs);
-    if (formed && lossesByBrokerId.isEmpty()) {
+    if (lossesByBrokerId.isEmpty()) {
       return;
     }
     boolean isReplicated = redundancy.findMissingCopies().isEmpty();
-    formed |= isReplicated && !model.getTopics().isEmpty();
     long nowNanos = scheduler.getNowNanos();
     for (Loss loss : List.copyOf(lossesByBrokerId.values())) {
       int brokerId = loss.broker.getBrokerId();

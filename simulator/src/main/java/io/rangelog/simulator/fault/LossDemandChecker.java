@@ -51,9 +51,9 @@ final class LossDemandChecker {
   /**
    * Fails unless {@code refusal} is justified now, or by the subjects at the time of the request.
    */
-  void checkRefusal(Throwable refusal, List<String> subjectsAtRequest) {
+  void checkRefusal(String refusal, List<String> subjectsAtRequest) {
     if (Stream.concat(subjectsAtRequest.stream(), listJustifiedSubjects().stream())
-        .noneMatch(refusal.toString()::contains)) {
+        .noneMatch(refusal::contains)) {
       throw new Violation(
           Property.P5, "only %s may have lost data, but %s", subjectsAtRequest, refusal);
     }

@@ -190,7 +190,7 @@ public final class LossOperator {
           boolean refused = ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED);
           // Amid faults, a coordinator cannot tell an unreachable disk from a missing one.
           if (refused && settled) {
-            demandChecker.checkRefusal(failure, justifiedSubjects);
+            demandChecker.checkRefusal(failure.toString(), justifiedSubjects);
           }
           if (refused && (settled || eager)) {
             acceptanceCount++;

@@ -19,10 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LossDemandCheckerTest {
-  private static final Throwable TOPIC_REFUSAL =
-      new IllegalStateException("may lose acknowledged records of topic 'topic0', since");
-  private static final Throwable SHARD_REFUSAL =
-      new IllegalStateException("may lose committed metadata of shard 0, since");
+  private static final String TOPIC_REFUSAL =
+      "may lose acknowledged records of topic 'topic0', since";
+  private static final String SHARD_REFUSAL = "may lose committed metadata of shard 0, since";
 
   @Test
   void demandIsJustifiedOnlyByTheSecondLostDiskOfThree() {
@@ -47,7 +46,7 @@ class LossDemandCheckerTest {
     cluster.getBroker(0).destroy();
     cluster.getBroker(1).losePower();
     cluster.getBroker(1).start();
-    for (Throwable refusal : List.of(TOPIC_REFUSAL, SHARD_REFUSAL)) {
+    for (String refusal : List.of(TOPIC_REFUSAL, SHARD_REFUSAL)) {
       assertThatThrownBy(() -> checker.checkRefusal(refusal, List.of()))
           .isInstanceOf(Violation.class);
     }

@@ -31,7 +31,10 @@ final class FenceRound {
    * Starts a round and returns true, unless the current one is for the senders of {@code replies}.
    */
   boolean startIfOutdated(Collection<Reply> replies, RandomGenerator random) {
-    List<CopyState> states = replies.stream().map(reply -> new CopyState(reply.sender(), reply.status().getUnreadablePosition())).toList();
+    List<CopyState> states =
+        replies.stream()
+            .map(reply -> new CopyState(reply.sender(), reply.status().getUnreadablePosition()))
+            .toList();
     if (states.equals(copyStates)) {
       return false;
     }
