@@ -9,7 +9,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.policy.BrokerState;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -47,7 +47,7 @@ public final class BrokerTracker {
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final TreeMap<Integer, Entry> entries = new TreeMap<>();
-  private @Nullable ClusterView view;
+  private @Nullable PlacementView view;
   private long endpointChangeCount;
 
   BrokerTracker(EventLoop loop, CoordinatorConfig config) {
@@ -114,7 +114,7 @@ public final class BrokerTracker {
     }
   }
 
-  public ClusterView getView() {
+  public PlacementView getView() {
     if (view == null) {
       List<BrokerState> states = new ArrayList<>();
       for (Entry entry : entries.values()) {
@@ -129,7 +129,7 @@ public final class BrokerTracker {
                 entry.gossip.mode(),
                 getDownNanos(entry)));
       }
-      view = new ClusterView(states, config.placement());
+      view = new PlacementView(states, config.placement());
     }
     return view;
   }

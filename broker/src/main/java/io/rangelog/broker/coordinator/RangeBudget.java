@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +94,7 @@ public final class RangeBudget {
         Math.max(
             sumUsage(Usage::openStreamCount),
             sumUsage(Usage::closedStreamCount) / CLOSED_STREAMS_PER_OPEN_STREAM);
-    int replicaCount = ClusterView.MAX_REPLICATION_FACTOR;
+    int replicaCount = PlacementView.MAX_REPLICATION_FACTOR;
     long usedCount =
         Math.max(
                 sumUsage(Usage::topicCount),

@@ -89,7 +89,7 @@ public final class ForcedPolicy {
       List<RangeLoad> ranges,
       int count,
       List<Integer> targetBrokerIds,
-      ClusterView cluster,
+      PlacementView cluster,
       RandomGenerator random) {
     List<List<RangeLoad>> runs = LayoutPolicy.groupRuns(ranges);
     if (runs.isEmpty()) {

@@ -15,11 +15,11 @@ public final class HealingPolicy {
           .thenComparingInt(Quality::rackCount)
           .thenComparingInt(Quality::replicaCount);
 
-  private final ClusterView cluster;
+  private final PlacementView cluster;
   private final ReplicaSelector selector;
   private final RandomGenerator random;
 
-  public HealingPolicy(ClusterView cluster, ReplicaSelector selector, RandomGenerator random) {
+  public HealingPolicy(PlacementView cluster, ReplicaSelector selector, RandomGenerator random) {
     this.cluster = cluster;
     this.selector = selector;
     this.random = random;

@@ -35,10 +35,10 @@ public final class LayoutPolicy {
   private record Slot(Move.Target target, double load) {}
 
   private final PlacementConfig config;
-  private final ClusterView cluster;
+  private final PlacementView cluster;
   private final RandomGenerator random;
 
-  public LayoutPolicy(PlacementConfig config, ClusterView cluster, RandomGenerator random) {
+  public LayoutPolicy(PlacementConfig config, PlacementView cluster, RandomGenerator random) {
     this.config = config;
     this.cluster = cluster;
     this.random = random;

@@ -24,14 +24,14 @@ public final class ReplicaSelector {
   /** Another choice wins only with at least two memberships fewer than the preferred one. */
   private static final double PREFERRED_CHOICE_BONUS = 1.5;
 
-  private final ClusterView cluster;
+  private final PlacementView cluster;
   private final RandomGenerator random;
   private final boolean independent;
   private final int choiceCount;
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
   private OptionalLong topicId = OptionalLong.empty();
 
-  public ReplicaSelector(ClusterView cluster, PlacementConfig config, RandomGenerator random) {
+  public ReplicaSelector(PlacementView cluster, PlacementConfig config, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
     this.independent = config.followerChoiceCount() == PlacementConfig.INDEPENDENT_CHOICE;

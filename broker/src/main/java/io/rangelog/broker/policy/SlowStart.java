@@ -28,7 +28,8 @@ public final class SlowStart {
   private int remainingStepCount;
 
   /** Takes one step only, unless {@code plan} gives a cold leader much of {@code ranges}. */
-  public SlowStart(Plan plan, List<RangeLoad> ranges, PlacementConfig config, ClusterView cluster) {
+  public SlowStart(
+      Plan plan, List<RangeLoad> ranges, PlacementConfig config, PlacementView cluster) {
     this.moves = plan.moves();
     this.leaderCandidateIds = cluster.getLeaderCandidateIds();
     this.remainingStepCount = hasColdLeader(indexRanges(ranges), config, cluster) ? STEP_COUNT : 1;
@@ -39,7 +40,7 @@ public final class SlowStart {
   }
 
   /** Returns whether a broker that the plan relied on has failed. */
-  public boolean isObsolete(ClusterView cluster) {
+  public boolean isObsolete(PlacementView cluster) {
     return !leaderCandidateIds.stream().allMatch(cluster::isLeaderCandidate);
   }
 
@@ -71,7 +72,7 @@ public final class SlowStart {
   }
 
   private boolean hasColdLeader(
-      NavigableMap<Long, RangeLoad> rangesByFirst, PlacementConfig config, ClusterView cluster) {
+      NavigableMap<Long, RangeLoad> rangesByFirst, PlacementConfig config, PlacementView cluster) {
     Map<Integer, Double> addedRatesByLeader = new HashMap<>();
     for (Move move : moves) {
       if (move.target() instanceof Move.ToBrokers(List<Integer> brokerIds)) {

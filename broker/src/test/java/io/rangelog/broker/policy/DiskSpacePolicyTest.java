@@ -53,7 +53,7 @@ class DiskSpacePolicyTest {
                             BrokerDelays.getDefaultInstance(),
                             BrokerUtilization.IDLE)))
             .toList();
-    ClusterView cluster = new ClusterView(brokers, PlacementConfig.createDefault());
+    PlacementView cluster = new PlacementView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();
   }
 }

@@ -92,7 +92,7 @@ class ReplicaSelectorTest {
             new BrokerState(1, "rack-1", true, false, BrokerLoad.NONE),
             new BrokerState(2, "rack-2", alive, false, drainingLoad),
             new BrokerState(3, "rack-2", alive, false, BrokerLoad.NONE));
-    return new ReplicaSelector(new ClusterView(brokers, config), config, new SplittableRandom(1))
+    return new ReplicaSelector(new PlacementView(brokers, config), config, new SplittableRandom(1))
         .selectReplicas(List.of(0, 1), List.of(0, 1, 2), List.of(3));
   }
 
@@ -114,6 +114,6 @@ class ReplicaSelectorTest {
                 id ->
                     new BrokerState(id, "rack-" + id % 3, isAlive.test(id), false, BrokerLoad.NONE))
             .toList();
-    return new ReplicaSelector(new ClusterView(brokers, config), config, new SplittableRandom(1));
+    return new ReplicaSelector(new PlacementView(brokers, config), config, new SplittableRandom(1));
   }
 }

@@ -2,7 +2,7 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.ReplicaSelector;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class FollowerBalance {
     int replicaCount;
   }
 
-  private final ClusterView cluster;
+  private final PlacementView cluster;
   private final Map<Integer, Integer> replicaCountsByBroker = new HashMap<>();
   private final Map<String, Rack> racksByName = new HashMap<>();
   private int streamCount;
@@ -37,7 +37,7 @@ final class FollowerBalance {
   /** A handoff's source and target are both counted, so no count proves an overload meanwhile. */
   private boolean hasHandoffTarget;
 
-  FollowerBalance(ClusterView cluster, Collection<Topic> topics) {
+  FollowerBalance(PlacementView cluster, Collection<Topic> topics) {
     this.cluster = cluster;
     for (int brokerId : cluster.getBrokerIds()) {
       getRack(brokerId).registeredCount++;

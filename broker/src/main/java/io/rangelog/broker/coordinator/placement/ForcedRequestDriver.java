@@ -5,9 +5,9 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.ForcedPolicy;
 import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.Repartition;
@@ -164,7 +164,7 @@ public final class ForcedRequestDriver {
   }
 
   private Plan planHandoffs(List<RangeLoad> ranges, int count, ForceOperations operations) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     RandomGenerator random = services.loop().getRandom();
     List<Integer> targetIds = operations.getTargetBrokerIdsList();
     // A plan for a dead leader would be dropped and made again without a pause.

@@ -4,9 +4,9 @@ import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.LayoutPolicy;
 import io.rangelog.broker.policy.PlacementConfig;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.ReplicaSelector;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +32,7 @@ public final class InitialPlacement {
    */
   public List<NewStream> planStreams(
       long topicId, int rangeCount, Collection<Change.CreateTopic> pendingCreations) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     PlacementConfig placement = services.config().placement();
     List<Integer> leaderIds =
         cluster.selectInitialLeaders(

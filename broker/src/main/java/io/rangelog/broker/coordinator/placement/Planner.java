@@ -6,8 +6,8 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.Repartition;
@@ -39,7 +39,7 @@ public final class Planner {
         && assignments.isAvailable(stream);
   }
 
-  ClusterView getView() {
+  PlacementView getView() {
     return services.brokers().getView();
   }
 

@@ -2,8 +2,8 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
    */
   @Override
   public boolean isObsolete(Planner planner) {
-    ClusterView cluster = planner.getView();
+    PlacementView cluster = planner.getView();
     return !cluster.isAlive(target.leaderId())
         || (target instanceof Move.ToStream
             && cluster.getLoad(target.leaderId()).utilization().isSaturated());

@@ -9,7 +9,7 @@ import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ public final class RepairDriver {
 
   private List<BrokerCondition> getConditions() {
     BrokerTracker brokers = services.brokers();
-    ClusterView cluster = brokers.getView();
+    PlacementView cluster = brokers.getView();
     return cluster.getBrokerIds().stream()
         .map(
             id ->
@@ -226,7 +226,7 @@ public final class RepairDriver {
   /** Drops surplus copies, and adds one in an unused rack. It replaces another once complete. */
   private List<ReplicaId> planRackSpread(
       ClosedStream stream, List<ReplicaId> survivors, int expectedCount) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     List<ReplicaId> replicas = new ArrayList<>(survivors);
     while (replicas.size() > expectedCount) {
       List<String> racks =
@@ -260,7 +260,7 @@ public final class RepairDriver {
 
   /** Returns whether two of the replicas share a rack, while a usable rack has none of them. */
   private boolean hasUnusedRack(List<ReplicaId> replicas) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     return cluster.countRacks(ReplicaId.getBrokerIds(replicas))
         < Math.min(replicas.size(), cluster.getUsableRacks().size());
   }
@@ -269,7 +269,7 @@ public final class RepairDriver {
   private int getExpectedCount(ClosedStream stream) {
     return Math.max(
         services.brokers().getView().getReplicationFactor(),
-        Math.min(ClusterView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+        Math.min(PlacementView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
   }
 
   private boolean hasSpace(int brokerId) {

@@ -2,8 +2,8 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.PlacementView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,7 +52,7 @@ record StreamReplacement(OpenStream stream, List<Integer> brokerIds) implements 
   }
 
   /** As in a recovery, two brokers share a busy stream whose leader leaves. */
-  private boolean shouldDivide(ClusterView cluster) {
+  private boolean shouldDivide(PlacementView cluster) {
     return stream.getTopic().getSettings().getAutoscale()
         && !cluster.isLeaderCandidate(stream.getLeaderId())
         && cluster.leadsBusyStreams(stream.getLeaderId())

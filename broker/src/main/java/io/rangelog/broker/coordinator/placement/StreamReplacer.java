@@ -8,8 +8,8 @@ import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.ClusterView;
 import io.rangelog.broker.policy.HealingPolicy;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.LeaderStatus;
@@ -77,7 +77,7 @@ public final class StreamReplacer {
 
   /** Moves the topic's streams off draining brokers, without delay or pacing. */
   public void drainStreams(Topic topic) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     for (OpenStream stream : topic.getOpenStreams()) {
       if (stream.getBrokerIds().stream().noneMatch(cluster::isDraining)) {
         continue;
@@ -161,7 +161,7 @@ public final class StreamReplacer {
    * nothing, and leaves the quorum in one rack.
    */
   private long getReplacementDelayNanos(OpenStream stream) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     if (areAllReplicasWorking(stream)) {
       return 0;
     }
@@ -208,7 +208,7 @@ public final class StreamReplacer {
   }
 
   private Optional<List<Integer>> findBetterReplicas(OpenStream stream, ReplicaSelector selector) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     List<Integer> failedIds = detector.getFailedFollowerIds(stream);
     // An operator may have chosen a set with a poor rack spread.
     if (failedIds.isEmpty()
@@ -229,7 +229,7 @@ public final class StreamReplacer {
    * that an operator drains keeps running, so it can.
    */
   private boolean isDrainOverdue(OpenStream stream) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     if (!cluster.getLoad(stream.getLeaderId()).draining()
         || stream.getBrokerIds().stream().noneMatch(cluster::isLeaderCandidate)) {
       return false;

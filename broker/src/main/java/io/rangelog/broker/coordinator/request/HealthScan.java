@@ -12,7 +12,7 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -61,7 +61,7 @@ final class HealthScan {
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
-  private final ClusterView cluster;
+  private final PlacementView cluster;
   private final List<Integer> stoppedIds;
   private final Health.Builder health = Health.newBuilder();
   private final Health.Shard.Builder totals = Health.Shard.newBuilder();

@@ -3,7 +3,7 @@ package io.rangelog.broker.coordinator.request;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
@@ -55,7 +55,7 @@ public final class RequestValidator {
 
   /** Checks that the operations are possible once the topic's earlier requests are done. */
   static Optional<String> findForceConflict(
-      ForceOperations operations, Topic topic, ClusterView cluster, int maxRangeCount) {
+      ForceOperations operations, Topic topic, PlacementView cluster, int maxRangeCount) {
     long rangeCount = topic.getRangeCount();
     for (ForcedRequest earlier : topic.getUnfinishedForcedRequests()) {
       rangeCount += getRangeCountChange(earlier.getOperations(), earlier.getRemainingCount());
@@ -162,11 +162,11 @@ public final class RequestValidator {
       return Optional.of(
           "count is %d, but key_hash selects 1 range".formatted(operations.getCount()));
     }
-    if (targetIds.size() > ClusterView.MAX_REPLICATION_FACTOR
+    if (targetIds.size() > PlacementView.MAX_REPLICATION_FACTOR
         || targetIds.stream().distinct().count() < targetIds.size()) {
       return Optional.of(
           "target_broker_ids must be at most %d distinct brokers"
-              .formatted(ClusterView.MAX_REPLICATION_FACTOR));
+              .formatted(PlacementView.MAX_REPLICATION_FACTOR));
     }
     return Optional.empty();
   }

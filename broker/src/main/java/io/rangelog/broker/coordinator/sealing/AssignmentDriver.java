@@ -8,7 +8,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.DiskWait;
 import java.util.HashMap;
@@ -109,7 +109,7 @@ public final class AssignmentDriver {
 
   /** Returns whether the stream can be expected to commit a marker. */
   public boolean isAvailable(OpenStream stream) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     return !recoveries.isRecovering(stream)
         && getStatus(stream).getHasQuorum()
         && cluster.countAlive(stream.getBrokerIds()) >= stream.getMajorityCount();

@@ -12,7 +12,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -260,7 +260,7 @@ public final class RecoveryDriver {
 
   /** The source or the target of a copy may have failed after its reply. */
   private List<Integer> listAbsentBrokerIds(Recovery recovery) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     return Stream.concat(
             listSilentBrokerIds(recovery).stream(),
             recovery.repliesByBrokerId.keySet().stream().filter(id -> !cluster.isAlive(id)))

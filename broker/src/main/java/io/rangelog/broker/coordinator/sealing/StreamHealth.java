@@ -4,7 +4,7 @@ import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver.Cause;
 import io.rangelog.broker.metadata.OpenStream;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.LeaderStatus;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +47,7 @@ final class StreamHealth {
   }
 
   /** Returns why the stream must be recovered, if it must. It has no effect. */
-  Optional<Cause> findFailure(ClusterView cluster, DeclaredLosses losses, long nowNanos) {
+  Optional<Cause> findFailure(PlacementView cluster, DeclaredLosses losses, long nowNanos) {
     long remainingCount =
         stream.getReplicas().stream().filter(replica -> !losses.isLost(replica.diskId())).count();
     if (replicaStopped || remainingCount < stream.getMajorityCount()) {
@@ -89,7 +89,7 @@ final class StreamHealth {
         && nowNanos - suspicionNanos <= SUSPICION_LIFETIME_INTERVALS * config.resendIntervalNanos();
   }
 
-  void recordStatus(LeaderStatus newStatus, ClusterView cluster, long nowNanos) {
+  void recordStatus(LeaderStatus newStatus, PlacementView cluster, long nowNanos) {
     if (newStatus.getAssignmentVersion() < status.getAssignmentVersion()) {
       return;
     }
@@ -119,7 +119,7 @@ final class StreamHealth {
    * Returns the delay after which the gossip's verdict counts. The followers of a monitored leader
    * confirm a real failure as fast as the gossip finds it.
    */
-  long recordLeaderDown(ClusterView cluster, long nowNanos) {
+  long recordLeaderDown(PlacementView cluster, long nowNanos) {
     int delayFactor = isLeaderMonitored(cluster, nowNanos) ? MONITORED_TIMEOUT_FACTOR - 1 : 0;
     long delayNanos = delayFactor * config.responseTimeoutNanos();
     gossipDeadlineNanos = Math.min(gossipDeadlineNanos, nowNanos + delayNanos);
@@ -136,7 +136,7 @@ final class StreamHealth {
   }
 
   /** Without a live majority, no fence could succeed, and the leader resumes when one returns. */
-  private boolean hasLiveMajority(ClusterView cluster) {
+  private boolean hasLiveMajority(PlacementView cluster) {
     return cluster.countAlive(stream.getBrokerIds()) >= stream.getMajorityCount();
   }
 
@@ -144,7 +144,7 @@ final class StreamHealth {
    * Returns whether a live follower would report the leader's failure, and none has. Silence toward
    * the coordinator alone then more likely means overload, which a recovery would add to.
    */
-  private boolean isLeaderMonitored(ClusterView cluster, long nowNanos) {
+  private boolean isLeaderMonitored(PlacementView cluster, long nowNanos) {
     return nowNanos < monitoredUntilNanos
         && stream.getBrokerIds().stream()
             .skip(1)

@@ -5,7 +5,7 @@ import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
-import io.rangelog.broker.policy.ClusterView;
+import io.rangelog.broker.policy.PlacementView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,7 +55,7 @@ record SuccessorSelector(
    * then hand off half of it, which pauses those keys again (journal/handoff-scheduler.md).
    */
   private boolean shouldDivide(List<Reply> survivors) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     return stream.getTopic().getSettings().getAutoscale()
         && cluster.leadsBusyStreams(stream.getLeaderId())
         && survivors.size() == 2
@@ -77,7 +77,7 @@ record SuccessorSelector(
 
   /** Returns the replies, the best leader first. */
   private List<Reply> rankSurvivors(Collection<Reply> replies) {
-    ClusterView cluster = services.brokers().getView();
+    PlacementView cluster = services.brokers().getView();
     List<Reply> survivors = new ArrayList<>(replies);
     // Ties are broken at random, so that the streams of one failed leader spread.
     Collections.shuffle(survivors, services.loop().getRandom());

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** An immutable classification of the registered brokers. */
-public final class ClusterView {
+public final class PlacementView {
   public static final int MAX_REPLICATION_FACTOR = 3;
 
   // Rough costs relative to one led record. They only rank the candidates for a new leadership.
@@ -40,7 +40,7 @@ public final class ClusterView {
   private final long slowWriteDelayNanos;
   private final double busyStreamRecordsPerSecond;
 
-  public ClusterView(List<BrokerState> brokerStates, PlacementConfig config) {
+  public PlacementView(List<BrokerState> brokerStates, PlacementConfig config) {
     brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
     slowWriteDelayNanos =
         BrokerLoad.computeSlowWriteDelayNanos(
