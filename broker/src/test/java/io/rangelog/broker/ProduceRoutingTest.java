@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.protocol.WireWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,52 @@ class ProduceRoutingTest extends DataPlaneFixture {
     TestClient consumer = TestClient.createConsumer(this, a, stream, ALL, 0);
     waitUntil(() -> consumer.values.size() == 2);
     assertThat(consumer.values).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void queuedRemainderOfARejectedAttemptIsDroppedAfterTheNextAttemptHasArrived() {
+    openStream(UPPER, a, b, c);
+    List.of(a, b, c).forEach(node -> node.disk.setWriteBytesPerSecond(500_000));
+    producer.sendAndWait(UPPER_KEY, 0);
+    producer.send(LOWER_KEY, 1);
+    long backlogSerial = sendBacklog(/* firstSequence= */ 3);
+    long remainderSerial = producer.send(LOWER_KEY, 2);
+    waitUntil(() -> !producer.rejections.isEmpty());
+    openStream(LOWER, a, d, e);
+
+    producer.attempt = 1;
+    long resentSerial = producer.send(LOWER_KEY, 1);
+    runForMillis(10);
+
+    assertThat(producer.outcomesBySerial).doesNotContainKey(backlogSerial);
+    assertThat(producer.waitForOutcome(resentSerial)).isEqualTo(APPENDED);
+    assertThat(producer.outcomesBySerial.get(remainderSerial)).isNull();
+  }
+
+  @Test
+  void malformedRequestBehindABacklogClosesOnlyItsConnection() {
+    openStream(ALL, a, b, c);
+    List.of(a, b, c).forEach(node -> node.disk.setWriteBytesPerSecond(500_000));
+    long backlogSerial = sendBacklog(/* firstSequence= */ 0);
+    runForMillis(50);
+    TestClient faulty = TestClient.createProducer(this, a);
+    WireWriter request = new WireWriter();
+    ProduceRequest.writeHeader(request, TOPIC_ID, /* attempt= */ 0);
+
+    faulty.connection.send(FrameType.PRODUCE, request.writeVarint(1));
+
+    waitUntil(() -> faulty.closed);
+    assertThat(producer.outcomesBySerial).doesNotContainKey(backlogSerial);
+    assertThat(producer.waitForOutcome(backlogSerial)).isEqualTo(APPENDED);
+  }
+
+  /** Sends about a megabyte of records, and returns the serial number of the last. */
+  private long sendBacklog(long firstSequence) {
+    long serial = 0;
+    for (int index = 0; index < 30_000; index++) {
+      serial = producer.send(UPPER_KEY, firstSequence + index);
+    }
+    return serial;
   }
 
   @Test

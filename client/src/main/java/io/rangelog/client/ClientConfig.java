@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * @param ioThreadCount threads that share the consumers; producers use the first (default 1)
  * @param sendBufferBytes memory for the incomplete sends of all producers (default 64 MiB)
  * @param connectionWindowBytes the most unacknowledged bytes per broker (default 4 MiB). The client
- *     sends less to a broker whose acknowledgements are late.
+ *     sends less to a broker whose acknowledgements are late. A topic may exceed it until it has an
+ *     equal share.
  * @param sendTimeout how long a record is retried, and how long a send blocks (default 60 s)
  * @param requestTimeout how long creation and admin calls are retried (default 30 s)
  * @param silenceTimeout how long a broker may send nothing, not even a heartbeat, before the client

@@ -39,6 +39,19 @@ public final class ProduceRequest {
     attempt = reader.readVarint();
   }
 
+  /** Parses all of {@code payload}, and returns its record count. */
+  public static int countRecords(byte[] payload) {
+    ProduceRequest request = new ProduceRequest(payload);
+    int recordCount = 0;
+    while (request.hasNextSection()) {
+      request.readSection();
+      while (request.readRecord()) {
+        recordCount++;
+      }
+    }
+    return recordCount;
+  }
+
   public static void writeHeader(WireWriter writer, long topicId, long attempt) {
     writer.writeLong(topicId).writeVarint(attempt);
   }

@@ -33,6 +33,7 @@ public final class SimulatedDisk {
   private final Map<Long, long[]> persistentMemoryByDiskId = new TreeMap<>();
   private @Nullable SimulatedMount mount;
   private long syncDelayNanos;
+  private long writeBytesPerSecond = Long.MAX_VALUE;
   private long capacityBytes = Long.MAX_VALUE;
   private boolean hung;
   private long writesUntilFailure = -1;
@@ -106,6 +107,11 @@ public final class SimulatedDisk {
     durableEntries.clear();
     durableEntries.putAll(copyDurableState(snapshot.files));
     reloadFromCache();
+  }
+
+  /** Limits the write bandwidth of each disk thread, as {@code --write-delay-per-mib} does. */
+  public void setWriteBytesPerSecond(long bytesPerSecond) {
+    writeBytesPerSecond = bytesPerSecond;
   }
 
   /** Adds {@code delayNanos} to the random latency of each later fsync. */
@@ -224,6 +230,10 @@ public final class SimulatedDisk {
   void syncEntries() {
     unsyncedEntryChanges.forEach(change -> change.accept(durableEntries));
     unsyncedEntryChanges.clear();
+  }
+
+  long computeTransferNanos(int sizeBytes) {
+    return sizeBytes * 1_000_000_000L / writeBytesPerSecond;
   }
 
   long getSyncDelayNanos() {

@@ -331,7 +331,9 @@ final class SimulatedMount implements Disk {
         SimulatedFile.Write write =
             new SimulatedFile.Write(Math.toIntExact(offset), ByteBuffer.wrap(bytes));
         file.showWrite(write);
-        addEffect(drawOperationNanos(), () -> file.cacheWrite(write));
+        addEffect(
+            drawOperationNanos() + disk.computeTransferNanos(bytes.length),
+            () -> file.cacheWrite(write));
       }
       if (source.hasRemaining()) {
         throw new DiskFullException("no space for " + source.remaining() + " bytes");

@@ -68,7 +68,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
   @Override
   public List<LogRecord> prepareGroup(List<LogRecord> records, Consumer<DiskFile> unsyncedFiles)
       throws IOException {
-    return writeThroughPolicy.prepareGroup(records, unsyncedFiles);
+    return writeThroughPolicy.prepareGroup(records, log.isContended(), unsyncedFiles);
   }
 
   @Override

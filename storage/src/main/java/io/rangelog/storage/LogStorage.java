@@ -159,6 +159,11 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public long getWriteHeadroomBytes() {
+    return log.getWriteHeadroomBytes();
+  }
+
+  @Override
   public DiskSpace getDiskSpace() {
     return spaceMonitor.getLevel();
   }

@@ -42,6 +42,12 @@ public interface Storage {
   /** Returns the bytes that were accepted and are not yet durable. Any thread may call this. */
   long getUnsyncedBytes();
 
+  /**
+   * Returns how many more bytes the disk can take before writes queue for long. It is negative once
+   * they do. Any thread may call this.
+   */
+  long getWriteHeadroomBytes();
+
   /** Returns which writes the free disk space admits. Any thread may call this. */
   DiskSpace getDiskSpace();
 

@@ -24,6 +24,12 @@ final class WriteThroughPolicy {
   /** Bounds the concurrent fsyncs of one group. */
   private static final int MAX_FILE_COUNT = 16;
 
+  /**
+   * Divides the threshold on a contended disk, whose groups admission keeps small. By default, the
+   * padding of such a write still costs far less than a second copy.
+   */
+  private static final int CONTENDED_THRESHOLD_DIVISOR = 16;
+
   private final StorageConfig config;
   private final StreamFileWriter writer;
   private final Mutations mutations;
@@ -44,13 +50,16 @@ final class WriteThroughPolicy {
   }
 
   /** Implements {@code WriteAheadLog.Listener.prepareGroup}. */
-  List<LogRecord> prepareGroup(List<LogRecord> records, Consumer<DiskFile> unsyncedFiles)
+  List<LogRecord> prepareGroup(
+      List<LogRecord> records, boolean isContended, Consumer<DiskFile> unsyncedFiles)
       throws IOException {
+    long minBytes = config.writeThroughBytes() / (isContended ? CONTENDED_THRESHOLD_DIVISOR : 1);
     Map<StoredStream, LogRecord> extentRecords = new HashMap<>();
-    for (Map.Entry<StoredStream, StreamBatch> entry : collectBatches(records).entrySet()) {
+    for (Map.Entry<StoredStream, StreamBatch> entry :
+        collectBatches(records, minBytes).entrySet()) {
       StoredStream stream = entry.getKey();
       StreamBatch batch = entry.getValue();
-      if (batch.sizeBytes < config.writeThroughBytes() || extentRecords.size() == MAX_FILE_COUNT) {
+      if (batch.sizeBytes < minBytes || extentRecords.size() == MAX_FILE_COUNT) {
         continue;
       }
       // Recovery tells a deleted file from a torn write by the size that a checkpoint recorded.
@@ -62,18 +71,21 @@ final class WriteThroughPolicy {
       BlockExtent extent = writer.writeThrough(stream, blocks, unsyncedFiles);
       if (extent != null) {
         extentRecords.put(stream, mutations.createExtentRecord(extent, batch.effects));
+      } else if (isContended) {
+        // A small group cannot carry the stream's unwritten blocks along.
+        state.getFlusher().requestFlush();
       }
     }
     return extentRecords.isEmpty() ? records : replaceBlocks(records, extentRecords);
   }
 
   /** Returns no batch for a group that is too small to have a large one. */
-  private Map<StoredStream, StreamBatch> collectBatches(List<LogRecord> records) {
+  private Map<StoredStream, StreamBatch> collectBatches(List<LogRecord> records, long minBytes) {
     long groupBytes = 0;
     for (LogRecord record : records) {
       groupBytes += record.body().remaining();
     }
-    if (groupBytes < config.writeThroughBytes()) {
+    if (groupBytes < minBytes) {
       return Map.of();
     }
     Map<StoredStream, StreamBatch> batches = new LinkedHashMap<>();

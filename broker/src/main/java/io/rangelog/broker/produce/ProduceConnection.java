@@ -12,8 +12,6 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
-import io.rangelog.protocol.ProduceRequest;
-import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
@@ -27,7 +25,9 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One client's produce connection: its record serial numbers, attempts and acknowledgements. */
@@ -50,12 +50,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // known here: it may open between two records of one attempt.
   private final Map<Long, IntervalMap<Long>> minAttemptsByTopicId = new HashMap<>();
   private final UnconfirmedRefusals refusals = new UnconfirmedRefusals();
+
+  // The requests that wait for admission, in arrival order.
+  private final SequencedSet<PendingRequest> queuedRequests = new LinkedHashSet<>();
+  private long queuedRequestBytes;
   private boolean hasUnsentRefusal;
   private long rejectionCount;
   private long lastAttempt;
 
-  // The attempt that the latest send time correction started. Requests below it are dropped.
-  private long correctedAttempt;
+  // Per topic, the attempt that its latest send time correction started.
+  private final Map<Long, Long> correctedAttemptsByTopicId = new HashMap<>();
   private long nextSerial;
   private long idleNanos;
   private boolean closed;
@@ -112,12 +116,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   /** Returns whether the latest request's attempt has ended for {@code keyHash}. */
   boolean isRejected(long topicId, long keyHash) {
-    if (closed || lastAttempt == rejectionCount) {
+    return isRejected(topicId, keyHash, lastAttempt);
+  }
+
+  boolean isRejected(long topicId, long keyHash, long attempt) {
+    if (closed || attempt == rejectionCount) {
       return closed;
     }
     IntervalMap<Long> minAttempts = minAttemptsByTopicId.get(topicId);
     Long minAttempt = minAttempts == null ? null : minAttempts.get(keyHash);
-    return minAttempt != null && lastAttempt < minAttempt;
+    return minAttempt != null && attempt < minAttempt;
   }
 
   /** Tracks the refusal of {@code record}, or returns false if too many are unconfirmed. */
@@ -161,46 +169,49 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     }
   }
 
-  private void onProduce(byte[] payload) {
-    ProduceRequest request = new ProduceRequest(payload);
-    startRequest(request.getAttempt());
-    long topicId = request.getTopicId();
-    TopicRouter router = findRouter(FrameType.PRODUCE, topicId);
-    while (request.hasNextSection()) {
-      ProducerSummary summary = request.readSection();
-      if (!request.hasNextRecord() && router != null) {
-        router.addReport(summary);
-      }
-      if (request.hasNextRecord() && router != null && lastAttempt >= correctedAttempt) {
-        correctSendTimes(topicId, router.findMissingSendSeconds(summary));
-      }
-      IncomingRecord record = new IncomingRecord(summary, request.getLossEpoch(), payload);
-      while (request.readRecord()) {
-        record.set(nextSerial++, request.getSequence(), request.getRecord());
-        if (lastAttempt < correctedAttempt || isRejected(topicId, record.getKeyHash())) {
-          continue;
-        }
-        if (router == null) {
-          reject(topicId, IntervalSet.ALL, "");
-        } else {
-          router.routeRecord(this, record);
-        }
-      }
-    }
-    service.applyBackpressure(connection);
+  void onDequeued(PendingRequest request) {
+    queuedRequests.remove(request);
+    queuedRequestBytes -= request.getHeapBytes();
+    confirmAttempt();
   }
 
-  private void correctSendTimes(long topicId, long sendSeconds) {
+  private void onProduce(byte[] payload) {
+    PendingRequest request = new PendingRequest(this, payload, nextSerial);
+    startRequest(request.getAttempt());
+    service.getAdmissionQueue().admitRecords(request);
+    nextSerial = request.computeEndSerial();
+    if (!request.isFinished()) {
+      queuedRequests.add(request);
+      queuedRequestBytes += request.getHeapBytes();
+      service.getAdmissionQueue().addRequest(request);
+    }
+    service.applyBackpressure(this);
+  }
+
+  long getQueuedRequestBytes() {
+    return queuedRequestBytes;
+  }
+
+  void setReadEnabled(boolean enabled) {
+    connection.setReadEnabled(enabled);
+  }
+
+  boolean precedesCorrection(long topicId, long attempt) {
+    return attempt < rejectionCount
+        && attempt < correctedAttemptsByTopicId.getOrDefault(topicId, 0L);
+  }
+
+  void correctSendTimes(long topicId, long firstDroppedSerial, long sendSeconds) {
     if (sendSeconds == 0) {
       return;
     }
     // The new attempt confirms all earlier refusals.
     sendAcknowledgements();
-    correctedAttempt = ++rejectionCount;
+    correctedAttemptsByTopicId.put(topicId, ++rejectionCount);
     ProduceRejection.Builder rejection = ProduceRejection.newBuilder().setTopicId(topicId);
     rejection
         .getSendTimeCorrectionBuilder()
-        .setFirstDroppedSerial(nextSerial)
+        .setFirstDroppedSerial(firstDroppedSerial)
         .setSendSeconds(sendSeconds);
     connection.send(FrameType.PRODUCE_REJECTION, rejection.build());
   }
@@ -211,11 +222,19 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
           "attempt %d is not between %d and %d".formatted(attempt, lastAttempt, rejectionCount));
     }
     lastAttempt = attempt;
+    confirmAttempt();
+    if (minAttemptsByTopicId.size() > MAX_REJECTED_TOPIC_COUNT) {
+      throw new MalformedDataException("client ignores " + rejectionCount + " rejections");
+    }
+  }
+
+  /** Forgets the rejections and refusals that no request, queued or future, was sent before. */
+  private void confirmAttempt() {
+    long attempt = queuedRequests.isEmpty() ? lastAttempt : queuedRequests.getFirst().getAttempt();
     refusals.confirmRefusals(attempt);
     if (attempt == rejectionCount) {
       minAttemptsByTopicId.clear();
-    } else if (minAttemptsByTopicId.size() > MAX_REJECTED_TOPIC_COUNT) {
-      throw new MalformedDataException("client ignores " + rejectionCount + " rejections");
+      correctedAttemptsByTopicId.clear();
     }
   }
 
@@ -235,7 +254,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   /** A forbidden topic looks absent. The client then asks for routes, and learns the cause. */
-  private @Nullable TopicRouter findRouter(FrameType type, long topicId) {
+  @Nullable TopicRouter findRouter(FrameType type, long topicId) {
     TopicRouter router = service.findRouter(topicId);
     return router != null && access.allowsFrame(type, topicId) ? router : null;
   }

@@ -10,8 +10,10 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +22,27 @@ public final class ProduceService {
   private static final long RESUME_CHECK_INTERVAL_NANOS = 1_000_000;
   private static final int CONNECTIONS_PER_TICK_TASK = 32;
 
+  /**
+   * A connection with fewer queued bytes has not caused the backlog, and is never paused for it.
+   */
+  private static final long MIN_PAUSED_QUEUE_BYTES = 64 << 10;
+
   private final DataContext context;
+  private final AdmissionBudget admissionBudget;
+  private final AdmissionQueue admissionQueue;
   private final LeaderTotals leaderTotals;
   private final Long2ObjectHashMap<TopicRouter> routersByTopicId = new Long2ObjectHashMap<>();
   private final List<TopicRouter> routers = new ArrayList<>();
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
-  private final List<Connection> pausedConnections = new ArrayList<>();
+  private final Set<ProduceConnection> pausedConnections = new LinkedHashSet<>();
   private long heldBytes;
   private boolean allLeadersStalled;
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
     this.context = context;
     this.leaderTotals = leaderTotals;
+    this.admissionBudget = new AdmissionBudget(context.config(), context.storage(), leaderTotals);
+    this.admissionQueue = new AdmissionQueue(context.loop(), admissionBudget);
   }
 
   public LeaderListener getLeaderListener(long topicId) {
@@ -62,6 +73,7 @@ public final class ProduceService {
   }
 
   public void onTick() {
+    admissionBudget.onTick();
     allLeadersStalled = leaderTotals.getLeaderCount() > 0 && !hasWorkingLeader();
     // Each idle connection costs a socket write.
     TickSpreader.runInGroups(
@@ -73,6 +85,10 @@ public final class ProduceService {
     if (routers.removeIf(TopicRouter::isUnused)) {
       routersByTopicId.values().removeIf(TopicRouter::isUnused);
     }
+  }
+
+  AdmissionQueue getAdmissionQueue() {
+    return admissionQueue;
   }
 
   @Nullable TopicRouter findRouter(long topicId) {
@@ -98,8 +114,8 @@ public final class ProduceService {
   }
 
   /** Stops reading {@code connection} while the broker is over its memory limit. */
-  void applyBackpressure(Connection connection) {
-    if (isOverLimit()) {
+  void applyBackpressure(ProduceConnection connection) {
+    if (isOverLimit() || isFillingQueue(connection)) {
       if (pausedConnections.isEmpty()) {
         context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
       }
@@ -110,12 +126,19 @@ public final class ProduceService {
 
   /**
    * A broker without a working leader buffers no further record. It keeps reading, since only a
-   * rejection moves a producer away from a broker whose disk hangs.
+   * rejection moves a producer away from a broker whose disk hangs. The admission queue counts
+   * half, so that it stops all connections only far above its own limit.
    */
   private boolean isOverLimit() {
     long bufferedBytes =
-        Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes());
+        Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes())
+            + admissionQueue.getQueuedBytes() / 2;
     return bufferedBytes > context.config().maxBufferedBytes() && hasWorkingLeader();
+  }
+
+  private boolean isFillingQueue(ProduceConnection connection) {
+    return connection.getQueuedRequestBytes() >= MIN_PAUSED_QUEUE_BYTES
+        && admissionQueue.getQueuedBytes() > context.config().maxBufferedBytes() / 2;
   }
 
   private boolean hasWorkingLeader() {
@@ -123,11 +146,16 @@ public final class ProduceService {
   }
 
   private void resumeConnections() {
-    if (isOverLimit()) {
+    if (!isOverLimit()) {
+      for (ProduceConnection connection : List.copyOf(pausedConnections)) {
+        if (!isFillingQueue(connection)) {
+          pausedConnections.remove(connection);
+          connection.setReadEnabled(true);
+        }
+      }
+    }
+    if (!pausedConnections.isEmpty()) {
       context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
-    } else {
-      pausedConnections.forEach(connection -> connection.setReadEnabled(true));
-      pausedConnections.clear();
     }
   }
 }

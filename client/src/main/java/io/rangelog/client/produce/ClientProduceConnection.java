@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -314,13 +315,14 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   private void resendDroppedRecords(long topicId, SendTimeCorrection correction) {
     List<PendingRecord> records = new ArrayList<>();
-    window.removeRecords(correction.getFirstDroppedSerial(), record -> true, records::add);
+    window.removeRecords(
+        correction.getFirstDroppedSerial(),
+        record -> record.producer.topic.getTopicId() == topicId,
+        records::add);
     Collections.reverse(records);
     for (PendingRecord record : records) {
       TopicSender topic = record.producer.topic;
-      if (topic.getTopicId() == topicId) {
-        topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
-      }
+      topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
       if (!record.resolved) {
         record.undoTransmission();
         unsentRecords.computeIfAbsent(topic, key -> new ArrayDeque<>()).addFirst(record);
@@ -365,26 +367,30 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   /** Topics take turns, so that a busy one cannot keep the window to itself. */
   private void sendRequests() {
     long nowNanos = context.loop().getMonotonicNanos();
+    TopicSender topic = findSendableTopic();
     // A channel shares its packets, which its link paces.
-    if (!canSendRequest() || (channel == null && deferRequests(nowNanos))) {
+    if (topic == null || (channel == null && deferRequests(nowNanos))) {
       return;
     }
     lastRequestNanos = nowNanos;
-    while (canSendRequest()) {
-      Map.Entry<TopicSender, ArrayDeque<PendingRecord>> next =
-          unsentRecords.entrySet().iterator().next();
-      TopicSender topic = next.getKey();
-      ArrayDeque<PendingRecord> queue = next.getValue();
-      sendRequest(topic.getTopicId(), queue, nowNanos);
-      unsentRecords.remove(topic);
+    for (; topic != null; topic = findSendableTopic()) {
+      ArrayDeque<PendingRecord> queue = Objects.requireNonNull(unsentRecords.remove(topic));
+      sendRequest(topic, queue, nowNanos);
       if (!queue.isEmpty()) {
         unsentRecords.put(topic, queue);
       }
     }
   }
 
-  private boolean canSendRequest() {
-    return open && !draining && !unsentRecords.isEmpty() && getFreeWindowBytes() > 0;
+  private @Nullable TopicSender findSendableTopic() {
+    if (open && !draining && getCreditBytes() > 0) {
+      for (TopicSender topic : unsentRecords.keySet()) {
+        if (getFreeWindowBytes(topic) > 0) {
+          return topic;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns whether the queued records must wait for the pacing timer. */
@@ -409,11 +415,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     return true;
   }
 
-  private void sendRequest(long topicId, ArrayDeque<PendingRecord> queue, long nowNanos) {
+  private void sendRequest(TopicSender topic, ArrayDeque<PendingRecord> queue, long nowNanos) {
     writer.clear();
-    ProduceRequest.writeHeader(writer, topicId, attempt);
-    ProduceRequest.writeLossEpoch(writer, queue.getFirst().producer.topic.getLossEpoch());
-    long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes());
+    ProduceRequest.writeHeader(writer, topic.getTopicId(), attempt);
+    ProduceRequest.writeLossEpoch(writer, topic.getLossEpoch());
+    long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes(topic));
     List<PendingRecord> records = new ArrayList<>();
     while (!queue.isEmpty() && writer.getSize() < limitBytes) {
       ProducerSendState producer = queue.getFirst().producer;
@@ -448,8 +454,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     ProduceRequest.writeRecord(writer, record.sequence, record.encoded, 0, record.encodedLength);
   }
 
-  private long getFreeWindowBytes() {
-    return Math.min(getCreditBytes(), congestionWindow.getSizeBytes() - window.getSizeBytes());
+  private long getFreeWindowBytes(TopicSender topic) {
+    return Math.min(
+        getCreditBytes(), window.computeFreeBytes(topic, congestionWindow.getSizeBytes()));
   }
 
   private long getCreditBytes() {

@@ -61,7 +61,11 @@ final class CongestionWindow {
 
   /** Returns the least time since the last request at which {@code queuedBytes} may be sent. */
   long getPacingIntervalNanos(long queuedBytes, long inFlightBytes) {
-    if (inFlightBytes == 0 || Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {
+    // Only a topic without a backlog may send into a full window, and the delay is not that
+    // topic's.
+    if (inFlightBytes == 0
+        || inFlightBytes >= sizeBytes
+        || Math.min(queuedBytes, sizeBytes - inFlightBytes) >= UNPACED_BYTES) {
       return 0;
     }
     long excessNanos = Math.max(0, smoothedDelayNanos - UNPACED_DELAY_NANOS);

@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.SpanSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,12 @@ final class InFlightWindow {
   private static final class Request {
     final long firstSerial;
     final @Nullable PendingRecord[] records;
+    final TopicBytes topicBytes;
     final long sendNanos;
     int remainingCount;
 
-    Request(long firstSerial, List<PendingRecord> records, long sendNanos) {
+    Request(long firstSerial, List<PendingRecord> records, TopicBytes topicBytes, long sendNanos) {
+      this.topicBytes = topicBytes;
       this.firstSerial = firstSerial;
       this.sendNanos = sendNanos;
       this.records = records.toArray(new PendingRecord[0]);
@@ -31,22 +34,46 @@ final class InFlightWindow {
     }
   }
 
+  private static final class TopicBytes {
+    long sizeBytes;
+  }
+
   private final TreeMap<Long, Request> requestsByLastSerial = new TreeMap<>();
+
+  /** Has only the topics with records in flight. */
+  private final Map<TopicSender, TopicBytes> bytesByTopic = new HashMap<>();
+
   private long nextSerial;
   private long sizeBytes;
   private long lastAnsweredSendNanos;
 
   void addRequest(List<PendingRecord> records, long nowNanos) {
-    Request request = new Request(nextSerial, records, nowNanos);
+    TopicBytes topicBytes =
+        bytesByTopic.computeIfAbsent(records.get(0).producer.topic, topic -> new TopicBytes());
+    Request request = new Request(nextSerial, records, topicBytes, nowNanos);
     requestsByLastSerial.put(request.getLastSerial(), request);
     nextSerial += records.size();
     for (PendingRecord record : records) {
       sizeBytes += record.encodedLength;
+      topicBytes.sizeBytes += record.encodedLength;
     }
   }
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /**
+   * Returns what {@code topic} may still send within {@code limitBytes}. It always has an equal
+   * share of that limit, so it never waits for the acknowledgements of another topic's backlog.
+   */
+  long computeFreeBytes(TopicSender topic, long limitBytes) {
+    TopicBytes topicBytes = bytesByTopic.get(topic);
+    long freeShareBytes =
+        topicBytes == null
+            ? limitBytes / (bytesByTopic.size() + 1)
+            : limitBytes / bytesByTopic.size() - topicBytes.sizeBytes;
+    return Math.max(limitBytes - sizeBytes, freeShareBytes);
   }
 
   /** Returns when the record that {@link #removeSerials} removed last was transmitted. */
@@ -117,5 +144,9 @@ final class InFlightWindow {
     request.records[index] = null;
     request.remainingCount--;
     sizeBytes -= record.encodedLength;
+    request.topicBytes.sizeBytes -= record.encodedLength;
+    if (request.topicBytes.sizeBytes == 0) {
+      bytesByTopic.remove(record.producer.topic);
+    }
   }
 }

@@ -57,7 +57,7 @@ public final class BrokerCosts {
   private long computeFrameNanos(FrameType type, byte[] payload) {
     return FRAME_NANOS
         + switch (type) {
-          case PRODUCE -> LED_RECORD_NANOS * recordWeight * countRecords(payload);
+          case PRODUCE -> LED_RECORD_NANOS * recordWeight * ProduceRequest.countRecords(payload);
           case CHANNEL_BATCH -> computeBatchNanos(new ChannelBatch(payload));
           case STREAM_APPEND ->
               BLOCK_NANOS
@@ -77,18 +77,6 @@ public final class BrokerCosts {
       sumNanos += computeFrameNanos(batch.getType(), batch.copyPayload());
     }
     return sumNanos;
-  }
-
-  private static int countRecords(byte[] payload) {
-    ProduceRequest request = new ProduceRequest(payload);
-    int recordCount = 0;
-    while (request.hasNextSection()) {
-      request.readSection();
-      while (request.readRecord()) {
-        recordCount++;
-      }
-    }
-    return recordCount;
   }
 
   private static int countRanges(PeerFrame frame) {

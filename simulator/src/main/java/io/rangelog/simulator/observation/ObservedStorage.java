@@ -105,6 +105,11 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public long getWriteHeadroomBytes() {
+    return delegate.getWriteHeadroomBytes();
+  }
+
+  @Override
   public @Nullable RecoveredStream findStream(long streamId) {
     return delegate.findStream(streamId);
   }

@@ -72,6 +72,11 @@ final class RunBuilder {
     return this;
   }
 
+  RunBuilder useDefaultStorage() {
+    storage = StorageConfig.createDefault();
+    return this;
+  }
+
   RunBuilder setScrubInterval(Duration interval) {
     storage =
         new StorageConfig(

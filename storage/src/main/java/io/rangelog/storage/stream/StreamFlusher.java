@@ -31,6 +31,7 @@ public final class StreamFlusher {
   private final Set<StoredStream> unwrittenStreams = new LinkedHashSet<>();
   private long durableAddress;
   private int runningFlushCount;
+  private boolean flushRequested;
 
   private record Batch(List<StoredStream> streams, long endAddress) {}
 
@@ -56,6 +57,11 @@ public final class StreamFlusher {
     durableAddress = Math.max(durableAddress, address + block.getSizeBytes());
   }
 
+  /** Makes the next flush due, however little is unwritten. */
+  public synchronized void requestFlush() {
+    flushRequested = true;
+  }
+
   /** Returns whether enough is unwritten for large writes, and no flush is running. */
   public synchronized boolean isFlushDue() {
     long thresholdBytes =
@@ -63,7 +69,7 @@ public final class StreamFlusher {
             (long) unwrittenStreams.size() * config.writeBufferBytes() / STREAM_THRESHOLD_DIVISOR,
             config.tailCacheBytes() / MIN_THRESHOLD_DIVISOR,
             config.tailCacheBytes() / MAX_THRESHOLD_DIVISOR);
-    return runningFlushCount == 0 && getUnwrittenBytes() >= thresholdBytes;
+    return runningFlushCount == 0 && (flushRequested || getUnwrittenBytes() >= thresholdBytes);
   }
 
   /** Returns whether unwritten blocks fill the tail cache, so that commits must wait. */
@@ -74,6 +80,7 @@ public final class StreamFlusher {
   /** Writes all blocks that are durable now, and then runs {@code onComplete} on a disk thread. */
   public synchronized void startFlush(Runnable onComplete) {
     Batch batch = createBatch();
+    flushRequested = false;
     runningFlushCount++;
     flushQueue.submit(
         () -> writeBatch(batch),

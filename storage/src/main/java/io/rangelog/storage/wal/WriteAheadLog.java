@@ -37,6 +37,7 @@ public final class WriteAheadLog {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Committer> idleCommitters = new ArrayDeque<>();
   private final ArrayDeque<Committer> busyCommitters = new ArrayDeque<>();
+  private final WriteCapacity capacity;
   private boolean writing;
   private long lastGroupNumber;
   private long averageWriteNanos;
@@ -46,10 +47,12 @@ public final class WriteAheadLog {
   private long appendedOffset;
   private long requestedOffset;
   private long groupedOffset;
+  private long writtenOffset;
   private long durableOffset;
 
   private volatile long durableGroupNumber;
   private volatile long unsyncedBytes;
+  private volatile long unwrittenBytes;
   private volatile long lastCommitNanos;
   private volatile boolean bandwidthLimited;
   private volatile long oldestRequestNanos = NOT_WAITING;
@@ -85,6 +88,7 @@ public final class WriteAheadLog {
     this.config = config;
     this.disk = disk;
     this.listener = listener;
+    this.capacity = new WriteCapacity(config);
     this.segments = new LogSegments(config, disk, recovered);
     this.writer =
         new LogWriter(config, disk, segments, recovered.getSalt(), recovered.getNextEpoch());
@@ -101,6 +105,14 @@ public final class WriteAheadLog {
 
   public long getUnsyncedBytes() {
     return unsyncedBytes;
+  }
+
+  public boolean isContended() {
+    return capacity.isContended();
+  }
+
+  public long getWriteHeadroomBytes() {
+    return capacity.getBacklogLimitBytes() - unwrittenBytes;
   }
 
   /** Returns the age of the oldest commit request that is not durable, or 0. */
@@ -137,6 +149,7 @@ public final class WriteAheadLog {
   public synchronized void append(LogRecord record) {
     pendingRecords.add(record);
     appendedOffset += record.getSizeBytes();
+    unwrittenBytes = appendedOffset - writtenOffset;
     unsyncedBytes = appendedOffset - durableOffset;
     if (appendedOffset - requestedOffset >= config.writeBufferBytes()) {
       requestCommit();
@@ -205,6 +218,7 @@ public final class WriteAheadLog {
   /** Runs on the committer's thread, so the group includes what arrived while that woke up. */
   private synchronized List<LogRecord> takeGroup(Committer committer) {
     List<LogRecord> records = new ArrayList<>();
+    long startOffset = groupedOffset;
     long limit = groupedOffset + (long) MAX_GROUP_SEGMENT_COUNT * config.logSegmentBytes();
     while (!pendingRecords.isEmpty() && groupedOffset < limit) {
       LogRecord record = pendingRecords.remove();
@@ -214,17 +228,21 @@ public final class WriteAheadLog {
     requestedOffset = Math.max(requestedOffset, groupedOffset);
     committer.groupNumber = ++lastGroupNumber;
     committer.endOffset = groupedOffset;
+    committer.sizeBytes = Math.max(groupedOffset - startOffset, disk.getAlignmentBytes());
     return records;
   }
 
   private synchronized void finishWrite() {
     writing = false;
+    writtenOffset = groupedOffset;
+    unwrittenBytes = appendedOffset - writtenOffset;
     resumeCommits();
   }
 
   private synchronized void finishSync(Committer committer) {
     committer.synced = true;
     lastCommitNanos = disk.getMonotonicNanos() - committer.startNanos;
+    capacity.addGroup(committer.sizeBytes, committer.writeNanos, lastCommitNanos);
     while (!busyCommitters.isEmpty() && busyCommitters.getFirst().synced) {
       Committer oldest = busyCommitters.remove();
       syncCounterSink.accept(oldest.groupNumber);
@@ -264,6 +282,7 @@ public final class WriteAheadLog {
     private List<LogRecord> records = List.of();
     private long groupNumber;
     private long endOffset;
+    private long sizeBytes;
     private long startNanos;
     private long writeNanos;
     private boolean synced;

@@ -1,0 +1,71 @@
+package io.rangelog.broker.produce;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.leader.LeaderTotals;
+import io.rangelog.storage.Storage;
+
+/** Decides how many bytes of records one round of the {@link AdmissionQueue} may route. */
+final class AdmissionBudget {
+  /** The smallest allowance is this fraction of a full block, which is 8 KiB by default. */
+  private static final int QUANTUM_DIVISOR = 32;
+
+  /** Followers that commit within this time have no backlog on their disks. */
+  private static final long PROMPT_COMMIT_NANOS = 8_000_000;
+
+  /** The leaders that this broker follows fill the same headroom at the same time. */
+  private static final int HEADROOM_DIVISOR = 3;
+
+  private final long blockBytes;
+  private final long quantumBytes;
+
+  private final Storage storage;
+  private final LeaderTotals totals;
+  private long currentTickBytes;
+  private long lastSyncCounter;
+  private long nanosWithoutSync;
+
+  /** The uncommitted bytes that are admitted whatever the state of this broker's own disk. */
+  private long commitWindowBytes;
+
+  AdmissionBudget(DataPlaneConfig config, Storage storage, LeaderTotals totals) {
+    this.blockBytes = config.maxBlockBytes();
+    this.quantumBytes = Math.ceilDiv(blockBytes, QUANTUM_DIVISOR);
+    this.storage = storage;
+    this.totals = totals;
+  }
+
+  /**
+   * A full block takes about a millisecond. Each new request has cost the pass socket calls that
+   * take about as long as a quantum, so half of a pass with many requests is left for records.
+   */
+  long computeCpuBytes(int requestCount) {
+    return blockBytes + requestCount * quantumBytes;
+  }
+
+  /**
+   * Returns what the disks can take now, which may be negative. One quantum may always be
+   * uncommitted, even if other leaders take all of this disk's headroom.
+   */
+  long computeDiskBytes() {
+    return Math.max(
+        storage.getWriteHeadroomBytes() / HEADROOM_DIVISOR,
+        quantumBytes + commitWindowBytes - totals.getUncommittedBytes());
+  }
+
+  void addAdmittedBytes(long sizeBytes) {
+    currentTickBytes += sizeBytes;
+  }
+
+  /**
+   * Followers commit without this broker's disk. If that is slow, the rate may still grow while
+   * their commits are prompt. If it hangs, waiting for it gains nothing, so they may take longer.
+   */
+  void onTick() {
+    boolean isHung = storage.getSyncCounter() == lastSyncCounter && storage.getUnsyncedBytes() > 0;
+    nanosWithoutSync = isHung ? nanosWithoutSync + DataPlaneConfig.TICK_NANOS : 0;
+    lastSyncCounter = storage.getSyncCounter();
+    double commitNanos = Math.max(PROMPT_COMMIT_NANOS, nanosWithoutSync / 4);
+    commitWindowBytes = (long) (currentTickBytes * commitNanos / DataPlaneConfig.TICK_NANOS);
+    currentTickBytes = 0;
+  }
+}
