@@ -54,6 +54,21 @@ class OverloadTest {
   }
 
   @SeededTest
+  void burstOnAnInterpretedLeaderDoesNotSilenceItsHeartbeats(long seed) {
+    ScriptedRun run = startRun(seed);
+    run.getProcess(0)
+        .getCpu()
+        .setModel(BrokerCosts.createModel(2, BrokerCosts.TUNNEL_WRITE_NANOS, 500));
+    int fenceCount = run.getStepCount(ProtocolStep.FENCE_COMMAND);
+
+    List<SentRecord> records = startLoad(run, run.createClient(c -> c), run.getTopic(), 100_000);
+    run.runFor(Duration.ofSeconds(2));
+
+    assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).isEqualTo(fenceCount);
+    assertThat(records.stream().filter(SentRecord::isAcknowledged).count()).isGreaterThan(5_000);
+  }
+
+  @SeededTest
   void slowFsyncsDoNotLimitTheRate(long seed) {
     ScriptedRun run = startRun(seed);
     List<SentRecord> records = startLoad(run, run.createClient(c -> c), run.getTopic(), 4_000);
