@@ -10,7 +10,7 @@ Tasks took no virtual time, so saturation, slow machines and the cost of healing
 |---|---|
 | Charge each task its real CPU time | A seed would no longer replay. |
 | Let the broker's code report its costs | The product would carry calls that only the simulator needs. |
-| **Charge what crosses the runtime's interfaces** | Chosen: passes, socket calls, bytes, and the records and ranges in each received frame. |
+| **Charge what crosses the runtime's interfaces** | Chosen: passes, socket calls, bytes, and the records and ranges in each frame. |
 
 A task takes effect at once, and its loop then occupies a core for the charged time, in slices of 1 ms. The default model
 charges nothing and draws no random number. A host's connections share its outgoing bandwidth in turns of 16 KiB, because

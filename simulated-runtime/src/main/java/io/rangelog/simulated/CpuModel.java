@@ -9,7 +9,8 @@ import java.util.function.ToLongFunction;
  * @param writeNanos per connection that a pass writes to
  * @param readNanos per read from a connection
  * @param nanosPerByte per byte that is sent or received
- * @param frameNanos the further time to handle a received frame
+ * @param receiveNanos the further time to handle a received frame
+ * @param sendNanos the further time to build a frame that is sent
  */
 public record CpuModel(
     int coreCount,
@@ -17,10 +18,11 @@ public record CpuModel(
     long writeNanos,
     long readNanos,
     double nanosPerByte,
-    ToLongFunction<Frame> frameNanos) {
+    ToLongFunction<Frame> receiveNanos,
+    ToLongFunction<Frame> sendNanos) {
 
   /** Tasks take no time. */
-  public static final CpuModel UNLIMITED = new CpuModel(1, 0, 0, 0, 0, frame -> 0);
+  public static final CpuModel UNLIMITED = new CpuModel(1, 0, 0, 0, 0, frame -> 0, frame -> 0);
 
   public CpuModel {
     if (coreCount < 1) {

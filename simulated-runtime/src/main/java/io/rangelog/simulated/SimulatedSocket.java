@@ -101,7 +101,8 @@ final class SimulatedSocket implements Connection {
     Packet packet = new Packet.Data(frame);
     unreadOutputBytes += packet.getSizeBytes();
     long pass = Objects.requireNonNull(loop).getPassCount();
-    chargeWork(pass == lastWritePass ? 0 : getCpuModel().writeNanos(), length);
+    long writeNanos = pass == lastWritePass ? 0 : getCpuModel().writeNanos();
+    chargeWork(writeNanos + getCpuModel().sendNanos().applyAsLong(frame), length);
     lastWritePass = pass;
     if (!established) {
       awaitingHandshake.add(packet);
@@ -287,7 +288,7 @@ final class SimulatedSocket implements Connection {
       return;
     }
     try {
-      chargeWork(getCpuModel().frameNanos().applyAsLong(frame), frame.payload().length);
+      chargeWork(getCpuModel().receiveNanos().applyAsLong(frame), frame.payload().length);
       target.onFrame(frame.type(), frame.payload());
     } catch (MalformedDataException e) {
       network.notifyObservers(observer -> observer.onMalformedFrame(frame, e));

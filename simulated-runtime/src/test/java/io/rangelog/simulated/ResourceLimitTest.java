@@ -51,7 +51,7 @@ class ResourceLimitTest {
   }
 
   ResourceLimitTest() {
-    server.getCpu().setModel(new CpuModel(1, 1, 0, 0, 0, frame -> MILLISECOND));
+    server.getCpu().setModel(new CpuModel(1, 1, 0, 0, 0, frame -> MILLISECOND, frame -> 0));
   }
 
   @Test

@@ -7,10 +7,10 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulated.CpuModel;
+import io.rangelog.simulated.Frame;
 
 /** The CPU time of a broker's work. journal/simulated-cpu.md derives the costs from profiles. */
 public final class BrokerCosts {
@@ -51,30 +51,36 @@ public final class BrokerCosts {
         frame ->
             frame.connection().hello().getKind() == ConnectionKind.CLIENT_FORWARDING
                 ? FRAME_NANOS
-                : costs.computeFrameNanos(frame.type(), frame.payload()));
+                : costs.computeFrameNanos(frame.type(), frame.payload()),
+        costs::computeSendNanos);
+  }
+
+  /** A record may wait for admission, so it is charged with its block, half for each follower. */
+  private long computeSendNanos(Frame frame) {
+    return frame.type() == FrameType.STREAM_APPEND
+        ? LED_RECORD_NANOS / 2 * countWeightedRecords(frame.payload())
+        : 0;
+  }
+
+  private long countWeightedRecords(byte[] block) {
+    return (long) recordWeight * Block.read(new WireReader(block)).getRecordCount();
   }
 
   private long computeFrameNanos(FrameType type, byte[] payload) {
     return FRAME_NANOS
         + switch (type) {
-          case PRODUCE -> LED_RECORD_NANOS * recordWeight * ProduceRequest.countRecords(payload);
           case CHANNEL_BATCH -> computeBatchNanos(new ChannelBatch(payload));
-          case STREAM_APPEND ->
-              BLOCK_NANOS
-                  + FOLLOWED_RECORD_NANOS
-                      * recordWeight
-                      * Block.read(new WireReader(payload)).getRecordCount();
+          case STREAM_APPEND -> BLOCK_NANOS + FOLLOWED_RECORD_NANOS * countWeightedRecords(payload);
           case PEER_CONTROL ->
               RANGE_NANOS * countRanges(Messages.parse(PeerFrame.parser(), payload));
           default -> 0;
         };
   }
 
-  /** A forwarder parses no record. It is not charged for those that it leads itself, either. */
-  private long computeBatchNanos(ChannelBatch batch) {
+  private static long computeBatchNanos(ChannelBatch batch) {
     long sumNanos = 0;
     while (batch.readFrame()) {
-      sumNanos += computeFrameNanos(batch.getType(), batch.copyPayload());
+      sumNanos += FRAME_NANOS;
     }
     return sumNanos;
   }

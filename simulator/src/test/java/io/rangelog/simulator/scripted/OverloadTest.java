@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Execution(ExecutionMode.CONCURRENT)
 class OverloadTest {
   private static final List<Integer> BROKER_IDS = List.of(0, 1, 2);
-  private static final int OVERLOAD_RECORD_COUNT = 15_000;
+  private static final int OVERLOAD_RECORD_COUNT = 8_000;
   private static final int VALUE_BYTES = 2_000;
   private static final long DISK_BYTES_PER_SECOND = 8 << 20;
 
@@ -49,8 +49,8 @@ class OverloadTest {
           .setModel(BrokerCosts.createModel(1, BrokerCosts.LOOPBACK_WRITE_NANOS, 25));
     }
 
-    // The busiest broker leads half of the records for 20 us each, and follows the rest for 2.5 us.
-    assertIsolation(run, 75_000, loadFactor, sharesClient);
+    // A record costs 20 us on its leader, 2.5 us on each follower, and 2.5 us in socket calls.
+    assertIsolation(run, 109_000, loadFactor, sharesClient);
   }
 
   @SeededTest
@@ -65,7 +65,7 @@ class OverloadTest {
     run.runFor(Duration.ofSeconds(2));
 
     assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).isEqualTo(fenceCount);
-    assertThat(records.stream().filter(SentRecord::isAcknowledged).count()).isGreaterThan(5_000);
+    assertThat(countAcknowledged(records)).isGreaterThan(5_000);
   }
 
   @SeededTest
@@ -114,10 +114,12 @@ class OverloadTest {
     List<SentRecord> quiet = startLoad(run, quietHost, quietTopic, 100);
     List<SentRecord> busy =
         startLoad(run, busyHost, run.getTopic(), loadFactor * capacityRecordsPerSecond);
-    run.runFor(Duration.ofSeconds(OVERLOAD_RECORD_COUNT).dividedBy(capacityRecordsPerSecond));
+    Duration period = Duration.ofSeconds(OVERLOAD_RECORD_COUNT).dividedBy(capacityRecordsPerSecond);
+    run.runFor(period);
+    long earlierCount = countAcknowledged(busy);
+    run.runFor(period);
 
-    long acknowledgedCount =
-        busy.stream().filter(SentRecord::isAcknowledged).count() + quiet.size();
+    long acknowledgedCount = countAcknowledged(busy) - earlierCount;
     assertThat(computeP99(run, quiet)).isLessThan(Duration.ofMillis(100));
     assertThat(acknowledgedCount).isGreaterThan(OVERLOAD_RECORD_COUNT * 9 / 10);
     assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).isEqualTo(fenceCount);
@@ -156,6 +158,10 @@ class OverloadTest {
             .sorted()
             .toArray();
     return Duration.ofNanos(delaysNanos[delaysNanos.length * 99 / 100]);
+  }
+
+  private static long countAcknowledged(List<SentRecord> records) {
+    return records.stream().filter(SentRecord::isAcknowledged).count();
   }
 
   private static long countElections(ScriptedRun run) {
