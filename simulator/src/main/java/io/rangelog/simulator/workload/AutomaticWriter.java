@@ -25,11 +25,11 @@ final class AutomaticWriter extends Writer {
         producer ->
             sendBurst(
                 session,
-                registerSender(Sender.createAutomatic(session, producer)),
+                registerSender(WorkloadSender.createAutomatic(session, producer)),
                 name + "#" + ++producerCount));
   }
 
-  private void sendBurst(ClientSession session, Sender sender, String producerName) {
+  private void sendBurst(ClientSession session, WorkloadSender sender, String producerName) {
     if (isStopped()) {
       return;
     }

@@ -48,7 +48,7 @@ final class OutboxWriter extends Writer {
     session.callUntilSuccess(
         () -> session.client().createProducerAsync(traffic.getTopic().name(), producerId),
         producer ->
-            sendBurst(session, registerSender(new Sender(session, row -> sendRow(producer, row)))));
+            sendBurst(session, registerSender(new WorkloadSender(session, row -> sendRow(producer, row)))));
   }
 
   private CompletableFuture<SendResult> sendRow(SequencedProducer producer, SentRecord row) {
@@ -56,7 +56,7 @@ final class OutboxWriter extends Writer {
     return producer.trySend(sequence, row.encodeKey(), row.encodeValue());
   }
 
-  private void sendBurst(ClientSession session, Sender sender) {
+  private void sendBurst(ClientSession session, WorkloadSender sender) {
     if (isStopped()) {
       return;
     }

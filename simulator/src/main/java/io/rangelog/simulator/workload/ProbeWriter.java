@@ -29,10 +29,10 @@ final class ProbeWriter extends Writer {
   void startSending(ClientSession session) {
     session.callUntilSuccess(
         () -> session.client().createProducerAsync(topic.name()),
-        producer -> sendProbe(session, registerSender(Sender.createAutomatic(session, producer))));
+        producer -> sendProbe(session, registerSender(WorkloadSender.createAutomatic(session, producer))));
   }
 
-  private void sendProbe(ClientSession session, Sender sender) {
+  private void sendProbe(ClientSession session, WorkloadSender sender) {
     if (!isStopped()) {
       String key = "probe-" + records.size() % KEY_COUNT;
       records.add(history.createRecord(topic, "probe", key, Integer.BYTES));

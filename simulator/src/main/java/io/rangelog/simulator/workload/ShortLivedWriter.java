@@ -24,7 +24,7 @@ final class ShortLivedWriter extends Writer {
         () -> session.client().createProducerAsync(traffic.getTopic().name()),
         producer -> {
           if (!isStopped()) {
-            registerSender(Sender.createAutomatic(session, producer))
+            registerSender(WorkloadSender.createAutomatic(session, producer))
                 .sendRecord(traffic.createRecord(producerName));
           }
         });

@@ -117,7 +117,7 @@ final class TopicRecreator implements Application {
         () -> session.client().createProducerAsync(getName()),
         producer -> {
           List<SentRecord> records = createRecords(topic);
-          records.forEach(Sender.createAutomatic(session, producer)::sendRecord);
+          records.forEach(WorkloadSender.createAutomatic(session, producer)::sendRecord);
           session
               .loop()
               .schedule(
@@ -216,7 +216,7 @@ final class TopicRecreator implements Application {
                 producer.trySend(record.encodeKey(), record.encodeValue()),
                 _ -> {},
                 failure ->
-                    Sender.requireSendFailure(
+                    WorkloadSender.requireSendFailure(
                         record, failure, ErrorCode.TIMEOUT, ErrorCode.TOPIC_NOT_FOUND));
             record.startSend(session.getNowNanos());
           }
@@ -271,7 +271,7 @@ final class TopicRecreator implements Application {
                           record);
                     },
                     failure ->
-                        Sender.requireSendFailure(
+                        WorkloadSender.requireSendFailure(
                             record, failure, ErrorCode.TIMEOUT, ErrorCode.TOPIC_NOT_FOUND));
               });
     }

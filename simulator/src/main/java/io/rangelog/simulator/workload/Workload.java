@@ -136,7 +136,7 @@ public final class Workload {
             session.callUntilSuccess(
                 () -> session.client().createProducerAsync(topic.name()),
                 producer ->
-                    records.forEach(Sender.createAutomatic(session, producer)::sendRecord)));
+                    records.forEach(WorkloadSender.createAutomatic(session, producer)::sendRecord)));
   }
 
   public List<SentRecord> findUnacknowledgedFinalRecords() {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** An application that sends records until it is stopped. */
 abstract class Writer implements Application {
-  private final List<Sender> senders = new ArrayList<>();
+  private final List<WorkloadSender> senders = new ArrayList<>();
   private boolean stopped;
 
   /** Starts to send on a new process. */
@@ -27,7 +27,7 @@ abstract class Writer implements Application {
     return stopped;
   }
 
-  final Sender registerSender(Sender sender) {
+  final WorkloadSender registerSender(WorkloadSender sender) {
     senders.add(sender);
     return sender;
   }

@@ -11,7 +11,7 @@ import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
-import io.rangelog.simulator.workload.Sender;
+import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,8 +131,8 @@ class OverloadTest {
       ScriptedRun run, ClientHost host, Topic topic, int recordsPerSecond) {
     ClientSession session = host.getSession();
     Producer producer = run.await(session.client().createProducerAsync(topic.name()));
-    Sender sender =
-        new Sender(session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
+    WorkloadSender sender =
+        new WorkloadSender(session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
     List<SentRecord> records = new ArrayList<>();
     int batchCount = Math.ceilDiv(recordsPerSecond, 1_000);
     Runnable sendBatch =

@@ -11,7 +11,7 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.workload.ClientHost;
-import io.rangelog.simulator.workload.Sender;
+import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ class ShortLivedProducerTest {
   void producersExceedTheLimitOverTimeAndAnIdleOneContinues() {
     ClientHost host = run.createClient(config -> config);
     host.getProcess().setWallClockOffsetNanos(-Duration.ofDays(1).toNanos());
-    Sender idle = createSender(host);
+    WorkloadSender idle = createSender(host);
     sendAndWait(idle);
 
     runShortLivedProducers(host, 3 * MAX_PRODUCER_COUNT);
@@ -45,7 +45,7 @@ class ShortLivedProducerTest {
   @Test
   void retryOfAPausedClientIsRefusedAfterTheRemovalOfItsProducer() {
     ClientHost paused = run.createClient(config -> config.setSendTimeout(Duration.ofHours(1)));
-    Sender sender = createSender(paused);
+    WorkloadSender sender = createSender(paused);
     SentRecord record = createRecord();
     FrameRules.Rule acknowledgement =
         run.getFrameRules().holdFirst(Frames.hasType(FrameType.PRODUCE_ACKNOWLEDGEMENT));
@@ -106,7 +106,7 @@ class ShortLivedProducerTest {
           run.await(host.getSession().client().createProducerAsync("full", "job" + index));
       SentRecord record =
           run.getModel().getHistory().createRecord(fullTopic, "job" + index, Keys.LOWER, 16);
-      new Sender(
+      new WorkloadSender(
               host.getSession(), sent -> producer.trySend(0, sent.encodeKey(), sent.encodeValue()))
           .sendRecord(record);
       records.add(record);
@@ -128,13 +128,13 @@ class ShortLivedProducerTest {
     }
   }
 
-  private Sender createSender(ClientHost host) {
+  private WorkloadSender createSender(ClientHost host) {
     Producer producer =
         run.await(host.getSession().client().createProducerAsync(run.getTopic().name()));
-    return Sender.createAutomatic(host.getSession(), producer);
+    return WorkloadSender.createAutomatic(host.getSession(), producer);
   }
 
-  private void sendAndWait(Sender sender) {
+  private void sendAndWait(WorkloadSender sender) {
     SentRecord record = createRecord();
     sender.sendRecord(record);
     run.waitUntil("the acknowledgement of " + record, record::isAcknowledged);

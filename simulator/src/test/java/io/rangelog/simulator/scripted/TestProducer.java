@@ -5,7 +5,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
-import io.rangelog.simulator.workload.Sender;
+import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class TestProducer {
   private final ClientHost host;
   private final String producerId;
   private final SequencedProducer producer;
-  private final Sender sender;
+  private final WorkloadSender sender;
   private final List<SentRecord> records = new ArrayList<>();
   private int valueBytes = DEFAULT_VALUE_BYTES;
   private EventLoop.@Nullable Timer trafficTimer;
@@ -34,7 +34,7 @@ final class TestProducer {
         run.await(session.client().createProducerAsync(run.getTopic().name(), producerId));
     // The record ID is the sequence, so any process with this producer ID can repeat a send.
     this.sender =
-        new Sender(
+        new WorkloadSender(
             session,
             record -> producer.trySend(record.getId(), record.encodeKey(), record.encodeValue()));
   }

@@ -10,19 +10,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends records through one producer instance, and writes each outcome to the history. */
-public final class Sender {
+public final class WorkloadSender {
   private final ClientSession session;
   private final Function<SentRecord, CompletableFuture<SendResult>> sendFunction;
   private int pendingCount;
 
-  public Sender(
+  public WorkloadSender(
       ClientSession session, Function<SentRecord, CompletableFuture<SendResult>> sendFunction) {
     this.session = session;
     this.sendFunction = sendFunction;
   }
 
-  public static Sender createAutomatic(ClientSession session, Producer producer) {
-    return new Sender(
+  public static WorkloadSender createAutomatic(ClientSession session, Producer producer) {
+    return new WorkloadSender(
         session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
   }
 
