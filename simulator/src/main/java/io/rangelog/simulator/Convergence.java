@@ -5,10 +5,10 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.fault.LossBudget;
 import io.rangelog.simulator.fault.LossOperator;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.StreamModel;
@@ -123,7 +123,7 @@ record Convergence(
     return stream.countCompleteReplicas() >= stream.getInitialBrokerIds().size();
   }
 
-  private List<HashInterval> findRanges(Topic topic) {
+  private List<HashInterval> findRanges(HistoryTopic topic) {
     return model.getTopics().stream()
         .filter(view -> view.name().equals(topic.name()))
         .findFirst()

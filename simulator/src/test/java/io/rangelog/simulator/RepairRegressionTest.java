@@ -14,7 +14,7 @@ import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.Checkers;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
-import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
@@ -44,7 +44,7 @@ class RepairRegressionTest {
       new SimulatedCluster(scheduler, network, model, scenario);
 
   private static Scenario createScenario() {
-    Topic topic = new Topic("topic", TimeUnit.DAYS.toNanos(7));
+    HistoryTopic topic = new HistoryTopic("topic", TimeUnit.DAYS.toNanos(7));
     return new Scenario(
         /* seed= */ 1,
         BROKER_COUNT,

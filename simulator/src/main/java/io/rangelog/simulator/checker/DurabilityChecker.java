@@ -1,11 +1,11 @@
 package io.rangelog.simulator.checker;
 
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.KeyLogs;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +17,7 @@ final class DurabilityChecker {
   private DurabilityChecker() {}
 
   static void checkHistory(History history, KeyLogs logs, long endNanos) {
-    Map<Topic, Set<SentRecord>> finalRecords = new HashMap<>();
+    Map<HistoryTopic, Set<SentRecord>> finalRecords = new HashMap<>();
     for (Read read : history.getReads()) {
       if (read.getStart() instanceof Read.Earliest && !read.getEnds().isEmpty()) {
         // The last such read of a topic is the one after the faults.

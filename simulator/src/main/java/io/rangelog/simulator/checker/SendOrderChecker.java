@@ -1,8 +1,8 @@
 package io.rangelog.simulator.checker;
 
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Occurrence;
@@ -14,7 +14,7 @@ import java.util.TreeMap;
 
 /** I6: the valid occurrences of one producer and key have positions in send order. */
 final class SendOrderChecker {
-  private record TopicKey(Topic topic, String key) {}
+  private record TopicKey(HistoryTopic topic, String key) {}
 
   private SendOrderChecker() {}
 

@@ -43,7 +43,8 @@ public final class GroupHistory {
   private final BitSet processedIds = new BitSet();
   private int batchCount;
 
-  GroupHistory(Topic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
+  GroupHistory(
+      HistoryTopic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
     this.name = name;
     this.usesStore = usesStore;
     this.read = new Read(topic, "group " + name, start, nowNanos);

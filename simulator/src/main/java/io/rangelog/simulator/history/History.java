@@ -30,20 +30,21 @@ public final class History {
   private boolean lossAccepted;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
-  public SentRecord createRecord(Topic topic, String producerName, String key, int valueBytes) {
+  public SentRecord createRecord(
+      HistoryTopic topic, String producerName, String key, int valueBytes) {
     SentRecord record = new SentRecord(records.size(), topic, producerName, key, valueBytes);
     records.add(record);
     return record;
   }
 
-  public Read createRead(Topic topic, String name, Read.Start start, long nowNanos) {
+  public Read createRead(HistoryTopic topic, String name, Read.Start start, long nowNanos) {
     Read read = new Read(topic, name, start, nowNanos);
     reads.add(read);
     return read;
   }
 
   public GroupHistory createGroup(
-      Topic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
+      HistoryTopic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
     groups.add(new GroupHistory(topic, name, usesStore, start, nowNanos));
     return groups.getLast();
   }

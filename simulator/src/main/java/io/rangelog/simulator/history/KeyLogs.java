@@ -9,7 +9,8 @@ import java.util.Map;
 
 /** For each key, every record that any consumer received, in the order of first-seen positions. */
 public final class KeyLogs {
-  private final Map<Topic, Map<String, List<SentRecord>>> logsByTopic = new LinkedHashMap<>();
+  private final Map<HistoryTopic, Map<String, List<SentRecord>>> logsByTopic =
+      new LinkedHashMap<>();
   private final long[] positions;
   private final int[] indexes;
 
@@ -55,7 +56,7 @@ public final class KeyLogs {
         .getOrDefault(record.getKey(), List.of());
   }
 
-  public Collection<List<SentRecord>> getLogs(Topic topic) {
+  public Collection<List<SentRecord>> getLogs(HistoryTopic topic) {
     return logsByTopic.getOrDefault(topic, Map.of()).values();
   }
 

@@ -36,7 +36,7 @@ public final class Read {
    */
   public record End(long requestedNanos, long reachedNanos, Map<String, SentRecord> lastByKey) {}
 
-  private final Topic topic;
+  private final HistoryTopic topic;
   private final String name;
   private final Start start;
   private final long startedNanos;
@@ -46,7 +46,7 @@ public final class Read {
   private long resolvedNanos = History.NEVER;
   private long expiredNanos = History.NEVER;
 
-  Read(Topic topic, String name, Start start, long startedNanos) {
+  Read(HistoryTopic topic, String name, Start start, long startedNanos) {
     this.topic = topic;
     this.name = name;
     this.start = start;
@@ -84,7 +84,7 @@ public final class Read {
     };
   }
 
-  public Topic getTopic() {
+  public HistoryTopic getTopic() {
     return topic;
   }
 

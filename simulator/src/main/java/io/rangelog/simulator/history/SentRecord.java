@@ -33,7 +33,7 @@ public final class SentRecord {
   public record Send(long startNanos, long endNanos, Outcome outcome) {}
 
   private final int id;
-  private final Topic topic;
+  private final HistoryTopic topic;
   private final String producerName;
   private final String key;
   private final long keyHash;
@@ -42,7 +42,7 @@ public final class SentRecord {
   private long acknowledgedNanos = History.NEVER;
   private boolean refusedForSpace;
 
-  SentRecord(int id, Topic topic, String producerName, String key, int valueBytes) {
+  SentRecord(int id, HistoryTopic topic, String producerName, String key, int valueBytes) {
     this.id = id;
     this.topic = topic;
     this.producerName = producerName;
@@ -86,7 +86,7 @@ public final class SentRecord {
     return id;
   }
 
-  public Topic getTopic() {
+  public HistoryTopic getTopic() {
     return topic;
   }
 

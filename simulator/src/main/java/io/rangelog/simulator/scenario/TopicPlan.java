@@ -1,13 +1,17 @@
 package io.rangelog.simulator.scenario;
 
 import io.rangelog.protocol.proto.TopicSettings;
-import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.history.HistoryTopic;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The settings of one topic, and the number of distinct keys that its writers use. */
 public record TopicPlan(
-    Topic topic, int rangeCount, boolean autoscale, double splitRecordsPerSecond, int keyCount) {
+    HistoryTopic topic,
+    int rangeCount,
+    boolean autoscale,
+    double splitRecordsPerSecond,
+    int keyCount) {
 
   static TopicPlan draw(RandomGenerator random, String name, int minRangeCount) {
     long retentionMillis =
@@ -15,7 +19,7 @@ public record TopicPlan(
             ? Draws.drawLogUniform(random, 5_000, 40_000)
             : TimeUnit.DAYS.toMillis(7);
     return new TopicPlan(
-        new Topic(name, TimeUnit.MILLISECONDS.toNanos(retentionMillis)),
+        new HistoryTopic(name, TimeUnit.MILLISECONDS.toNanos(retentionMillis)),
         Draws.drawCount(random, minRangeCount, 12),
         Draws.drawChance(random, 0.7),
         Draws.drawLogUniform(random, 2, 100),

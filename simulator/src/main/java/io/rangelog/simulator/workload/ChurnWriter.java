@@ -46,7 +46,8 @@ final class ChurnWriter extends Writer {
   private void sendRecord(ClientSession session, SequencedProducer producer, SentRecord record) {
     if (!isStopped()) {
       registerSender(
-              new WorkloadSender(session, row -> producer.trySend(0, row.encodeKey(), row.encodeValue())))
+              new WorkloadSender(
+                  session, row -> producer.trySend(0, row.encodeKey(), row.encodeValue())))
           .sendRecord(record);
       session.loop().schedule(Draws.drawNanos(random, 1, 300), () -> startSending(session));
     }

@@ -10,9 +10,9 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.GroupHistory;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.scenario.Draws;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +38,7 @@ final class GroupApplication {
   private @Nullable GroupDescription finalDescription;
 
   GroupApplication(
-      RandomGenerator random, History history, Topic topic, String name, long nowNanos) {
+      RandomGenerator random, History history, HistoryTopic topic, String name, long nowNanos) {
     this.random = random;
     this.history = history;
     Read.Start start = Draws.drawChance(random, 0.7) ? new Read.Earliest() : new Read.Latest();

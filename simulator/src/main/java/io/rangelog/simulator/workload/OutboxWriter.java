@@ -48,7 +48,9 @@ final class OutboxWriter extends Writer {
     session.callUntilSuccess(
         () -> session.client().createProducerAsync(traffic.getTopic().name(), producerId),
         producer ->
-            sendBurst(session, registerSender(new WorkloadSender(session, row -> sendRow(producer, row)))));
+            sendBurst(
+                session,
+                registerSender(new WorkloadSender(session, row -> sendRow(producer, row)))));
   }
 
   private CompletableFuture<SendResult> sendRow(SequencedProducer producer, SentRecord row) {

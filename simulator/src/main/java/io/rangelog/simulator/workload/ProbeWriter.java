@@ -1,8 +1,8 @@
 package io.rangelog.simulator.workload;
 
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +13,10 @@ final class ProbeWriter extends Writer {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final History history;
-  private final Topic topic;
+  private final HistoryTopic topic;
   private final List<SentRecord> records = new ArrayList<>();
 
-  ProbeWriter(History history, Topic topic) {
+  ProbeWriter(History history, HistoryTopic topic) {
     this.history = history;
     this.topic = topic;
   }
@@ -29,7 +29,8 @@ final class ProbeWriter extends Writer {
   void startSending(ClientSession session) {
     session.callUntilSuccess(
         () -> session.client().createProducerAsync(topic.name()),
-        producer -> sendProbe(session, registerSender(WorkloadSender.createAutomatic(session, producer))));
+        producer ->
+            sendProbe(session, registerSender(WorkloadSender.createAutomatic(session, producer))));
   }
 
   private void sendProbe(ClientSession session, WorkloadSender sender) {

@@ -3,9 +3,9 @@ package io.rangelog.simulator.workload;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.scenario.Draws;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class Reader implements Application {
 
   private final RandomGenerator random;
   private final History history;
-  private final Topic topic;
+  private final HistoryTopic topic;
   private final String name;
   private final ReaderStyle style;
   private final List<Read> reads = new ArrayList<>();
@@ -44,7 +44,8 @@ final class Reader implements Application {
   private long generationStartNanos;
   private int generation;
 
-  Reader(RandomGenerator random, History history, Topic topic, String name, ReaderStyle style) {
+  Reader(
+      RandomGenerator random, History history, HistoryTopic topic, String name, ReaderStyle style) {
     this.random = random;
     this.history = history;
     this.topic = topic;
@@ -62,7 +63,7 @@ final class Reader implements Application {
     }
   }
 
-  Topic getTopic() {
+  HistoryTopic getTopic() {
     return topic;
   }
 

@@ -13,9 +13,9 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.scenario.Draws;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ final class TopicRecreator implements Application {
 
   private void writeRecords(ClientSession session) {
     // Without retention, the checkers of the final read leave these records to this class.
-    Topic topic = new Topic(getName() + "#" + generation++, 0);
+    HistoryTopic topic = new HistoryTopic(getName() + "#" + generation++, 0);
     session.callUntilSuccess(
         () -> session.client().createProducerAsync(getName()),
         producer -> {
@@ -126,7 +126,7 @@ final class TopicRecreator implements Application {
         });
   }
 
-  private List<SentRecord> createRecords(Topic topic) {
+  private List<SentRecord> createRecords(HistoryTopic topic) {
     return IntStream.range(0, Draws.drawCount(random, 1, 30))
         .mapToObj(
             index ->
@@ -135,7 +135,7 @@ final class TopicRecreator implements Application {
   }
 
   private void readRecords(
-      ClientSession session, Topic topic, Producer producer, List<SentRecord> records) {
+      ClientSession session, HistoryTopic topic, Producer producer, List<SentRecord> records) {
     List<SentRecord> expected = records.stream().filter(SentRecord::isAcknowledged).toList();
     List<SentRecord> unread = new ArrayList<>(records);
     Runnable onEnd =
@@ -190,7 +190,7 @@ final class TopicRecreator implements Application {
   }
 
   /** Starts a consumer, a seal and sends, for the deletion to race with. */
-  private void startDeletion(ClientSession session, Topic topic, Producer producer) {
+  private void startDeletion(ClientSession session, HistoryTopic topic, Producer producer) {
     session.callUntilSuccess(
         () ->
             session
@@ -230,7 +230,7 @@ final class TopicRecreator implements Application {
         });
   }
 
-  private void pollUntilFailure(ClientSession session, Consumer consumer, Topic topic) {
+  private void pollUntilFailure(ClientSession session, Consumer consumer, HistoryTopic topic) {
     try {
       for (ConsumerRecord received : consumer.pollNow()) {
         SentRecord record =
@@ -254,7 +254,7 @@ final class TopicRecreator implements Application {
   }
 
   /** No consumer can read these records, so an acknowledgement of one is a loss. */
-  private void sendAfterDeletion(ClientSession session, Topic topic, Producer producer) {
+  private void sendAfterDeletion(ClientSession session, HistoryTopic topic, Producer producer) {
     for (SentRecord record : createRecords(topic)) {
       session
           .loop()

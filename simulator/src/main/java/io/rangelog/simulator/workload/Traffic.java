@@ -1,8 +1,8 @@
 package io.rangelog.simulator.workload;
 
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.TopicPlan;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class Traffic {
     return "key-" + keyIndex;
   }
 
-  Topic getTopic() {
+  HistoryTopic getTopic() {
     return plan.topic();
   }
 

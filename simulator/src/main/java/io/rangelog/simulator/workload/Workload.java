@@ -7,9 +7,9 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.simulator.scenario.TopicPlan;
@@ -118,7 +118,7 @@ public final class Workload {
   }
 
   /** Sends one new record to each of the {@code ranges} of {@code topic}. */
-  public void sendFinalRecords(Topic topic, List<HashInterval> ranges) {
+  public void sendFinalRecords(HistoryTopic topic, List<HashInterval> ranges) {
     IntervalMap<HashInterval> emptyRanges = new IntervalMap<>();
     ranges.forEach(range -> emptyRanges.put(range, range));
     List<SentRecord> records = new ArrayList<>();
@@ -136,7 +136,8 @@ public final class Workload {
             session.callUntilSuccess(
                 () -> session.client().createProducerAsync(topic.name()),
                 producer ->
-                    records.forEach(WorkloadSender.createAutomatic(session, producer)::sendRecord)));
+                    records.forEach(
+                        WorkloadSender.createAutomatic(session, producer)::sendRecord)));
   }
 
   public List<SentRecord> findUnacknowledgedFinalRecords() {
@@ -162,7 +163,7 @@ public final class Workload {
   }
 
   /** Reads {@code topic} from earliest to the end. */
-  public void startFinalRead(Topic topic) {
+  public void startFinalRead(HistoryTopic topic) {
     addReader(probeHost, topic, "final", ReaderStyle.PROMPT).beginFinishing();
   }
 
@@ -200,7 +201,7 @@ public final class Workload {
   }
 
   private void startApplications(TopicPlan plan) {
-    Topic topic = plan.topic();
+    HistoryTopic topic = plan.topic();
     ProbeWriter probeWriter = new ProbeWriter(history, topic);
     addWriter(probeHost, probeWriter);
     probes.put(probeWriter, addReader(probeHost, topic, "probe", ReaderStyle.PROMPT));
@@ -239,7 +240,7 @@ public final class Workload {
     }
   }
 
-  private void addGroup(Topic topic, String name) {
+  private void addGroup(HistoryTopic topic, String name) {
     GroupApplication group =
         new GroupApplication(random, history, topic, name, probeHost.getSession().getNowNanos());
     groups.add(group);
@@ -254,7 +255,7 @@ public final class Workload {
     host.addApplication(writer);
   }
 
-  private Reader addReader(ClientHost host, Topic topic, String name, ReaderStyle style) {
+  private Reader addReader(ClientHost host, HistoryTopic topic, String name, ReaderStyle style) {
     Reader reader =
         new Reader(random, history, topic, host.getHost() + "/" + topic.name() + "/" + name, style);
     readers.add(reader);

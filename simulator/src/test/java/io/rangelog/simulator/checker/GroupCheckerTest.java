@@ -7,11 +7,11 @@ import io.rangelog.simulator.history.GroupHistory;
 import io.rangelog.simulator.history.GroupHistory.Batch;
 import io.rangelog.simulator.history.GroupHistory.Delivery;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.KeyLogs;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Histories of one key with four records, which a batch names by index. */
 class GroupCheckerTest {
-  private static final Topic TOPIC = new Topic("topic", Long.MAX_VALUE);
+  private static final HistoryTopic TOPIC = new HistoryTopic("topic", Long.MAX_VALUE);
 
   private final History history = new History();
   private final List<Delivery> log = createLog();

@@ -14,11 +14,11 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
 import io.rangelog.simulator.observation.ClusterListener.Subscription;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class InvariantCheckerTest {
   private static final long TOPIC_ID = 7;
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
-  private static final Topic TOPIC = new Topic("topic", 100 * SECOND);
+  private static final HistoryTopic TOPIC = new HistoryTopic("topic", 100 * SECOND);
   private static final long OPEN = Tile.OPEN_END;
   private static final List<Integer> BROKER_IDS = List.of(0, 1, 2);
 

@@ -3,18 +3,18 @@ package io.rangelog.simulator.checker;
 import static io.rangelog.simulator.checker.Violations.assertViolation;
 
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.SentRecord.Outcome;
-import io.rangelog.simulator.history.Topic;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Each test adds one wrong answer to a correct history. */
 class PromiseCheckerTest {
   private static final long RETENTION_NANOS = 1_000;
-  private static final Topic TOPIC = new Topic("topic", RETENTION_NANOS);
+  private static final HistoryTopic TOPIC = new HistoryTopic("topic", RETENTION_NANOS);
 
   private final History history = new History();
   private final SentRecord first = sendRecord("a", 10, 11, Outcome.APPENDED);

@@ -6,8 +6,8 @@ import io.rangelog.client.Producer;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.cluster.BrokerCosts;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
@@ -104,7 +104,7 @@ class OverloadTest {
 
   private static void assertIsolation(
       ScriptedRun run, int capacityRecordsPerSecond, int loadFactor, boolean sharesClient) {
-    Topic quietTopic = new Topic("quiet", run.getTopic().retentionNanos());
+    HistoryTopic quietTopic = new HistoryTopic("quiet", run.getTopic().retentionNanos());
     run.await(run.getAdmin().createTopicAsync("quiet", 3, TopicSettings.getDefaultInstance()));
     long electionCount = countElections(run);
     int fenceCount = run.getStepCount(ProtocolStep.FENCE_COMMAND);
@@ -128,11 +128,12 @@ class OverloadTest {
 
   /** Sends open loop. Beyond a backlog of 20 MB, which fills all windows, it skips records. */
   private static List<SentRecord> startLoad(
-      ScriptedRun run, ClientHost host, Topic topic, int recordsPerSecond) {
+      ScriptedRun run, ClientHost host, HistoryTopic topic, int recordsPerSecond) {
     ClientSession session = host.getSession();
     Producer producer = run.await(session.client().createProducerAsync(topic.name()));
     WorkloadSender sender =
-        new WorkloadSender(session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
+        new WorkloadSender(
+            session, record -> producer.trySend(record.encodeKey(), record.encodeValue()));
     List<SentRecord> records = new ArrayList<>();
     int batchCount = Math.ceilDiv(recordsPerSecond, 1_000);
     Runnable sendBatch =

@@ -9,7 +9,7 @@ import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.simulated.NetworkConfig;
-import io.rangelog.simulator.history.Topic;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.scenario.FaultPlan;
 import io.rangelog.simulator.scenario.Scenario;
 import io.rangelog.simulator.scenario.TopicPlan;
@@ -117,7 +117,7 @@ final class RunBuilder {
 
   Scenario createScenario() {
     ClusterTimeouts timeouts = ClusterTimeouts.createDefault();
-    Topic topic = new Topic("topic", retention.toNanos());
+    HistoryTopic topic = new HistoryTopic("topic", retention.toNanos());
     return new Scenario(
         seed,
         /* founderCount= */ brokerCount,

@@ -16,9 +16,9 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.ForeignCluster;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClientFrameObserver;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -98,7 +98,7 @@ final class ScriptedRun {
     waitForOperations();
   }
 
-  Topic getTopic() {
+  HistoryTopic getTopic() {
     return scenario.topics().getFirst().topic();
   }
 

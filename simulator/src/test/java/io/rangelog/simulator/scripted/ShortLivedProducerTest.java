@@ -8,8 +8,8 @@ import io.rangelog.client.SequencedProducer;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
@@ -99,7 +99,7 @@ class ShortLivedProducerTest {
   void fullTopicIsReportedAndBlocksNoOtherTopic() {
     run.await(run.getAdmin().createTopicAsync("full", 1, TopicSettings.getDefaultInstance()));
     ClientHost host = run.createClient(config -> config);
-    Topic fullTopic = new Topic("full", run.getTopic().retentionNanos());
+    HistoryTopic fullTopic = new HistoryTopic("full", run.getTopic().retentionNanos());
     List<SentRecord> records = new ArrayList<>();
     for (int index = 0; index < 3 * MAX_PRODUCER_COUNT; index++) {
       SequencedProducer producer =

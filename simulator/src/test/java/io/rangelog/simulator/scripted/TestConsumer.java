@@ -9,10 +9,10 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.history.Topic;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
@@ -41,7 +41,7 @@ final class TestConsumer {
     this.run = run;
     this.host = host;
     this.options = options;
-    Topic topic = run.getTopic();
+    HistoryTopic topic = run.getTopic();
     this.read =
         run.getModel()
             .getHistory()

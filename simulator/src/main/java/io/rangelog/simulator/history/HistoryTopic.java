@@ -1,4 +1,4 @@
 package io.rangelog.simulator.history;
 
 /** A topic as its applications know it. */
-public record Topic(String name, long retentionNanos) {}
+public record HistoryTopic(String name, long retentionNanos) {}
