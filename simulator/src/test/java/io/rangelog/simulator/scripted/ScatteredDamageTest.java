@@ -107,6 +107,24 @@ class ScatteredDamageTest {
     assertAllRecordsStored();
   }
 
+  @SeededTest
+  void destroyedBlockOfOneStreamInEachWriteAheadLogLosesNoRecord(long seed) {
+    startCluster(new RunBuilder(seed));
+    for (int index = 0; index < 6; index++) {
+      producer.sendAndWait(Keys.UPPER);
+      run.runFor(Duration.ofMillis(100));
+    }
+
+    restartBrokers(
+        broker -> {
+          ByteLocation location = findRecord(broker, LOG_FILES, 1 + broker.getBrokerId());
+          broker.getDisk().flipBurst(location.fileName(), location.offset() * Byte.SIZE);
+        });
+    acceptPossibleLoss();
+
+    assertAllRecordsStored();
+  }
+
   /** The later records are in streams that only Raft entries behind the damage describe. */
   @SeededTest
   void destroyedWritesInEachWriteAheadLogLoseNoRecord(long seed) {
