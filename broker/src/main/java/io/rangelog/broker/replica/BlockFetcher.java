@@ -19,7 +19,7 @@ final class BlockFetcher {
   private static final long MAX_RETRY_DELAY_NANOS = 3_200_000_000L;
 
   private final StreamReplica replica;
-  private final ReplicaStore store;
+  private final ReplicaServices services;
   private final Backoff backoff;
   private long targetPosition;
   private int sourceIndex;
@@ -28,11 +28,11 @@ final class BlockFetcher {
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private int emptyResponseCount;
 
-  BlockFetcher(StreamReplica replica, ReplicaStore store) {
+  BlockFetcher(StreamReplica replica, ReplicaServices services) {
     this.replica = replica;
-    this.store = store;
+    this.services = services;
     this.backoff =
-        new Backoff(store.getContext().loop(), 2 * MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+        new Backoff(services.context().loop(), 2 * MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
   }
 
   /** Sets the target. A closed end replaces the target of a recovery that lost. */
@@ -65,7 +65,7 @@ final class BlockFetcher {
 
   /** Keys wait for a recovery, so it may use the disk space that is reserved. */
   private boolean hasDiskSpace() {
-    Storage storage = store.getContext().storage();
+    Storage storage = services.context().storage();
     return replica.isClosed()
         ? storage.getDiskSpace() == DiskSpace.SUFFICIENT
         : storage.hasRecoverySpace();
@@ -76,11 +76,11 @@ final class BlockFetcher {
     if (awaitingProgress
         || afterPosition >= targetPosition
         || replica.getDurablePosition() < afterPosition
-        || (replica.isClosed() && !store.hasRepairBudget())
+        || (replica.isClosed() && !services.repairBudget().hasBytes())
         || !hasDiskSpace()) {
       return;
     }
-    List<String> sources = ReplicaSources.listAddresses(replica, store.getContext().getBrokerId());
+    List<String> sources = ReplicaSources.listAddresses(replica, services.context().getBrokerId());
     if (sources.isEmpty()) {
       return;
     }
@@ -89,7 +89,7 @@ final class BlockFetcher {
     TransferRequest.Builder request =
         ReplicaSources.createFetchRequest(replica.getStreamId(), afterPosition, targetPosition);
     String address = sources.get(sourceIndex % sources.size());
-    store.getTransferClient().send(address, request, response -> onResponse(response, sources));
+    services.transferClient().send(address, request, response -> onResponse(response, sources));
   }
 
   private void onResponse(TransferResponse response, List<String> sources) {
@@ -100,7 +100,7 @@ final class BlockFetcher {
       switchSource();
       sendRequest();
     }
-    store.spendRepairBudget(response.getBlocks().size());
+    services.repairBudget().spendBytes(response.getBlocks().size());
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && hasDiskSpace()) {
       Block block = Block.read(reader);

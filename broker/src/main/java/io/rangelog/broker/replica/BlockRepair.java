@@ -24,7 +24,7 @@ final class BlockRepair {
   private static final long MAX_RETRY_DELAY_NANOS = 10_000_000_000L;
 
   private final StreamReplica replica;
-  private final ReplicaStore store;
+  private final ReplicaServices services;
   private final Storage storage;
 
   /** The blocks before it are intact, as far as is known. */
@@ -42,10 +42,10 @@ final class BlockRepair {
   private long waitNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-  BlockRepair(StreamReplica replica, ReplicaStore store, BlockBoundary boundary) {
+  BlockRepair(StreamReplica replica, ReplicaServices services, BlockBoundary boundary) {
     this.replica = replica;
-    this.store = store;
-    this.storage = store.getContext().storage();
+    this.services = services;
+    this.storage = services.context().storage();
     this.boundary = boundary;
   }
 
@@ -74,7 +74,7 @@ final class BlockRepair {
     if (stepRunning || waitNanos > 0 || replica.isDeleted()) {
       return;
     }
-    if (replica.isClosed() && !store.hasRepairBudget()) {
+    if (replica.isClosed() && !services.repairBudget().hasBytes()) {
       return;
     }
     if (reportedBoundary != null && reportedBoundary.offsetBytes() < boundary.offsetBytes()) {
@@ -96,7 +96,7 @@ final class BlockRepair {
     }
     long verifiedBytes = verification.end().offsetBytes() - boundary.offsetBytes();
     if (verifiedBytes > 0 && replica.isClosed()) {
-      store.spendRepairBudget(Math.toIntExact(verifiedBytes));
+      services.repairBudget().spendBytes(Math.toIntExact(verifiedBytes));
     }
     boundary = verification.end();
     // Blocks above a closed end are never read, and no other replica need have them.
@@ -105,7 +105,7 @@ final class BlockRepair {
       finishUnlessReported();
     } else if (verification.next() == Verification.Next.DAMAGED_BLOCK) {
       replica.onBlockUnreadable();
-      fetchFrom(ReplicaSources.listAddresses(replica, store.getContext().getBrokerId()));
+      fetchFrom(ReplicaSources.listAddresses(replica, services.context().getBrokerId()));
     } else {
       finishStep();
     }
@@ -131,8 +131,8 @@ final class BlockRepair {
         ReplicaSources.createFetchRequest(
             replica.getStreamId(), boundary.position(), replica.getEndPosition());
     request.getFetchBlocksBuilder().setOffsetBytes(boundary.offsetBytes());
-    store
-        .getTransferClient()
+    services
+        .transferClient()
         .send(
             addresses.getFirst(),
             request,
@@ -163,7 +163,9 @@ final class BlockRepair {
     if (replica.isDeleted()) {
       return;
     }
-    store.spendRepairBudget(response.getBlocks().size() + response.getUnverifiedBlock().size());
+    services
+        .repairBudget()
+        .spendBytes(response.getBlocks().size() + response.getUnverifiedBlock().size());
     List<Block> blocks = readReplacements(response.getBlocks().toByteArray());
     if (blocks.isEmpty()) {
       damagedCopies.add(response.getUnverifiedBlock().toByteArray());

@@ -42,7 +42,7 @@ public final class LeaderConnection implements ConnectionHandler {
 
   public LeaderConnection(ReplicaStore store, BrokerIdentity leader, Connection connection) {
     this.store = store;
-    this.context = store.getContext();
+    this.context = store.getServices().context();
     this.leader = leader;
     this.connection = connection;
     this.acknowledgements =
@@ -113,7 +113,7 @@ public final class LeaderConnection implements ConnectionHandler {
     }
     StreamReplica replica =
         store.findOrCreateActive(
-            start.getStream(), created -> new StreamFollower(created, store, this));
+            start.getStream(), created -> new StreamFollower(created, store.getServices(), this));
     if (replica.getRole() instanceof StreamFollower follower) {
       followersByStreamId.put(replica.getStreamId(), follower);
       follower.onStart(this, start.getRetentionMillis());
@@ -175,7 +175,8 @@ public final class LeaderConnection implements ConnectionHandler {
     } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
       // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.
       connection.send(
-          FrameType.HEARTBEAT, store.getProducerStates().getBudget().getAdmission().encode());
+          FrameType.HEARTBEAT,
+          store.getServices().producerStates().getBudget().getAdmission().encode());
     }
   }
 }

@@ -12,26 +12,22 @@ import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.protocol.ShardIds;
-import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All stream copies of a broker, and the one sync per loop pass that they share. A complete copy is
- * <i>unloaded</i>: only the storage describes it, until a command, a transfer or a subscriber needs
- * it.
+ * All stream copies of a broker. A complete copy is <i>unloaded</i>: only the storage describes it,
+ * until a command, a transfer or a subscriber needs it.
  */
 public final class ReplicaStore {
   /** Complete copies are reported in turn, so that a Delete that was lost is sent again. */
@@ -43,7 +39,7 @@ public final class ReplicaStore {
   private final DataContext context;
   private final DeliveryService delivery;
   private final ProducerStates producerStates;
-  private final TransferClient transferClient;
+  private final ReplicaServices services;
   private final ReportSender reportSender;
   private final DeletionFloors deletionFloors;
   private final Map<Long, StreamReplica> loadedReplicasById = new LinkedHashMap<>();
@@ -59,13 +55,8 @@ public final class ReplicaStore {
   /** The loaded streams that are in the inventory already. */
   private final Set<Long> reloadedIds = new HashSet<>();
 
-  private final List<StreamReplica> unsyncedReplicas = new ArrayList<>();
-  private final CoalescedTask syncTask;
   private @Nullable AccessControl accessControl;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
-  private long repairBudgetBytes;
-  private double headroom = 1;
-  private long appendedBytes;
 
   public ReplicaStore(
       DataContext context,
@@ -76,11 +67,18 @@ public final class ReplicaStore {
     this.context = context;
     this.delivery = delivery;
     this.producerStates = producerStates;
-    this.transferClient = transferClient;
     this.reportSender = reportSender;
     this.deletionFloors =
         new DeletionFloors(context.storage().openStateLog(DeletionFloors.LOG_NAME, context.loop()));
-    this.syncTask = new CoalescedTask(context.loop(), this::syncReplicas);
+    this.services =
+        new ReplicaServices(
+            context,
+            delivery,
+            producerStates,
+            transferClient,
+            reportSender,
+            new SyncBatch(context),
+            new RepairBudget(context.config().repairBytesPerSecond()));
   }
 
   /** Reports the topic of each stream to {@code control}. Must precede {@link #recoverStreams}. */
@@ -97,7 +95,7 @@ public final class ReplicaStore {
         unidentifiedStreamsById.put(stream.streamId(), stream);
         continue;
       }
-      StreamReplica replica = register(StreamReplica.recover(this, stream));
+      StreamReplica replica = register(StreamReplica.recover(services, stream));
       if (!replica.isClosed()) {
         replica.reportStatus();
       } else if (replica.isUnloadable()) {
@@ -123,9 +121,9 @@ public final class ReplicaStore {
     }
     RecoveredStream unidentified = unidentifiedStreamsById.remove(descriptor.getStreamId());
     if (unidentified == null) {
-      return register(StreamReplica.create(this, descriptor));
+      return register(StreamReplica.create(services, descriptor));
     }
-    replica = register(StreamReplica.adopt(this, descriptor, unidentified));
+    replica = register(StreamReplica.adopt(services, descriptor, unidentified));
     // Its first blocks may be lost together with its metadata.
     replica.suspectDamage(BlockBoundary.START);
     return replica;
@@ -203,7 +201,7 @@ public final class ReplicaStore {
       streamCountsByTopicId.remove(replica.getTopicId());
       producerStates.deleteTopic(replica.getTopicId());
     }
-    syncTask.request();
+    services.syncBatch().requestSync();
   }
 
   public long countActiveReplicas() {
@@ -217,19 +215,16 @@ public final class ReplicaStore {
   }
 
   public long getAppendedBytes() {
-    return appendedBytes;
+    return services.syncBatch().getAppendedBytes();
   }
 
   /** Scales the rate of repair by the fraction of this broker that is free. */
   public void setHeadroom(double headroom) {
-    this.headroom = headroom;
+    services.repairBudget().setHeadroom(headroom);
   }
 
   public void onTick() {
-    long tickBudgetBytes =
-        (long) (headroom * context.config().repairBytesPerSecond())
-            / (TimeUnit.SECONDS.toNanos(1) / DataPlaneConfig.TICK_NANOS);
-    repairBudgetBytes = Math.min(repairBudgetBytes + tickBudgetBytes, tickBudgetBytes);
+    services.repairBudget().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
       if (replica.isUnloadable()) {
         unloadReplica(replica);
@@ -249,42 +244,8 @@ public final class ReplicaStore {
     }
   }
 
-  DataContext getContext() {
-    return context;
-  }
-
-  DeliveryService getDelivery() {
-    return delivery;
-  }
-
-  ProducerStates getProducerStates() {
-    return producerStates;
-  }
-
-  TransferClient getTransferClient() {
-    return transferClient;
-  }
-
-  ReportSender getReportSender() {
-    return reportSender;
-  }
-
-  boolean hasRepairBudget() {
-    return repairBudgetBytes > 0;
-  }
-
-  void spendRepairBudget(int sizeBytes) {
-    repairBudgetBytes -= sizeBytes;
-  }
-
-  void addAppendedBytes(int sizeBytes) {
-    appendedBytes += sizeBytes;
-  }
-
-  /** Calls {@link StreamReplica#prepareSync} once. The replica must not be waiting already. */
-  void requestSync(StreamReplica replica) {
-    unsyncedReplicas.add(replica);
-    syncTask.request();
+  ReplicaServices getServices() {
+    return services;
   }
 
   private void onDamageSuspected(long streamId, BlockBoundary boundary) {
@@ -317,20 +278,11 @@ public final class ReplicaStore {
     if (stream == null) {
       return null;
     }
-    StreamReplica replica = StreamReplica.load(this, stream);
+    StreamReplica replica = StreamReplica.load(services, stream);
     loadedReplicasById.put(streamId, replica);
     reloadedIds.add(streamId);
     replica.publishClosedView();
     return replica;
-  }
-
-  private void syncReplicas() {
-    List<Runnable> completions = new ArrayList<>(unsyncedReplicas.size());
-    for (StreamReplica replica : unsyncedReplicas) {
-      completions.add(replica.prepareSync());
-    }
-    unsyncedReplicas.clear();
-    context.storage().sync(() -> completions.forEach(Runnable::run));
   }
 
   private void reportInventory() {

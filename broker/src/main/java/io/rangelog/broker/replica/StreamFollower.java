@@ -16,7 +16,7 @@ final class StreamFollower implements ReplicaRole {
   private static final long SUSPICION_INTERVAL_NANOS = 200_000_000;
 
   private final StreamReplica replica;
-  private final ReplicaStore store;
+  private final ReplicaServices services;
 
   private final Set<Long> fetchingOperationIds = new HashSet<>();
   private LeaderConnection connection;
@@ -28,9 +28,9 @@ final class StreamFollower implements ReplicaRole {
   /** Set once a block found no disk space. No later block can follow the copy's last one. */
   private boolean droppingBlocks;
 
-  StreamFollower(StreamReplica replica, ReplicaStore store, LeaderConnection connection) {
+  StreamFollower(StreamReplica replica, ReplicaServices services, LeaderConnection connection) {
     this.replica = replica;
-    this.store = store;
+    this.services = services;
 
     this.connection = connection;
   }
@@ -78,8 +78,8 @@ final class StreamFollower implements ReplicaRole {
     if (!fetchingOperationIds.add(operationId)) {
       return;
     }
-    store
-        .getProducerStates()
+    services
+        .producerStates()
         .openTopic(replica.getTopicId())
         .fetchCoverage(
             operation,
@@ -102,8 +102,8 @@ final class StreamFollower implements ReplicaRole {
       nanosUntilSuspicionReport = 0;
     } else if (nanosUntilSuspicionReport <= 0) {
       nanosUntilSuspicionReport = SUSPICION_INTERVAL_NANOS;
-      store
-          .getReportSender()
+      services
+          .reportSender()
           .send(replica.createStatus(ReplicaStatus.State.LEADER_SUSPECTED).build());
     }
   }
@@ -136,7 +136,7 @@ final class StreamFollower implements ReplicaRole {
   }
 
   private DiskSpace getDiskSpace() {
-    return store.getContext().storage().getDiskSpace();
+    return services.context().storage().getDiskSpace();
   }
 
   private void reportDiskChange() {

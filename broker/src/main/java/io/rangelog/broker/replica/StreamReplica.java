@@ -28,7 +28,7 @@ public final class StreamReplica {
   private static final long MIN_REPORT_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
 
-  private final ReplicaStore store;
+  private final ReplicaServices services;
   private final DataContext context;
   private final long streamId;
   private final BlockFetcher fetcher;
@@ -52,28 +52,28 @@ public final class StreamReplica {
   private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
   private long nanosSinceReport;
 
-  private StreamReplica(ReplicaStore store, StoredStream metadata) {
-    this.store = store;
-    this.context = store.getContext();
+  private StreamReplica(ReplicaServices services, StoredStream metadata) {
+    this.services = services;
+    this.context = services.context();
     this.metadata = metadata;
     this.streamId = metadata.getStream().getStreamId();
-    this.fetcher = new BlockFetcher(this, store);
-    this.producerState = store.getProducerStates().openTopic(getTopicId()).getState();
+    this.fetcher = new BlockFetcher(this, services);
+    this.producerState = services.producerStates().openTopic(getTopicId()).getState();
   }
 
   /** Creates an empty copy, which is fenced unless it is given a role at once. */
-  static StreamReplica create(ReplicaStore store, StreamDescriptor descriptor) {
+  static StreamReplica create(ReplicaServices services, StreamDescriptor descriptor) {
     StoredStream metadata = ReplicaMetadata.createMetadata(descriptor);
-    StreamReplica replica = new StreamReplica(store, metadata);
+    StreamReplica replica = new StreamReplica(services, metadata);
     replica.storeMetadata(metadata);
     return replica;
   }
 
   /** Creates a copy from the blocks of a damaged stream whose metadata was lost. */
   static StreamReplica adopt(
-      ReplicaStore store, StreamDescriptor descriptor, RecoveredStream stream) {
+      ReplicaServices services, StreamDescriptor descriptor, RecoveredStream stream) {
     return recover(
-        store,
+        services,
         new RecoveredStream(
             stream.streamId(),
             ReplicaMetadata.createMetadata(descriptor).toByteString(),
@@ -84,8 +84,8 @@ public final class StreamReplica {
   }
 
   /** Loads a copy at start-up, and resumes its repair or the replay of its producer state. */
-  static StreamReplica recover(ReplicaStore store, RecoveredStream stream) {
-    StreamReplica replica = load(store, stream);
+  static StreamReplica recover(ReplicaServices services, RecoveredStream stream) {
+    StreamReplica replica = load(services, stream);
     StoredStream metadata = replica.metadata;
     if (stream.damaged() && !metadata.getDamaged()) {
       replica.storeMetadata(metadata.toBuilder().setDamaged(true).build());
@@ -100,9 +100,9 @@ public final class StreamReplica {
   }
 
   /** Creates the object for a copy whose writes are all durable. It has no other effect. */
-  static StreamReplica load(ReplicaStore store, RecoveredStream stream) {
+  static StreamReplica load(ReplicaServices services, RecoveredStream stream) {
     StoredStream metadata = ReplicaMetadata.parseMetadata(stream);
-    StreamReplica replica = new StreamReplica(store, metadata);
+    StreamReplica replica = new StreamReplica(services, metadata);
     replica.setState(metadata.hasClosure() ? new Closed(metadata.getClosure()) : new Fenced(0));
     replica.lastPosition = stream.lastPosition();
     replica.durablePosition = stream.lastPosition();
@@ -163,7 +163,7 @@ public final class StreamReplica {
     if (state instanceof Active active) {
       active.committed().addUncommitted(block);
     }
-    store.addAppendedBytes(block.getSizeBytes());
+    services.syncBatch().addAppendedBytes(block.getSizeBytes());
     requestSync();
   }
 
@@ -269,7 +269,7 @@ public final class StreamReplica {
       status.setLastPosition(position).setSizeBytes(sizeBytes);
     }
     nanosSinceReport = 0;
-    store.getReportSender().send(status.build());
+    services.reportSender().send(status.build());
   }
 
   void setRole(ReplicaRole newRole) {
@@ -307,7 +307,7 @@ public final class StreamReplica {
             Math.min(lastPosition, closure.getEndPosition()),
             /* complete= */ holdsAll,
             /* advancing= */ holdsAll);
-    store.getDelivery().publishView(streamId, view);
+    services.delivery().publishView(streamId, view);
   }
 
   /** Returns the position through which this copy's blocks matter. */
@@ -318,7 +318,7 @@ public final class StreamReplica {
   /** Has the copy verified from {@code boundary}, and repaired, beginning with the next tick. */
   void suspectDamage(BlockBoundary boundary) {
     if (repair == null) {
-      repair = new BlockRepair(this, store, boundary);
+      repair = new BlockRepair(this, services, boundary);
     } else {
       repair.addSuspectedDamage(boundary);
     }
@@ -367,7 +367,7 @@ public final class StreamReplica {
     stopRole();
     setState(new Deleted());
     context.storage().deleteStream(streamId);
-    store.getDelivery().removeView(streamId);
+    services.delivery().removeView(streamId);
   }
 
   boolean hasUncoveredBlocks() {
@@ -456,7 +456,7 @@ public final class StreamReplica {
     StreamView view =
         new StreamView(
             committed.getOwnership(), committed.getPosition(), /* complete= */ false, advancing);
-    store.getDelivery().publishView(streamId, view);
+    services.delivery().publishView(streamId, view);
   }
 
   private void stopRole() {
@@ -485,7 +485,7 @@ public final class StreamReplica {
   private void requestSync() {
     if (!syncRequested) {
       syncRequested = true;
-      store.requestSync(this);
+      services.syncBatch().requestSync(this);
     }
   }
 }

@@ -51,7 +51,7 @@ public final class TransferServer implements ConnectionHandler {
       return;
     }
     replica.fence();
-    DataContext context = store.getContext();
+    DataContext context = store.getServices().context();
     context
         .storage()
         .read(
@@ -74,7 +74,8 @@ public final class TransferServer implements ConnectionHandler {
   private void sendUnverifiedBlock(
       TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
     store
-        .getContext()
+        .getServices()
+        .context()
         .storage()
         .readUnverifiedBlock(
             request.getStreamId(),
@@ -85,7 +86,7 @@ public final class TransferServer implements ConnectionHandler {
 
   private void sendProducerState(
       TransferRequest.FetchProducerState request, TransferResponse.Builder response) {
-    ProducerState state = store.getProducerStates().findState(request.getTopicId());
+    ProducerState state = store.getServices().producerStates().findState(request.getTopicId());
     if (state != null) {
       response.setPage(state.exportPage(request));
     }
