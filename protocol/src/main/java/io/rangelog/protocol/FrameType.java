@@ -32,8 +32,6 @@ public enum FrameType {
   SESSION_SELECT(35),
   /** Empty payload. A client ends the selected session of a consume connection. */
   SESSION_CLOSE(36),
-  /** Like SESSION_SELECT, and that session also receives the last frame that any session got. */
-  SESSION_REPEAT(37),
   PEER_CONTROL(40),
   STREAM_START(50),
   /** One {@link Block}. */

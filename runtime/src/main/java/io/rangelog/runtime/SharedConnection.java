@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In each direction, frames belong to session 0 until SESSION_SELECT names another. Payloads are
  * not wrapped, so a broker still encodes a delivery once for all of its receivers. The client opens
- * a session by selecting the next unused ID, and ends it with SESSION_CLOSE. A payload that
- * consecutive sessions share crosses the socket once, followed by SESSION_REPEAT for the others.
+ * a session by selecting the next unused ID, and ends it with SESSION_CLOSE.
  */
 public final class SharedConnection implements ConnectionHandler {
   /** Bounds a connection's broker memory, and spreads many consumers over the delivery loops. */
@@ -42,14 +41,6 @@ public final class SharedConnection implements ConnectionHandler {
   private long receivingSessionId;
   private long receivedFrameCount;
   private long sentBytes;
-
-  /** Of the last frame, if that was shared. A later task clears it, which frees the payload. */
-  private @Nullable WireWriter lastSentPayload;
-
-  // Only the client's side keeps these.
-  private @Nullable FrameType lastReceivedType;
-  private byte[] lastReceivedPayload = EMPTY_PAYLOAD;
-
   private boolean open;
   private boolean closed;
 
@@ -78,7 +69,7 @@ public final class SharedConnection implements ConnectionHandler {
         : admission;
   }
 
-  /** Parses the payload of SESSION_SELECT or SESSION_REPEAT. */
+  /** Parses the payload of SESSION_SELECT. */
   public static long readSessionId(byte[] payload) {
     if (payload.length != Long.BYTES) {
       throw new MalformedDataException("session ID has " + payload.length + " bytes instead of 8");
@@ -130,22 +121,6 @@ public final class SharedConnection implements ConnectionHandler {
       selectForReceiving(readSessionId(payload));
       return;
     }
-    if (type == FrameType.SESSION_REPEAT) {
-      if (lastReceivedType == null) {
-        throw new MalformedDataException("SESSION_REPEAT has no frame to repeat");
-      }
-      selectForReceiving(readSessionId(payload));
-      dispatchFrame(lastReceivedType, lastReceivedPayload);
-      return;
-    }
-    if (handlerFactory == null) {
-      lastReceivedType = type;
-      lastReceivedPayload = payload;
-    }
-    dispatchFrame(type, payload);
-  }
-
-  private void dispatchFrame(FrameType type, byte[] payload) {
     // The broker may have sent frames before it learned of the session's end.
     Session session = sessions.get(receivingSessionId);
     if (session == null) {
@@ -209,21 +184,13 @@ public final class SharedConnection implements ConnectionHandler {
     @Override
     public void send(FrameType type, byte[] array, int offset, int length) {
       if (startFrame(length)) {
-        lastSentPayload = null;
         connection.send(type, array, offset, length);
       }
     }
 
     @Override
     public void sendShared(FrameType type, WireWriter payload) {
-      if (!ended && payload.equals(lastSentPayload)) {
-        sendSessionId(FrameType.SESSION_REPEAT);
-        lastFrameEndBytes = sentBytes;
-      } else if (startFrame(payload.getSize())) {
-        if (lastSentPayload == null) {
-          loop.execute(() -> lastSentPayload = null);
-        }
-        lastSentPayload = payload;
+      if (startFrame(payload.getSize())) {
         connection.sendShared(type, payload);
       }
     }
@@ -265,13 +232,10 @@ public final class SharedConnection implements ConnectionHandler {
 
     private void selectForSending() {
       if (sendingSessionId != id) {
-        sendSessionId(FrameType.SESSION_SELECT);
+        sendingSessionId = id;
+        connection.send(
+            FrameType.SESSION_SELECT, ByteBuffer.allocate(Long.BYTES).putLong(id).array());
       }
-    }
-
-    private void sendSessionId(FrameType type) {
-      sendingSessionId = id;
-      connection.send(type, ByteBuffer.allocate(Long.BYTES).putLong(id).array());
     }
 
     private boolean endSession() {

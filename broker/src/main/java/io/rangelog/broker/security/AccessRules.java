@@ -99,7 +99,6 @@ final class AccessRules {
           COMPRESSED_DELIVERY,
           SESSION_SELECT,
           SESSION_CLOSE,
-          SESSION_REPEAT,
           PEER_CONTROL,
           STREAM_START,
           STREAM_APPEND,

@@ -48,7 +48,6 @@ public final class ClientFrameObserver implements FrameObserver {
     final Map<Long, Set<Long>> streamIdsBySessionId = new HashMap<>();
     long requestSessionId;
     long responseSessionId;
-    byte[] lastDelivery = {};
   }
 
   private final ClusterModel model;
@@ -91,10 +90,6 @@ public final class ClientFrameObserver implements FrameObserver {
         if (!frame.fromClient()) {
           getState(frame).responseSessionId = SharedConnection.readSessionId(frame.payload());
         }
-      }
-      case SESSION_REPEAT -> {
-        getState(frame).responseSessionId = SharedConnection.readSessionId(frame.payload());
-        publishDelivery(frame, getState(frame).lastDelivery);
       }
       case DELIVERY -> publishDelivery(frame, frame.payload());
       case COMPRESSED_DELIVERY ->
@@ -185,7 +180,6 @@ public final class ClientFrameObserver implements FrameObserver {
   private void publishDelivery(Frame frame, byte[] payload) {
     int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
     IntervalMap<StreamPosition> state = getSubscriptions(frame);
-    getState(frame).lastDelivery = payload;
     Delivery delivery = new Delivery(payload);
     long throughPosition = delivery.getThroughPosition();
     if (!state.findIntervals(_ -> true).containsAll(delivery.getIntervals())) {

@@ -55,7 +55,7 @@ final class FrameFormatter {
   private static String formatPayload(FrameType type, byte[] payload) {
     return switch (type) {
       case HELLO, HELLO_RESPONSE, HEARTBEAT, SESSION_CLOSE -> "";
-      case SESSION_SELECT, SESSION_REPEAT -> Long.toString(SharedConnection.readSessionId(payload));
+      case SESSION_SELECT -> Long.toString(SharedConnection.readSessionId(payload));
       case CONTROL_REQUEST -> parseAndFormat(ControlRequest.parser(), payload);
       case CONTROL_RESPONSE -> parseAndFormat(ControlResponse.parser(), payload);
       case PRODUCE -> formatProduce(new ProduceRequest(payload));
