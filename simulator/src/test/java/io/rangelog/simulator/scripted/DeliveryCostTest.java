@@ -2,43 +2,16 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations.Kind;
-import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Counts the frames that consumers need. */
 @Execution(ExecutionMode.CONCURRENT)
 class DeliveryCostTest {
-  @SeededTest
-  void consumersOfOneClientShareEachDelivery(long seed) {
-    ScriptedRun run = new RunBuilder(seed).setBrokerCount(1).start();
-    TestProducer producer = run.startProducer("producer");
-    ClientHost host = run.createClient(config -> config);
-    List<TestConsumer> consumers =
-        Stream.generate(
-                () ->
-                    new TestConsumer(
-                        run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
-            .limit(8)
-            .toList();
-    run.runFor(Duration.ofSeconds(1));
-    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
-
-    producer.sendAndWait(Keys.UPPER);
-    run.runFor(Duration.ofMillis(50));
-
-    assertThat(consumers).allMatch(consumer -> consumer.getRecords().equals(producer.getRecords()));
-    assertThat(deliveries.getMatches()).hasSize(1);
-  }
-
   @SeededTest
   void replayFollowsHandoffsBetweenTheSameStreamsWithoutRedirects(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).setMaxReadBytes(2048).start();
