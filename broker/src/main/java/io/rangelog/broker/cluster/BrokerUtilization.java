@@ -21,6 +21,9 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
   /** The mean queueing delay of a loop that is half utilized. */
   private static final double HALF_UTILIZED_DELAY_NANOS = 1_500_000;
 
+  /** A loop that is busy for 76% of the time counts as idle, and from 99% as saturated. */
+  private static final int BUSY_EXPONENT = 16;
+
   /**
    * Inverts the waiting time of a queue with random arrivals. Busy time counts only near its limit,
    * because batching keeps it high at any load (journal/utilization.md).
@@ -30,7 +33,7 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
     double fraction =
         Math.max(
             delayNanos / (delayNanos + HALF_UTILIZED_DELAY_NANOS),
-            usage.getBusyFraction() * usage.getBusyFraction());
+            StrictMath.pow(usage.getBusyFraction(), BUSY_EXPONENT));
     return new BrokerUtilization((int) Math.round(100 * fraction), 100);
   }
 

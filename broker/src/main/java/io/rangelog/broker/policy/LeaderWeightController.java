@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets one broker's leader weight, so that it is no more utilized than its peers. It runs on that
- * broker: only there are its load and its utilization known for the same second, and all
+ * Sets one broker's leader weight, so that it delays records little more than its peers. It runs on
+ * that broker: only there are its load and its utilization known for the same second, and all
  * coordinators then act on one decision (journal/utilization.md).
  *
  * <p>The weight falls at once to what the broker can carry. A relieved broker looks healthy whether
@@ -26,13 +26,16 @@ public final class LeaderWeightController {
   /** Up to this utilization, moving load gains no latency. */
   private static final int MIN_TARGET_PERCENT = 40;
 
-  private static final double OVERLOAD_FACTOR = 1.25;
+  /** Healthy machines have up to this multiple of the median queueing delay. */
+  private static final double TOLERATED_DELAY_RATIO = 3;
 
-  /** Spans three samples, since a pause and the backlog after it raise two. */
-  private static final long CONFIRMATION_NANOS = SECONDS.toNanos(2);
+  /** Bounds what a pause, and the backlog after it, can add to the evidence. */
+  private static final double MAX_DELAY_RATIO = 12;
 
-  /** Short of saturation, single seconds vary more than machines do. This averages about 8 s. */
-  private static final int SMOOTHING_DIVISOR = 16;
+  /** Reached after 3 s at the maximum ratio, after 9 s at 6 and after 27 s at 4. */
+  private static final double REQUIRED_EXCESS_SECONDS = 27;
+
+  private static final double SAMPLE_SECONDS = 0.5;
 
   private static final int STEP_PERCENT = 25;
   private static final int MIN_CHANGE_PERCENT = STEP_PERCENT / 2;
@@ -45,9 +48,10 @@ public final class LeaderWeightController {
   private final Backoff increaseBackoff;
   private List<BrokerLoad> busyLoads = List.of();
   private int weightPercent = 100;
-  private double smoothedPercent;
-  private int overloadPercent;
-  private long overloadStartNanos;
+
+  /** The integral of the delay ratio above the tolerated one. It never falls below 0. */
+  private double excessSeconds;
+
   private long increaseNanos;
   private long increaseDelayNanos;
 
@@ -63,30 +67,31 @@ public final class LeaderWeightController {
 
   /** Takes this broker's latest load, twice a second, and returns it with the weight. */
   public BrokerLoad addLeaderWeight(BrokerLoad load) {
-    long nowNanos = loop.getMonotonicNanos();
-    int latestPercent = load.utilization().percent();
-    smoothedPercent += (latestPercent - smoothedPercent) / SMOOTHING_DIVISOR;
-    int percent =
-        load.utilization().isSaturated()
-            ? latestPercent
-            : Math.min(latestPercent, (int) Math.round(smoothedPercent));
+    int percent = load.utilization().percent();
     int targetPercent = computeTargetPercent();
-    if (percent <= OVERLOAD_FACTOR * targetPercent || load.replicatedBytesPerSecond() == 0) {
-      overloadPercent = 0;
-      // Saturated peers need even a slow broker's help.
-      boolean isNeeded =
-          increaseDelayNanos > 0 && targetPercent >= BrokerUtilization.SATURATED_PERCENT;
-      if (weightPercent < 100 && (nowNanos >= increaseNanos || isNeeded)) {
-        increaseWeight(load, Math.max(latestPercent, (int) smoothedPercent), targetPercent);
-      }
-    } else if (overloadPercent == 0) {
-      overloadPercent = percent;
-      overloadStartNanos = nowNanos;
-    } else if (nowNanos - overloadStartNanos >= CONFIRMATION_NANOS) {
-      decreaseWeight(load, (overloadPercent + percent) / 2, targetPercent);
-      overloadPercent = 0;
+    boolean arePeersSaturated = targetPercent >= BrokerUtilization.SATURATED_PERCENT;
+    double delayRatio =
+        load.replicatedBytesPerSecond() == 0 || arePeersSaturated
+            ? 0
+            : Math.min(MAX_DELAY_RATIO, computeDelay(percent) / computeDelay(targetPercent));
+    excessSeconds =
+        Math.max(0, excessSeconds + (delayRatio - TOLERATED_DELAY_RATIO) * SAMPLE_SECONDS);
+    // Saturated peers need even a slow broker's help.
+    boolean isNeeded = increaseDelayNanos > 0 && arePeersSaturated;
+    if (excessSeconds >= REQUIRED_EXCESS_SECONDS) {
+      excessSeconds = 0;
+      decreaseWeight(load, percent, targetPercent);
+    } else if (weightPercent < 100
+        && excessSeconds == 0
+        && (loop.getMonotonicNanos() >= increaseNanos || isNeeded)) {
+      increaseWeight(load, percent, targetPercent);
     }
-    return load.withUtilization(new BrokerUtilization(latestPercent, weightPercent));
+    return load.withUtilization(new BrokerUtilization(percent, weightPercent));
+  }
+
+  /** Returns the queueing delay at a utilization, in units of that at 50%. */
+  private static double computeDelay(int percent) {
+    return (double) percent / Math.max(1, 100 - percent);
   }
 
   /**
@@ -122,7 +127,7 @@ public final class LeaderWeightController {
     int newPercent =
         supportedPercent < MIN_CHANGE_PERCENT && percent >= BrokerUtilization.SATURATED_PERCENT
             ? 0
-            : Math.max(STEP_PERCENT, supportedPercent);
+            : Math.max(supportedPercent, Math.max(STEP_PERCENT, weightPercent / 2));
     if (newPercent < weightPercent - MIN_CHANGE_PERCENT) {
       setWeight(newPercent, percent, targetPercent);
       if (increaseDelayNanos == 0) {

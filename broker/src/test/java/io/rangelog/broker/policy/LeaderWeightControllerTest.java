@@ -23,7 +23,10 @@ class LeaderWeightControllerTest {
 
   @Test
   void slowMachineSettlesAtOneWeight() {
-    runSeconds(3600, weight -> createLoadAtSpeed(weight, 1 / 1.5));
+    runSeconds(20, weight -> createLoadAtSpeed(weight, 1 / 1.7));
+    assertThat(weightPercents).containsExactly(100);
+
+    runSeconds(3600, weight -> createLoadAtSpeed(weight, 1 / 1.7));
 
     assertThat(weightPercents).hasSize(2);
     assertThat(weightPercents.getLast()).isBetween(35, 65);
@@ -49,7 +52,18 @@ class LeaderWeightControllerTest {
   void pauseAndItsBacklogChangeNothing() {
     for (int pause = 0; pause < 10; pause++) {
       runSeconds(2, _ -> createLoad(1, 1, 100));
-      runSeconds(1, _ -> createLoad(1, 1, PEER_PERCENT));
+      runSeconds(10, _ -> createLoad(1, 1, PEER_PERCENT));
+    }
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  /** The slowest of 90 healthy machines, while it compiles or copies producer state. */
+  @Test
+  void burstsOnAMachineWithTwiceTheMedianDelayChangeNothing() {
+    for (int burst = 0; burst < 10; burst++) {
+      runSeconds(5, _ -> createLoad(1, 1, 85));
+      runSeconds(25, _ -> createLoad(1, 1, 62));
     }
 
     assertThat(weightPercents).containsExactly(100);
