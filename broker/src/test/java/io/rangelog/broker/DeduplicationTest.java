@@ -127,7 +127,7 @@ class DeduplicationTest extends DataPlaneFixture {
   }
 
   @Test
-  void openMarkerWaitsForDurableCoverageOnAMajority() {
+  void openCompletesOnlyWithDurableCoverageOnAMajority() {
     producer.sendAndWait(LOWER_KEY, 0);
     TestStream target = new TestStream(d, e, f);
     Operation open = createOpen(LOWER, source.complete(createEnd(LOWER, target)), a, b, c);
