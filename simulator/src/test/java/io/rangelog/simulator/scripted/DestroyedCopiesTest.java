@@ -116,6 +116,23 @@ class DestroyedCopiesTest {
     assertThat(readSequences()).containsExactly(DATA_LOST, 1, 3);
   }
 
+  @SeededTest
+  void lostRecordIsStoredAlthoughItsRangeHasMerged(long seed) {
+    startCluster(seed);
+    handOffTopic(survivorIds);
+    awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
+    handOffTopic(replicaIds);
+    sendRecord(0);
+    handOffTopic(survivorIds);
+    awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.MERGE, 1));
+
+    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    acceptLosses(replicaIds);
+
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 0);
+  }
+
   private void startCluster(long seed) {
     Scenario scenario = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);
@@ -154,6 +171,7 @@ class DestroyedCopiesTest {
         ForceOperations.newBuilder()
             .setKind(ForceOperations.Kind.HANDOFF)
             .setCount(1)
+            .setKeyHash(Keys.hashKey(Keys.UPPER))
             .addAllTargetBrokerIds(brokerIds)
             .build();
     awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, handoff));

@@ -15,6 +15,7 @@ import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
 import java.util.LinkedHashMap;
@@ -126,12 +127,11 @@ public final class RecoveryDriver {
 
   /** Recovers the streams whose producer rows may list records that are now lost. */
   public void startScopeChanges(Topic topic) {
-    topic.getProducerScopes().listPendingIntervals().stream()
-        .flatMap(interval -> topic.getRanges(interval).stream())
-        .forEach(
-            range ->
-                startRecovery(
-                    topic.getOwner(range.interval().first()), Cause.PRODUCER_SCOPE_CHANGED));
+    for (HashInterval interval : topic.getProducerScopes().listPendingIntervals()) {
+      topic.getOpenStreams().stream()
+          .filter(stream -> stream.getOwnedIntervals().stream().anyMatch(interval::overlaps))
+          .forEach(stream -> startRecovery(stream, Cause.PRODUCER_SCOPE_CHANGED));
+    }
   }
 
   /** Takes the FENCED or UNKNOWN status of a replica of a stream that is being recovered. */
