@@ -152,7 +152,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     // A slice has no writable bytes, so a later frame never goes into the shared buffer.
     ByteBuf frame = loop.getSharedFrame(type, payload).retainedSlice();
-    unflushedBuffers.add(frame);
+    ByteBuf previous = unflushedBuffers.peekLast();
+    if (previous != null && previous.isWritable()) {
+      // Its free space moves behind the shared frame, which saves an allocation per session.
+      unflushedBuffers.removeLast();
+      if (previous.isReadable()) {
+        unflushedBuffers.add(previous.readRetainedSlice(previous.readableBytes()));
+      }
+      unflushedBuffers.add(frame);
+      unflushedBuffers.add(previous);
+    } else {
+      unflushedBuffers.add(frame);
+    }
     queuedBytes += frame.readableBytes();
     requestFlush();
   }
