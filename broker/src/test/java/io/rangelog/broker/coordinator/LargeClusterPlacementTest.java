@@ -168,6 +168,24 @@ class LargeClusterPlacementTest {
   }
 
   @Test
+  void busyClusterRegainsSpreadAndBalanceThreeHandoffsAtATime() {
+    Topic topic = createBusyTopic();
+    List<FakeBroker> rack = getFirstRack();
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(15);
+
+    cluster.commandDelayNanos = SLOW_COMMAND_NANOS;
+    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(50, 100));
+    rack.forEach(FakeBroker::restart);
+
+    assertThat(measureMaxHandoffCount(40)).isBetween(1L, 3L);
+    assertAllStreamsSpanThreeRacks();
+    assertBalanced(BROKER_COUNT);
+    assertThat(topic.getOpenStreams()).hasSize(BROKER_COUNT);
+    assertThat(topic.getActiveRuns().size()).isLessThanOrEqualTo(BROKER_COUNT * 11 / 10);
+  }
+
+  @Test
   void saturatedBrokersJoinOneStreamPerSecond() {
     Topic topic = createBusyTopic();
     List<FakeBroker> rack = getFirstRack();

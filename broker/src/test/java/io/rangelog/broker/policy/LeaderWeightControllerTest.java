@@ -70,6 +70,13 @@ class LeaderWeightControllerTest {
   }
 
   @Test
+  void sixTimesTheMedianDelayOnlyHalvesTheWeight() {
+    runSeconds(12, _ -> createLoad(1, 1, 83));
+
+    assertThat(weightPercents).containsExactly(100, 50);
+  }
+
+  @Test
   void brokerThatLeadsTwiceTheLoadKeepsItsWeight() {
     runSeconds(60, _ -> createLoadAtSpeed(2, 1));
 

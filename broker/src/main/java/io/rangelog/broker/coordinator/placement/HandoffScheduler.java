@@ -22,7 +22,8 @@ import java.util.Map;
  *
  * <ul>
  *   <li>Each broker receives work at a rate that is proportional to its reported headroom.
- *   <li>Only a fraction of the shard's streams is in a handoff, because every client follows each.
+ *   <li>Only a fraction of the shard's streams is in a handoff, and a smaller one on a busy
+ *       cluster, where each handoff delays the other keys of its brokers.
  * </ul>
  *
  * <p>Recoveries, drains and forced handoffs do not pass through it, since someone waits for them.
@@ -30,10 +31,13 @@ import java.util.Map;
 public final class HandoffScheduler {
   private static final long POLL_INTERVAL_NANOS = 25_000_000;
 
-  /** Lets all streams of a topic on a small cluster move at once. */
-  private static final int MIN_RUNNING_LIMIT = 12;
+  /** Up to this many streams, an idle shard runs 12 handoffs at a time and a busy one 3. */
+  private static final int MIN_COUNTED_STREAM_COUNT = 96;
 
   private static final int STREAMS_PER_RUNNING_HANDOFF = 8;
+
+  /** Still replaces all streams within about 30 s. */
+  private static final double MIN_RUNNING_FRACTION = 0.25;
 
   private record Proposal(List<ProposedHandoff> handoffs, long expiryNanos) {}
 
@@ -162,7 +166,16 @@ public final class HandoffScheduler {
         services.metadata().getTopics().stream()
             .mapToInt(topic -> topic.getOpenStreams().size())
             .sum();
-    return Math.max(MIN_RUNNING_LIMIT, streamCount / STREAMS_PER_RUNNING_HANDOFF);
+    double[] headrooms =
+        services.brokers().getView().getLeaderCandidateIds().stream()
+            .mapToDouble(this::getHeadroom)
+            .sorted()
+            .toArray();
+    double headroom = headrooms.length == 0 ? 1 : headrooms[headrooms.length / 2];
+    // A handoff needs headroom on its source and on its target.
+    double fraction = Math.max(MIN_RUNNING_FRACTION, headroom * headroom);
+    return (int)
+        (fraction * Math.max(MIN_COUNTED_STREAM_COUNT, streamCount) / STREAMS_PER_RUNNING_HANDOFF);
   }
 
   private long computeExpiryNanos() {
