@@ -30,18 +30,18 @@ final class ClientLink extends Link {
     this.connection = connection;
   }
 
-  void onTick() {
+  /** Without {@code hasPeerBacklog}, no channel retains bytes, and none is visited. */
+  void onTick(boolean hasPeerBacklog) {
     if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       fail("the client has not read " + getQueuedBytes() + " bytes of responses");
       return;
     }
     recentChannelCount = getChannelCount();
     scheduleEchoIfDue();
-    long retainedBytes = 0;
-    for (ForwardedChannel channel : forwardedChannels) {
-      retainedBytes += channel.getQueuedBytes();
-    }
-    connection.setRetainedBytes(retainedBytes);
+    connection.setRetainedBytes(
+        hasPeerBacklog
+            ? forwardedChannels.stream().mapToLong(ForwardedChannel::getQueuedBytes).sum()
+            : 0);
   }
 
   void removeForwardedChannel(ForwardedChannel channel) {

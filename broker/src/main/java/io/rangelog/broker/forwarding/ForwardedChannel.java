@@ -83,7 +83,7 @@ final class ForwardedChannel {
     public void onChannelFrame(ChannelBatch batch) {
       credit.chargeFrame(batch.getLength());
       credit.checkOverdraft();
-      queuedBytes += batch.getLength() + ChannelCredit.FRAME_OVERHEAD_BYTES;
+      queuedBytes = getQueuedBytes() + batch.getLength() + ChannelCredit.FRAME_OVERHEAD_BYTES;
       if (queuedBytes <= TOLERATED_QUEUED_BYTES || !closeIfPeerQueueIsFull()) {
         copyFrame(batch, peerLink, peerChannelId);
       }

@@ -175,8 +175,9 @@ public final class ForwardingService {
   }
 
   private void onTick() {
+    boolean hasPeerBacklog = peerLinks.stream().anyMatch(link -> link.getQueuedBytes() > 0);
     List.copyOf(peerLinks).forEach(PeerLink::onTick);
-    List.copyOf(clientLinks).forEach(ClientLink::onTick);
+    List.copyOf(clientLinks).forEach(link -> link.onTick(hasPeerBacklog));
     clientCount = (int) clientLinks.stream().filter(link -> link.getChannelCount() > 0).count();
     tickScheduled = false;
     scheduleTick();

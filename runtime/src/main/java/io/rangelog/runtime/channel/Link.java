@@ -1,6 +1,8 @@
 package io.rangelog.runtime.channel;
 
 import com.google.protobuf.MessageLite;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
@@ -15,9 +17,7 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.Network;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ public abstract class Link implements ConnectionHandler {
   private final LatencyStage stage;
   private final CoalescedTask handshakeFlushTask;
   private final EchoTracker echoes;
-  private final Map<Long, ChannelHandler> channels = new LinkedHashMap<>();
+  private final LongObjectMap<ChannelHandler> channels = new LongObjectHashMap<>();
   private @Nullable Connection connection;
   private WireWriter batch = new WireWriter();
 
