@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <p>An instance iterates over the frames of a received payload.
  */
 public final class ChannelBatch {
-  public static final int HEADER_BYTES = 5 * Integer.BYTES;
+  public static final int HEADER_BYTES = 6 * Integer.BYTES;
 
   /**
    * The link's own fields. Timestamps wrap around, and 0 means none.
@@ -21,13 +21,15 @@ public final class ChannelBatch {
    * @param echoDelayMicros the time since the sender received {@code echoMicros}
    * @param flushIntervalMicros the time that a client should leave between its batches
    * @param clientCount the clients that use the sender as their forwarder
+   * @param peerIntervalMicros the time between the sender's batches to other brokers
    */
   public record Header(
       int timestampMicros,
       int echoMicros,
       int echoDelayMicros,
       int flushIntervalMicros,
-      int clientCount) {
+      int clientCount,
+      int peerIntervalMicros) {
     /** Fills in the space that {@link #startBatch} has reserved. */
     public void write(WireWriter writer) {
       writer.setInt(0, timestampMicros);
@@ -35,6 +37,7 @@ public final class ChannelBatch {
       writer.setInt(2 * Integer.BYTES, echoDelayMicros);
       writer.setInt(3 * Integer.BYTES, flushIntervalMicros);
       writer.setInt(4 * Integer.BYTES, clientCount);
+      writer.setInt(5 * Integer.BYTES, peerIntervalMicros);
     }
   }
 
@@ -54,13 +57,14 @@ public final class ChannelBatch {
             reader.readInt(),
             reader.readInt(),
             reader.readInt(),
+            reader.readInt(),
             reader.readInt());
   }
 
   /** Empties {@code writer}, and reserves space for the header. */
   public static void startBatch(WireWriter writer) {
     writer.clear();
-    writer.writeLong(0).writeLong(0).writeInt(0);
+    writer.writeLong(0).writeLong(0).writeLong(0);
   }
 
   /** The caller then writes the {@code length} bytes of the frame's payload. */

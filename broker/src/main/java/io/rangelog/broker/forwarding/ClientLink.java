@@ -59,6 +59,11 @@ final class ClientLink extends Link {
   }
 
   @Override
+  protected long getNextHopIntervalNanos() {
+    return service.getPeerPacer().getIntervalNanos();
+  }
+
+  @Override
   protected int getClientCount() {
     return service.getClientCount();
   }

@@ -15,7 +15,6 @@ final class LinkPacer {
   private final FlushPolicy policy;
   private final List<Link> waitingLinks = new ArrayList<>();
   private double writesPerFlush = 1;
-  private long intervalNanos;
 
   LinkPacer(EventLoop loop, FlushPolicy policy) {
     this.policy = policy;
@@ -23,7 +22,7 @@ final class LinkPacer {
   }
 
   long getIntervalNanos() {
-    return intervalNanos;
+    return policy.getIntervalNanos(writesPerFlush);
   }
 
   /** Calls {@link Link#flushScheduledBatch} once. The link must not be waiting already. */
@@ -39,6 +38,5 @@ final class LinkPacer {
     }
     waitingLinks.clear();
     writesPerFlush += (Math.max(1, writeCount) - writesPerFlush) / SMOOTHING_DIVISOR;
-    intervalNanos = policy.getIntervalNanos(writesPerFlush);
   }
 }

@@ -38,7 +38,9 @@ final class ForwarderLink extends Link {
   private final SilenceDetector silence;
   private @Nullable ForwarderLink standby;
   private long flushIntervalNanos;
+  private long nextHopIntervalNanos;
   private long smoothedRoundTripNanos;
+  private long smoothedCostNanos;
   private int handshakeTickCount;
   private int forwarderClientCount;
   private int sampleCount;
@@ -100,7 +102,15 @@ final class ForwarderLink extends Link {
     return smoothedRoundTripNanos + flushIntervalNanos;
   }
 
-  /** Returns whether {@link #estimateDelayNanos} rests on several probes. */
+  /**
+   * Estimates the longest usual delay of a record through this forwarder. The next hop's interval
+   * counts twice, because it is also proportional to the queueing in the forwarder.
+   */
+  long getCostNanos() {
+    return smoothedCostNanos;
+  }
+
+  /** Returns whether {@link #getCostNanos} rests on several probes. */
   boolean hasDelayEstimate() {
     return isOpen() && sampleCount == SMOOTHING_TICK_COUNT;
   }
@@ -128,6 +138,9 @@ final class ForwarderLink extends Link {
       sampleCount = Math.min(sampleCount + 1, SMOOTHING_TICK_COUNT);
       smoothedRoundTripNanos +=
           (getEchoes().getRoundTripNanos() - smoothedRoundTripNanos) / sampleCount;
+      long costNanos =
+          getEchoes().getRoundTripNanos() + flushIntervalNanos + 2 * nextHopIntervalNanos;
+      smoothedCostNanos += (costNanos - smoothedCostNanos) / sampleCount;
     }
   }
 
@@ -151,6 +164,7 @@ final class ForwarderLink extends Link {
     silence.onFrame();
     echoReceived = true;
     forwarderClientCount = header.clientCount();
+    nextHopIntervalNanos = TimeUnit.MICROSECONDS.toNanos(header.peerIntervalMicros());
     flushIntervalNanos = TimeUnit.MICROSECONDS.toNanos(header.flushIntervalMicros());
   }
 

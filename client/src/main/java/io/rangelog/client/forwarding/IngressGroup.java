@@ -14,11 +14,14 @@ final class IngressGroup {
   private static final int MIN_SPEEDUP = 4;
 
   // A change of forwarder holds records for two round trips, so it needs a clear gain.
-  private static final double MIN_GAIN_FACTOR = 1.4;
+  private static final double MIN_GAIN_FACTOR = 1.2;
   private static final long MIN_GAIN_NANOS = 2_000_000;
 
-  /** Spreads the moves over 10 s, so that the estimates reflect the earlier ones. */
-  private static final int MEAN_REBALANCE_TICK_COUNT = 80;
+  /**
+   * The mean wait before a move that halves the cost. Smaller gains wait longer, so that the
+   * estimates reflect the moves of other clients.
+   */
+  private static final int MEAN_REBALANCE_TICK_COUNT = 24;
 
   private final ForwarderLinks links;
   private final EventLoop loop;
@@ -55,8 +58,17 @@ final class IngressGroup {
     return active == null || active.isClosed() ? 0 : active.getForwarderClientCount();
   }
 
-  /** Leaves a silent forwarder within 310 ms plus two flush intervals. */
-  void onTick() {
+  /** Returns 0 while the group has no forwarder with an estimate. */
+  long getForwarderCostNanos() {
+    return active != null && active.hasDelayEstimate() ? active.getCostNanos() : 0;
+  }
+
+  /**
+   * Leaves a silent forwarder within 310 ms plus two flush intervals, and a slow one gradually.
+   *
+   * @param meanCostNanos the mean cost of the client's forwarders in all groups
+   */
+  void onTick(long meanCostNanos) {
     if (active == null || active.isClosed()) {
       return;
     }
@@ -69,11 +81,8 @@ final class IngressGroup {
       loop.schedule(
           CONFIRMATION_DELAY_NANOS + standby.getEchoes().getRoundTripNanos(),
           this::failOverIfConfirmed);
-    } else if (shouldRebalance(active, standby)) {
-      ForwarderLink previous = active;
-      active = standby;
-      standby = previous;
-      connectStandby();
+    } else if (active.hasDelayEstimate() && standby.hasDelayEstimate() && !standby.isEchoLate()) {
+      rebalanceLinks(active, standby, meanCostNanos);
     }
   }
 
@@ -106,13 +115,26 @@ final class IngressGroup {
   }
 
   /** Moves forwarding work from slow or crowded brokers to others, a few clients at a time. */
-  private boolean shouldRebalance(ForwarderLink from, ForwarderLink to) {
-    return from.hasDelayEstimate()
-        && to.hasDelayEstimate()
-        && !to.isEchoLate()
-        && from.estimateDelayNanos() - MIN_GAIN_NANOS
-            > estimateStandbyDelayNanos(to) * MIN_GAIN_FACTOR
-        && loop.getRandom().nextInt(MEAN_REBALANCE_TICK_COUNT) == 0;
+  private void rebalanceLinks(ForwarderLink from, ForwarderLink to, long meanCostNanos) {
+    long standbyCostNanos = Math.max(to.getCostNanos(), to.getEchoes().getRoundTripNanos());
+    if (drawMove(from.getCostNanos(), standbyCostNanos)) {
+      active = to;
+      standby = from;
+      connectStandby();
+    } else if (!isClearGain(from.getCostNanos(), standbyCostNanos)
+        && drawMove(from.getCostNanos(), meanCostNanos)) {
+      replaceStandby();
+    }
+  }
+
+  private boolean drawMove(long costNanos, long lowerCostNanos) {
+    return isClearGain(costNanos, lowerCostNanos)
+        && loop.getRandom().nextDouble(MEAN_REBALANCE_TICK_COUNT) * lowerCostNanos
+            < costNanos - lowerCostNanos;
+  }
+
+  private static boolean isClearGain(long costNanos, long lowerCostNanos) {
+    return costNanos - MIN_GAIN_NANOS > lowerCostNanos * MIN_GAIN_FACTOR;
   }
 
   private void connectStandby() {

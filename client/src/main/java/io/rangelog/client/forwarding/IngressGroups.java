@@ -111,7 +111,14 @@ final class IngressGroups {
 
   void onTick() {
     nanosUntilRefresh -= Ticker.INTERVAL_NANOS;
-    groupsByMembers.values().forEach(IngressGroup::onTick);
+    long meanCostNanos =
+        (long)
+            groupsByMembers.values().stream()
+                .mapToLong(IngressGroup::getForwarderCostNanos)
+                .filter(costNanos -> costNanos > 0)
+                .average()
+                .orElse(0);
+    groupsByMembers.values().forEach(group -> group.onTick(meanCostNanos));
     reviewGroupSize();
   }
 

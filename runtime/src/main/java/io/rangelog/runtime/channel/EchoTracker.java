@@ -49,7 +49,11 @@ public final class EchoTracker {
   }
 
   ChannelBatch.Header createHeader(
-      boolean requestsEcho, long flushIntervalNanos, int clientCount, long nowNanos) {
+      boolean requestsEcho,
+      long flushIntervalNanos,
+      int clientCount,
+      long peerIntervalNanos,
+      long nowNanos) {
     if (requestsEcho) {
       if (!isAwaitingEcho()) {
         awaitedSinceNanos = nowNanos;
@@ -63,7 +67,8 @@ public final class EchoTracker {
         echoMicros,
         echoMicros == 0 ? 0 : toMicros(nowNanos - receivedNanos),
         toMicros(flushIntervalNanos),
-        clientCount);
+        clientCount,
+        toMicros(peerIntervalNanos));
   }
 
   /** Returns whether {@code header} contains an echo. */

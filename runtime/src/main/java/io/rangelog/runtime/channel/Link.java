@@ -84,6 +84,11 @@ public abstract class Link implements ConnectionHandler {
     return 0;
   }
 
+  /** Returns the flush interval of this side's links to brokers, which it reports to a client. */
+  protected long getNextHopIntervalNanos() {
+    return 0;
+  }
+
   /** Makes this the connecting side. */
   public final void connect(Network network, String address, Hello hello) {
     connection = network.connect(loop, address, hello, this);
@@ -307,7 +312,12 @@ public abstract class Link implements ConnectionHandler {
       loop.recordLatency(stage, nowNanos - batchStartNanos, 1);
     }
     echoes
-        .createHeader(requestsEcho, getPeerFlushIntervalNanos(), getClientCount(), nowNanos)
+        .createHeader(
+            requestsEcho,
+            getPeerFlushIntervalNanos(),
+            getClientCount(),
+            getNextHopIntervalNanos(),
+            nowNanos)
         .write(batch);
     getConnection().send(FrameType.CHANNEL_BATCH, batch);
     if (batch.getSize() > 2 * FULL_BATCH_BYTES) {
