@@ -48,12 +48,20 @@ final class ForwarderLink extends Link {
   private boolean echoReceived;
   private boolean closedByClient;
 
-  ForwarderLink(LoopContext context, String address) {
+  /** {@code dispatchTask} hands the client's buffered records to their connections. */
+  ForwarderLink(LoopContext context, String address, Runnable dispatchTask) {
     super(context.loop(), LatencyStage.CLIENT_QUEUE);
     this.context = context;
     this.address = address;
     this.flushTask =
-        new PacedTask(context.loop(), () -> flushIntervalNanos, this::flushScheduledBatch);
+        new PacedTask(
+            context.loop(),
+            this::getFlushIntervalNanos,
+            () -> {
+              dispatchTask.run();
+              // The connections write their requests in tasks that are queued by now.
+              context.loop().execute(this::flushScheduledBatch);
+            });
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     connect(context.network(), address, HELLO);
@@ -61,6 +69,10 @@ final class ForwarderLink extends Link {
 
   String getAddress() {
     return address;
+  }
+
+  long getFlushIntervalNanos() {
+    return flushIntervalNanos;
   }
 
   /** Returns the count of clients that the forwarder has last reported, or 0. */

@@ -8,16 +8,18 @@ import java.util.Map;
 /** At most one link per forwarder. A link without channels closes itself unless it is a standby. */
 final class ForwarderLinks {
   private final LoopContext context;
+  private final Runnable dispatchTask;
   private final Map<String, ForwarderLink> linksByAddress = new LinkedHashMap<>();
 
-  ForwarderLinks(LoopContext context) {
+  ForwarderLinks(LoopContext context, Runnable dispatchTask) {
+    this.dispatchTask = dispatchTask;
     this.context = context;
   }
 
   ForwarderLink getOrConnect(String address) {
     ForwarderLink link = linksByAddress.get(address);
     if (link == null || link.isClosed()) {
-      link = new ForwarderLink(context, address);
+      link = new ForwarderLink(context, address, dispatchTask);
       linksByAddress.put(address, link);
     }
     return link;

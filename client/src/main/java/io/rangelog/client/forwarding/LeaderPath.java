@@ -111,6 +111,14 @@ public final class LeaderPath {
     closeProbe();
   }
 
+  boolean hasConnection() {
+    return handler != null;
+  }
+
+  long getFlushIntervalNanos() {
+    return link == null ? 0 : link.getFlushIntervalNanos();
+  }
+
   boolean isExpired() {
     return handler == null && tickCount > EXPIRY_TICK_COUNT;
   }

@@ -15,15 +15,25 @@ public final class LeaderPaths {
   private final IngressGroups groups;
   private final Map<String, LeaderPath> pathsByAddress = new LinkedHashMap<>();
 
-  public LeaderPaths(LoopContext context, ControlClient control) {
+  /** {@code dispatchTask} runs before each paced flush, so that it includes the newest records. */
+  public LeaderPaths(LoopContext context, ControlClient control, Runnable dispatchTask) {
     this.context = context;
-    this.links = new ForwarderLinks(context);
+    this.links = new ForwarderLinks(context, dispatchTask);
     this.groups = new IngressGroups(context, control, links);
   }
 
   public LeaderPath getOrCreatePath(String leaderAddress) {
     return pathsByAddress.computeIfAbsent(
         leaderAddress, address -> new LeaderPath(context, this, address));
+  }
+
+  /** Returns the shortest flush interval of any connection, which is 0 for a direct one. */
+  public long computeMinFlushIntervalNanos() {
+    return pathsByAddress.values().stream()
+        .filter(LeaderPath::hasConnection)
+        .mapToLong(LeaderPath::getFlushIntervalNanos)
+        .min()
+        .orElse(0);
   }
 
   public void onTick() {

@@ -23,13 +23,17 @@ final class ConnectionPool {
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
   private final Set<String> disconnectedAddresses = new HashSet<>();
 
+  private long minFlushIntervalNanos;
   private long clientId;
   private long connectionCount;
 
   ConnectionPool(
-      LoopContext context, ControlClient control, ClientProduceConnection.Listener listener) {
+      LoopContext context,
+      ControlClient control,
+      ClientProduceConnection.Listener listener,
+      Runnable dispatchTask) {
     this.context = context;
-    this.paths = new LeaderPaths(context, control);
+    this.paths = new LeaderPaths(context, control, dispatchTask);
     this.listener = listener;
   }
 
@@ -74,12 +78,18 @@ final class ConnectionPool {
   /** Links come first, so that a forwarder's silence is not attributed to its channels. */
   void onTick() {
     paths.onTick();
+    minFlushIntervalNanos = paths.computeMinFlushIntervalNanos();
     listConnections().forEach(ClientProduceConnection::onTick);
   }
 
   void close() {
     listConnections().forEach(ClientProduceConnection::close);
     paths.close();
+  }
+
+  /** Returns the shortest flush interval of any connection, as of the last tick. */
+  long getMinFlushIntervalNanos() {
+    return minFlushIntervalNanos;
   }
 
   int getConnectionCount() {

@@ -33,6 +33,9 @@ public final class Sender implements Ticker.Listener {
   /** A client is quiet after this many flush intervals without a record. */
   private static final int QUIET_INTERVAL_COUNT = 4;
 
+  /** A link collects the buffered records when it flushes, so these polls only start idle links. */
+  private static final int POLLS_PER_LINK_FLUSH = 4;
+
   private final LoopContext context;
   private final EventLoop loop;
   private final PendingCalls calls;
@@ -59,7 +62,8 @@ public final class Sender implements Ticker.Listener {
         new SendBuffer(
             context.config().sendBufferBytes(), () -> context.loop().execute(this::startPolling));
     UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
-    ConnectionPool pool = new ConnectionPool(context, control, new ConnectionEvents());
+    ConnectionPool pool =
+        new ConnectionPool(context, control, new ConnectionEvents(), this::dispatchBufferedRecords);
     this.unresolvedRecords = records;
     this.connections = pool;
     this.topics =
@@ -173,7 +177,11 @@ public final class Sender implements Ticker.Listener {
   private void pollBuffer() {
     if (!buffer.stopPollingIfEmpty()) {
       dispatchBufferedRecords();
-      loop.schedule(context.config().minFlushInterval().toNanos(), this::pollBuffer);
+      long intervalNanos =
+          Math.max(
+              context.config().minFlushInterval().toNanos(),
+              connections.getMinFlushIntervalNanos() / POLLS_PER_LINK_FLUSH);
+      loop.schedule(intervalNanos, this::pollBuffer);
     }
   }
 
