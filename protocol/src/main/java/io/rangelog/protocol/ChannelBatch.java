@@ -20,7 +20,7 @@ public final class ChannelBatch {
    * @param echoMicros the latest timestamp that the sender has received and not echoed before
    * @param echoDelayMicros the time since the sender received {@code echoMicros}
    * @param flushIntervalMicros the time that a client should leave between its batches
-   * @param clientCount the clients that use the sender as their forwarder
+   * @param clientCount the clients that have a channel to the sender as a leader
    * @param peerIntervalMicros the time between the sender's batches to other brokers
    */
   public record Header(

@@ -44,6 +44,10 @@ final class ClientLink extends Link {
             : 0);
   }
 
+  int getForwardedChannelCount() {
+    return forwardedChannels.size();
+  }
+
   void removeForwardedChannel(ForwardedChannel channel) {
     forwardedChannels.remove(channel);
   }

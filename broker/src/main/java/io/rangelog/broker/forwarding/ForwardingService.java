@@ -110,7 +110,7 @@ public final class ForwardingService {
     return peerPacer;
   }
 
-  /** Returns the client links that had channels at the last tick. */
+  /** Returns the channels that ended at this broker at the last tick, which is one per client. */
   int getClientCount() {
     return clientCount;
   }
@@ -178,7 +178,12 @@ public final class ForwardingService {
     boolean hasPeerBacklog = peerLinks.stream().anyMatch(link -> link.getQueuedBytes() > 0);
     List.copyOf(peerLinks).forEach(PeerLink::onTick);
     List.copyOf(clientLinks).forEach(link -> link.onTick(hasPeerBacklog));
-    clientCount = (int) clientLinks.stream().filter(link -> link.getChannelCount() > 0).count();
+    // A forwarded channel is on both a client link and a peer link.
+    clientCount =
+        peerLinks.stream().mapToInt(Link::getChannelCount).sum()
+            + clientLinks.stream()
+                .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
+                .sum();
     tickScheduled = false;
     scheduleTick();
   }

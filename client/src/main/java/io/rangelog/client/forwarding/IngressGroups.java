@@ -122,7 +122,7 @@ final class IngressGroups {
     reviewGroupSize();
   }
 
-  /** The thresholds are a factor of two apart in the count of clients. */
+  /** The reported counts depend neither on the group size nor on the choice of forwarders. */
   private void reviewGroupSize() {
     int clientCountSum = 0;
     int reportCount = 0;
@@ -130,7 +130,8 @@ final class IngressGroups {
       clientCountSum += group.getForwarderClientCount();
       reportCount += group.getForwarderClientCount() > 0 ? 1 : 0;
     }
-    double threshold = groupPerRack ? Math.sqrt(lastStatus.getBrokersCount()) : 2 * meanRackSize;
+    double threshold =
+        (groupPerRack ? 1.5 : 2) * meanRackSize * Math.sqrt(lastStatus.getBrokersCount());
     boolean hasManyClients = clientCountSum > threshold * reportCount;
     if (2 * reportCount > groupsByMembers.size() && hasManyClients != groupPerRack) {
       groupPerRack = hasManyClients;
