@@ -12,9 +12,15 @@ class FlushPolicyTest {
 
   @Test
   void followsQueueingAndTheSquareRootOfTheWrites() {
-    addSamples(3000, 2_500_000);
+    addSamples(3000, 9_750_000);
+    assertThat(policy.getIntervalNanos(9)).isBetween(17_990_000L, 18_000_000L);
+
+    addSamples(5000, 1_750_000);
     assertThat(policy.getIntervalNanos(9)).isBetween(5_990_000L, 6_000_000L);
     assertThat(policy.getIntervalNanos(36)).isBetween(11_980_000L, 12_000_000L);
+
+    addSamples(3000, 1_000_000);
+    assertThat(policy.getIntervalNanos(36)).isEqualTo(3_000_000L);
 
     addSamples(3000, 400_000);
     assertThat(policy.getIntervalNanos(36)).isZero();
