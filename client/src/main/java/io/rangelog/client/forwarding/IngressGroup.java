@@ -43,6 +43,10 @@ final class IngressGroup {
     this.isUsable = isUsable;
   }
 
+  List<String> getAddresses() {
+    return addresses;
+  }
+
   /** Returns the link for new channels, or null if no member is usable. */
   @Nullable ForwarderLink getOrConnectForwarder() {
     if (active == null || active.isClosed()) {

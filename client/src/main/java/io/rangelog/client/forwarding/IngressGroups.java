@@ -8,6 +8,7 @@ import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,7 +92,12 @@ final class IngressGroups {
           response -> applyStatus(response.getClusterStatus()),
           error -> endRefresh());
     }
-    return leaderCount > groupsByMembers.size() ? groupsByAddress.get(address) : null;
+    IngressGroup group = leaderCount > groupsByMembers.size() ? groupsByAddress.get(address) : null;
+    if (group != null && Collections.disjoint(aliveAddresses, group.getAddresses())) {
+      // The group has a leader, so its rack has probably returned since the last refresh.
+      aliveAddresses.addAll(group.getAddresses());
+    }
+    return group;
   }
 
   /** Returns a group in another rack than {@code address}, or null if none is known. */

@@ -30,6 +30,9 @@ public final class LeaderPath {
   private static final int REVIEW_TICK_COUNT = 8;
   private static final int EXPIRY_TICK_COUNT = 60 * REVIEW_TICK_COUNT;
 
+  /** An older failure says nothing about the path to a leader that has since returned. */
+  private static final int FAILURE_EXPIRY_TICK_COUNT = 10 * REVIEW_TICK_COUNT;
+
   /** Per review of 1 s. This fills 8 KiB in a flush interval of 8 ms. */
   private static final long FULL_BATCH_BYTES = 1 << 20;
 
@@ -76,6 +79,9 @@ public final class LeaderPath {
 
   /** Starts the next connection. The previous one must have reported {@link #onClose}. */
   public Connection connect(Hello hello, Handler connectionHandler) {
+    if (tickCount > FAILURE_EXPIRY_TICK_COUNT) {
+      nextKind = null;
+    }
     if (nextKind == Kind.FALLBACK) {
       link = paths.selectFallbackLink(address, triedForwarderAddresses);
       kind = Kind.FALLBACK;

@@ -238,6 +238,30 @@ class ForwarderFailureTest {
   }
 
   @SeededTest
+  void leaderInAReturnedRackIsReachedThroughItsGroupAtOnce(long seed) {
+    ForwardedRun test = new ForwardedRun(seed);
+    test.producer.startTraffic(test.keys, Duration.ofMillis(20));
+    List<Integer> rackMemberIds = test.run.listRackMemberIds(0);
+    rackMemberIds.forEach(id -> test.run.getProcess(id).pause());
+    // The client refreshes its list of running brokers once in this time.
+    test.run.runFor(Duration.ofSeconds(35));
+    rackMemberIds.forEach(id -> test.run.getProcess(id).resume());
+
+    for (int i = 0; i < 100; i++) {
+      test.run.runFor(Duration.ofMillis(100));
+      assertThat(test.run.getNetwork().listConnections())
+          .filteredOn(connection -> connection.involvesHost(test.getClientHost()))
+          .noneMatch(connection -> connection.hello().getKind() == ConnectionKind.CLIENT_PRODUCE);
+      if (i == 50) {
+        test.run.handOff(test.keys.getFirst(), List.of(0, 1, 2));
+      }
+    }
+
+    assertThat(test.getFirstHopId(0)).isIn(rackMemberIds);
+    test.finishWithinDelay(Duration.ofSeconds(3));
+  }
+
+  @SeededTest
   void fullBatchesGoDirectAndSmallOnesReturnToTheForwarder(long seed) {
     ForwardedRun test = new ForwardedRun(seed);
     int leaderId = ForwardedRun.getNextRackMemberId(test.getFirstHopId(0));
