@@ -4,7 +4,7 @@ package io.rangelog.protocol;
 public enum FrameType {
   HELLO(1),
   HELLO_RESPONSE(2),
-  /** Empty payload. */
+  /** To a direct producer whose requests the broker reads, the varint count of received records. */
   HEARTBEAT(3),
   CONTROL_REQUEST(10),
   CONTROL_RESPONSE(11),

@@ -1,7 +1,6 @@
 package io.rangelog.broker.produce;
 
 import io.rangelog.broker.data.ClientHeartbeat;
-import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
 import io.rangelog.broker.security.TopicAccess;
@@ -35,7 +34,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** A client that leaves this many response bytes unread is disconnected. */
   private static final long MAX_QUEUED_BYTES = 4 << 20;
 
-  private static final long STALLED_IDLE_TIMEOUT_NANOS = 1_000_000_000;
   private static final int MAX_REJECTED_TOPIC_COUNT = 1 << 16;
 
   private final ProduceService service;
@@ -61,7 +59,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // Per topic, the attempt that its latest send time correction started.
   private final Map<Long, Long> correctedAttemptsByTopicId = new HashMap<>();
   private long nextSerial;
-  private long idleNanos;
+  private boolean readEnabled = true;
   private boolean closed;
 
   ProduceConnection(
@@ -74,13 +72,12 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     this.hello = hello;
     this.connection = connection;
     this.access = access;
-    this.heartbeat = new ClientHeartbeat(connection);
+    this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
     this.acknowledgementTask = new CoalescedTask(loop, this::sendAcknowledgements);
   }
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    idleNanos = 0;
     switch (type) {
       case PRODUCE -> onProduce(payload);
       case BARRIER_REQUEST -> onBarrier(Messages.parse(BarrierRequest.parser(), payload));
@@ -160,11 +157,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       return;
     }
     heartbeat.onTick();
-    idleNanos += DataPlaneConfig.TICK_NANOS;
-    // A broker that receives nothing rejects nothing, and its heartbeats would keep the client
-    // here.
-    boolean mayBeCutOff = idleNanos >= STALLED_IDLE_TIMEOUT_NANOS && service.areAllLeadersStalled();
-    if (mayBeCutOff || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       close();
     }
   }
@@ -193,7 +186,15 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   void setReadEnabled(boolean enabled) {
+    readEnabled = enabled;
     connection.setReadEnabled(enabled);
+  }
+
+  /** Plain heartbeats would keep a client on a connection that delivers none of its requests. */
+  private byte[] encodeReceipt() {
+    return readEnabled
+        ? new WireWriter(Long.BYTES).writeVarint(nextSerial).toByteArray()
+        : new byte[0];
   }
 
   boolean precedesCorrection(long topicId, long attempt) {

@@ -36,7 +36,6 @@ public final class ProduceService {
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
   private final Set<ProduceConnection> pausedConnections = new LinkedHashSet<>();
   private long heldBytes;
-  private boolean allLeadersStalled;
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
     this.context = context;
@@ -74,7 +73,6 @@ public final class ProduceService {
 
   public void onTick() {
     admissionBudget.onTick();
-    allLeadersStalled = leaderTotals.getLeaderCount() > 0 && !hasWorkingLeader();
     // Each idle connection costs a socket write.
     TickSpreader.runInGroups(
         context.loop(),
@@ -97,11 +95,6 @@ public final class ProduceService {
 
   void removeConnection(long clientId, ProduceConnection connection) {
     connectionsByClientId.remove(clientId, connection);
-  }
-
-  /** Returns whether, at the last tick, the broker led streams and none of them could commit. */
-  boolean areAllLeadersStalled() {
-    return allLeadersStalled;
   }
 
   void addHeldBytes(long deltaBytes) {

@@ -90,6 +90,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final CongestionWindow congestionWindow;
   private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
   private final SilenceDetector silence;
+  private final ReceiptMonitor receipts;
   private long unsentBytes;
   private long lastRequestNanos;
   private boolean pacingTimerScheduled;
@@ -122,6 +123,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
+    // Heartbeats reveal the start and the end of this time up to one interval late each.
+    this.receipts =
+        new ReceiptMonitor(
+            () ->
+                timeoutNanos / 2
+                    + TIMEOUT_EXTENSION_FACTOR * congestionWindow.getSmoothedDelayNanos());
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
     this.path = path;
     this.connection = path.connect(hello, this);
@@ -187,7 +194,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (closed) {
       return;
     }
-    if (open ? checkSilence() : checkHandshake()) {
+    if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
       close(/* avoidsPath= */ true);
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
@@ -227,7 +234,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   public void onFrame(FrameType type, byte[] payload) {
     silence.onFrame();
     switch (type) {
-      case HEARTBEAT -> {}
+      case HEARTBEAT -> handleHeartbeat(payload);
       case CREDIT -> flushTask.request();
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
@@ -295,6 +302,14 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void changePath() {
     close();
     listener.onPathChange(this);
+  }
+
+  private void handleHeartbeat(byte[] payload) {
+    if (payload.length == 0) {
+      receipts.onReadPaused();
+    } else {
+      receipts.onReceipt(new WireReader(payload).readVarint(), context.loop().getMonotonicNanos());
+    }
   }
 
   private void handleRejection(ProduceRejection rejection) {
@@ -439,6 +454,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       section.forEach(this::writeRecord);
     }
     window.addRequest(records, nowNanos);
+    receipts.onRequestSent(records.size(), writer.getSize());
     if (channel == null) {
       long queuedNanos = nowNanos - records.get(0).sendNanos;
       context.loop().recordLatency(LatencyStage.CLIENT_QUEUE, queuedNanos, 1);

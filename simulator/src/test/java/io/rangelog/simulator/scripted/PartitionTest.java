@@ -155,6 +155,22 @@ class PartitionTest {
   }
 
   @SeededTest
+  void producerUsesARelayWhenAHealthyLeaderReceivesNoneOfItsRequests(long seed) {
+    ScriptedRun run = new RunBuilder(seed).start();
+    int leaderId = run.getOwner(Keys.UPPER).getInitialBrokerIds().getFirst();
+    TestProducer producer = run.startProducer("producer");
+    producer.startTraffic(Keys.ALL, SEND_INTERVAL);
+    run.runFor(Duration.ofMillis(200));
+
+    run.getNetwork().blockLink(producer.getHost().getHost(), Hosts.formatBrokerHost(leaderId));
+    run.runFor(CUT_DURATION);
+    run.getNetwork().heal();
+
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @SeededTest
   void producerLeavesALeaderThatSendsHeartbeatsButReceivesNothing(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
     List<Integer> replicaIds = run.selectReplicas(1);
