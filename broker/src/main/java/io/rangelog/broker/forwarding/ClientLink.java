@@ -74,7 +74,10 @@ final class ClientLink extends Link {
 
   @Override
   protected void onChannelOpen(long channelId, ChannelOpen request) {
-    String address = request.getLeaderAddress();
+    String address =
+        request.getTransitAddress().isEmpty()
+            ? request.getLeaderAddress()
+            : request.getTransitAddress();
     Integer leaderId = service.findBrokerId(address);
     // Only a registered address is dialled, so a client cannot use a broker as an open proxy.
     if (leaderId == null) {
@@ -100,8 +103,7 @@ final class ClientLink extends Link {
       PeerLink peerLink = service.getOrConnectPeer(leaderId, address);
       ForwardedChannel channel = new ForwardedChannel(service, this, channelId, peerLink);
       forwardedChannels.add(channel);
-      channel.start(
-          ChannelOpen.newBuilder().setLeaderAddress(address).setHello(channelHello).build());
+      channel.start(request.toBuilder().setHello(channelHello).build());
     }
   }
 

@@ -38,6 +38,7 @@ public final class ForwardingService {
   private Map<String, Integer> brokerIdsByAddress = Map.of();
   private boolean tickScheduled;
   private int clientCount;
+  private int transitChannelCount;
   private long forwardedFrameCount;
   private long forwardedBytes;
 
@@ -145,6 +146,10 @@ public final class ForwardingService {
     }
   }
 
+  void addTransitChannels(int count) {
+    transitChannelCount += count;
+  }
+
   void countForwardedFrame(int payloadBytes) {
     forwardedFrameCount++;
     forwardedBytes += payloadBytes;
@@ -181,6 +186,7 @@ public final class ForwardingService {
     // A forwarded channel is on both a client link and a peer link.
     clientCount =
         peerLinks.stream().mapToInt(Link::getChannelCount).sum()
+            - 2 * transitChannelCount
             + clientLinks.stream()
                 .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
                 .sum();

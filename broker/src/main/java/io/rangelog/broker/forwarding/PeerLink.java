@@ -67,10 +67,20 @@ final class PeerLink extends Link {
     service.getPeerPacer().requestFlush(this);
   }
 
-  /** A channel from a peer always ends here, so no channel has a second forwarder. */
+  /** The transit address is cleared here, so no channel has a third forwarder. */
   @Override
   protected void onChannelOpen(long channelId, ChannelOpen request) {
-    service.admitChannel(this, channelId, request.getHello());
+    Integer leaderId = service.findBrokerId(request.getLeaderAddress());
+    if (request.getTransitAddress().isEmpty()) {
+      service.admitChannel(this, channelId, request.getHello());
+    } else if (leaderId == null || leaderId == service.getBrokerId()) {
+      refuseChannel(channelId, createFailure("leader_address is not that of another broker"));
+    } else {
+      PeerLink leaderLink = service.getOrConnectPeer(leaderId, request.getLeaderAddress());
+      service.addTransitChannels(1);
+      new ForwardedChannel(service, this, channelId, leaderLink)
+          .start(request.toBuilder().clearTransitAddress().build());
+    }
   }
 
   @Override
