@@ -74,10 +74,7 @@ final class ClientLink extends Link {
 
   @Override
   protected void onChannelOpen(long channelId, ChannelOpen request) {
-    String address =
-        request.getTransitAddress().isEmpty()
-            ? request.getLeaderAddress()
-            : request.getTransitAddress();
+    String address = request.getLeaderAddress();
     Integer leaderId = service.findBrokerId(address);
     // Only a registered address is dialled, so a client cannot use a broker as an open proxy.
     if (leaderId == null) {
@@ -103,7 +100,8 @@ final class ClientLink extends Link {
       PeerLink peerLink = service.getOrConnectPeer(leaderId, address);
       ForwardedChannel channel = new ForwardedChannel(service, this, channelId, peerLink);
       forwardedChannels.add(channel);
-      channel.start(request.toBuilder().setHello(channelHello).build());
+      channel.start(
+          ChannelOpen.newBuilder().setLeaderAddress(address).setHello(channelHello).build());
     }
   }
 

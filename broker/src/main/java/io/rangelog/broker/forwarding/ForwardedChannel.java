@@ -21,7 +21,7 @@ final class ForwardedChannel {
   private static final long TOLERATED_QUEUED_BYTES = 64 << 10;
 
   private final ForwardingService service;
-  private final Link clientLink;
+  private final ClientLink clientLink;
   private final long clientChannelId;
   private final PeerLink peerLink;
   private final long peerChannelId;
@@ -31,7 +31,7 @@ final class ForwardedChannel {
   private long queuedBytes;
 
   ForwardedChannel(
-      ForwardingService service, Link clientLink, long clientChannelId, PeerLink peerLink) {
+      ForwardingService service, ClientLink clientLink, long clientChannelId, PeerLink peerLink) {
     this.service = service;
     this.clientLink = clientLink;
     this.clientChannelId = clientChannelId;
@@ -74,11 +74,7 @@ final class ForwardedChannel {
 
   private void close(Failure failure) {
     clientLink.closeChannel(clientChannelId, failure);
-    if (clientLink instanceof ClientLink firstHop) {
-      firstHop.removeForwardedChannel(this);
-    } else {
-      service.addTransitChannels(-1);
-    }
+    clientLink.removeForwardedChannel(this);
     peerLink.closeChannel(peerChannelId, failure);
   }
 

@@ -38,7 +38,6 @@ public final class ForwardingService {
   private Map<String, Integer> brokerIdsByAddress = Map.of();
   private boolean tickScheduled;
   private int clientCount;
-  private int transitChannelCount;
   private long forwardedFrameCount;
   private long forwardedBytes;
 
@@ -146,10 +145,6 @@ public final class ForwardingService {
     }
   }
 
-  void addTransitChannels(int count) {
-    transitChannelCount += count;
-  }
-
   void countForwardedFrame(int payloadBytes) {
     forwardedFrameCount++;
     forwardedBytes += payloadBytes;
@@ -186,7 +181,6 @@ public final class ForwardingService {
     // A forwarded channel is on both a client link and a peer link.
     clientCount =
         peerLinks.stream().mapToInt(Link::getChannelCount).sum()
-            - 2 * transitChannelCount
             + clientLinks.stream()
                 .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
                 .sum();

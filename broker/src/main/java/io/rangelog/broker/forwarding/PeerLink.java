@@ -67,20 +67,10 @@ final class PeerLink extends Link {
     service.getPeerPacer().requestFlush(this);
   }
 
-  /** The transit address is cleared here, so no channel has a third forwarder. */
+  /** A channel from a peer always ends here, so no channel has a second forwarder. */
   @Override
   protected void onChannelOpen(long channelId, ChannelOpen request) {
-    Integer leaderId = service.findBrokerId(request.getLeaderAddress());
-    if (request.getTransitAddress().isEmpty()) {
-      service.admitChannel(this, channelId, request.getHello());
-    } else if (leaderId == null || leaderId == service.getBrokerId()) {
-      refuseChannel(channelId, createFailure("leader_address is not that of another broker"));
-    } else {
-      PeerLink leaderLink = service.getOrConnectPeer(leaderId, request.getLeaderAddress());
-      service.addTransitChannels(1);
-      new ForwardedChannel(service, this, channelId, leaderLink)
-          .start(request.toBuilder().clearTransitAddress().build());
-    }
+    service.admitChannel(this, channelId, request.getHello());
   }
 
   @Override

@@ -80,16 +80,11 @@ final class ForwarderLink extends Link {
     return forwarderClientCount;
   }
 
-  ClientChannel connectChannel(
-      String transitAddress, String leaderAddress, Hello hello, ConnectionHandler handler) {
+  ClientChannel connectChannel(String leaderAddress, Hello hello, ConnectionHandler handler) {
     ClientChannel channel = new ClientChannel(this, handler);
     openChannel(
         channel.getChannelId(),
-        ChannelOpen.newBuilder()
-            .setTransitAddress(transitAddress)
-            .setLeaderAddress(leaderAddress)
-            .setHello(hello)
-            .build(),
+        ChannelOpen.newBuilder().setLeaderAddress(leaderAddress).setHello(hello).build(),
         channel);
     return channel;
   }

@@ -43,7 +43,6 @@ final class IngressGroups {
   private final Set<String> aliveAddresses = new HashSet<>();
   private final Map<String, String> racksByAddress = new HashMap<>();
   private ClusterStatus lastStatus = ClusterStatus.getDefaultInstance();
-  private List<List<String>> gridColumns = List.of();
   private double meanRackSize;
   private boolean groupPerRack;
   private long nanosUntilRefresh;
@@ -116,25 +115,6 @@ final class IngressGroups {
         : candidates.get(context.loop().getRandom().nextInt(candidates.size()));
   }
 
-  /** Returns the broker in the forwarder's row and the leader's column, or "" if none is needed. */
-  String selectTransitAddress(String forwarderAddress, String leaderAddress) {
-    int rowIndex = findColumn(forwarderAddress).indexOf(forwarderAddress);
-    List<String> column = findColumn(leaderAddress);
-    if (!groupPerRack || rowIndex < 0 || column.isEmpty()) {
-      return "";
-    }
-    String address = column.get(rowIndex % column.size());
-    boolean isEndpoint = address.equals(forwarderAddress) || address.equals(leaderAddress);
-    return isEndpoint || !aliveAddresses.contains(address) ? "" : address;
-  }
-
-  private List<String> findColumn(String address) {
-    return gridColumns.stream()
-        .filter(column -> column.contains(address))
-        .findFirst()
-        .orElse(List.of());
-  }
-
   void onTick() {
     nanosUntilRefresh -= Ticker.INTERVAL_NANOS;
     long meanCostNanos =
@@ -183,9 +163,7 @@ final class IngressGroups {
   }
 
   private void updateGroups() {
-    gridColumns = divideBrokers(lastStatus, /* groupPerRack= */ false);
-    List<List<String>> memberLists =
-        groupPerRack ? List.of(gridColumns.stream().flatMap(List::stream).toList()) : gridColumns;
+    List<List<String>> memberLists = divideBrokers(lastStatus, groupPerRack);
     groupsByMembers.keySet().retainAll(memberLists);
     groupsByAddress.clear();
     for (List<String> members : memberLists) {

@@ -157,8 +157,7 @@ public final class LeaderPath {
       @Nullable ForwarderLink firstHop, Hello hello, ConnectionHandler connectionHandler) {
     return firstHop == null
         ? context.network().connect(context.loop(), address, hello, connectionHandler)
-        : firstHop.connectChannel(
-            paths.selectTransitAddress(firstHop, address), address, hello, connectionHandler);
+        : firstHop.connectChannel(address, hello, connectionHandler);
   }
 
   private void closeProbe() {

@@ -36,10 +36,6 @@ public final class LeaderPaths {
         .orElse(0);
   }
 
-  String selectTransitAddress(ForwarderLink firstHop, String leaderAddress) {
-    return groups.selectTransitAddress(firstHop.getAddress(), leaderAddress);
-  }
-
   public void onTick() {
     groups.onTick();
     links.onTick();
