@@ -8,6 +8,7 @@ import java.util.List;
  * An immutable copy of one topic's committed metadata.
  *
  * @param ranges in hash order
+ * @param pendingOperationCount includes the changes of producer scope that have not started
  */
 public record TopicView(
     long topicId,

@@ -42,7 +42,8 @@ final class TopicViews {
         topic.getRetentionNanos(),
         topic.getRanges().stream().map(Range::interval).toList(),
         streams,
-        topic.getPendingOperations().size());
+        topic.getPendingOperations().size()
+            + topic.getProducerScopes().listPendingIntervals().size());
   }
 
   private static TopicView.Stream copyClosedStream(ClosedStream stream) {
