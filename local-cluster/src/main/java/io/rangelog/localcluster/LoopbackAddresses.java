@@ -16,8 +16,9 @@ public final class LoopbackAddresses {
   static final String HOST = "127.0.0.1";
 
   // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped broker.
-  private static final int MIN_FREE_PORT = 20_000;
-  private static final int MAX_FREE_PORT = 32_000;
+  // Some systems start them far below Linux's default of 32768.
+  private static final int MIN_FREE_PORT = 10_000;
+  private static final int MAX_FREE_PORT = 16_000;
   private static final int MAX_PORT_ATTEMPTS = 1000;
 
   /**
