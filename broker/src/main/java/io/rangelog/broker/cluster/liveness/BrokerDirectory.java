@@ -34,6 +34,12 @@ public final class BrokerDirectory {
   /** Spans several load reports, so that one slow fsync moves no leadership. */
   private static final long SLOW_DISK_TIMEOUT_NANOS = 4_000_000_000L;
 
+  /**
+   * A Raft leader commits without its own disk, so it tolerates this multiple of the delay at which
+   * streams move. The backlog of a disk that is merely saturated then causes no election.
+   */
+  private static final int SLOW_DISK_TOLERANCE_FACTOR = 3;
+
   /** The process that serves a broker's registered disk, or none if {@code serving} is false. */
   private record Presence(BrokerIdentity identity, boolean serving) {
     static final Presence NONE = new Presence(BrokerIdentity.getDefaultInstance(), false);
@@ -385,7 +391,7 @@ public final class BrokerDirectory {
                 .toList(),
             BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS);
     for (Entry entry : reviewedEntries.values()) {
-      boolean isSlow = entry.load.writeDelayNanos() > slowDelayNanos;
+      boolean isSlow = entry.load.writeDelayNanos() > SLOW_DISK_TOLERANCE_FACTOR * slowDelayNanos;
       entry.slowDiskNanos = isSlow ? entry.slowDiskNanos + REVIEW_INTERVAL_NANOS : 0;
     }
   }
