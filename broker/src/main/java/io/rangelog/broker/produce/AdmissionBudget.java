@@ -9,6 +9,8 @@ final class AdmissionBudget {
   /** The smallest allowance is this fraction of a full block, which is 8 KiB by default. */
   private static final int QUANTUM_DIVISOR = 32;
 
+  private static final int REQUESTS_PER_EXTRA_BLOCK = 256;
+
   /** Followers that commit within this time have no backlog on their disks. */
   private static final long PROMPT_COMMIT_NANOS = 8_000_000;
 
@@ -35,11 +37,11 @@ final class AdmissionBudget {
   }
 
   /**
-   * A full block takes about a millisecond. Each new request has cost the pass socket calls that
-   * take about as long as a quantum, so half of a pass with many requests is left for records.
+   * A full block takes about a millisecond. Each new request adds a few records, which cost less
+   * than the socket calls that it has already caused.
    */
   long computeCpuBytes(int requestCount) {
-    return blockBytes + requestCount * quantumBytes;
+    return blockBytes + requestCount * blockBytes / REQUESTS_PER_EXTRA_BLOCK;
   }
 
   /**
