@@ -74,11 +74,31 @@ requests gained nothing. With adaptive intervals, a record costs 0.12 client wri
   and 470 / 13,000 ms at the peak, with 5,709 ranges falsely recovered and nothing lost. An echo left unpaced
   after 50 ms, so longer intervals saved no packet. Timeouts then moved clients to standbys and to direct
   connections. 2b5054d paces the echoes, scales the timeouts, and makes each rack one group when there are
-  many clients. That is 67 + 29 links per broker in place of 200 + 9. The grid of two hops was not built.
-  Together with a higher limit on the intervals, that gave 103 / 248 ms at the peak, and no recovery. At 150,000
+  many clients. That is 67 + 29 links per broker in place of 200 + 9.  Together with a higher limit on the intervals, that gave 103 / 248 ms at the peak, and no recovery. At 150,000
   records/s it was about 44 / 112 ms, which is worse than before.
 - The standby's smoothed delay lagged behind a general slowdown, because it has few samples, so clients still
   failed over. `clientKeepsItsPathsWhenAllForwardersAreSlow` found that. Its latest round trip now counts too.
+
+- After a rack returned, clients took its brokers for dead until their next refresh, and remembered the failed paths
+  of 40 s before. For 15 s, brokers had up to 76 links to other brokers in place of 10, and the p99 was 250 ms. A route
+  into a group without a running member now revives the group, and a path's failure expires after 10 s.
+- A direct connection that was cut in one direction was never left, because the leader's heartbeats kept arriving. Two
+  random seeds found that. Heartbeats now carry the count of received records.
+
+## The grid
+
+bd8df58b gives a client of a cluster with very many clients one link. Its forwarder passes each channel along its row,
+to a second forwarder in the leader's group. One run with 2,000 clients and 500,000 producer IDs changed over at the peak.
+
+| Topology, in the order run | Client links; interval | p50 / p99 of successive 10 s, ms |
+|---|---|---|
+| One group per rack | 67; 55 ms | 101 / 263, 102 / 247, 91 / 211 |
+| Grid | 22; 29 ms | 87 / 213, 89 / 216, 82 / 187 |
+| Grid, with [square-root intervals](cpu-quota.md) | 22; 23 ms | 74 / 179 |
+
+The grid halves the first wait, but adds a second one, and a second copy of each frame on machines that have no CPU to spare. The
+remaining gain is no larger than the drift within either row. It would also need a fast detector for a paused second forwarder, and a rack loss would
+interrupt the paths to healthy leaders. 353f7ab3 removes it.
 
 ## Checks
 
