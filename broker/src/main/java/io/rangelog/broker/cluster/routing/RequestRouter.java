@@ -65,6 +65,7 @@ public final class RequestRouter {
   private final BrokerDirectory directory;
   private final LeaderTable leaders;
   private final Map<Long, Call> callsById = new LinkedHashMap<>();
+  private final LookupCoalescer lookups;
   private long pendingBytes;
 
   /** Starts at random, so that a response to a previous process matches no call. */
@@ -76,6 +77,12 @@ public final class RequestRouter {
     this.store = store;
     this.directory = directory;
     this.leaders = leaders;
+    this.lookups =
+        new LookupCoalescer(
+            local.getLoop(),
+            () -> store.getView().getBrokers().size(),
+            (request, responder) ->
+                admitCall(ShardIds.getShard(request.getTopicId()), request, responder));
     this.lastCallId = LocalBroker.createRandomId(local.getLoop());
   }
 
@@ -102,6 +109,8 @@ public final class RequestRouter {
           createInvalid("the target must be a topic, or a shard from 0 to " + (shardCount - 1)));
     } else if (request.getBodyCase() == ControlRequest.BodyCase.BODY_NOT_SET) {
       responder.accept(createInvalid("the request has no body that this broker knows"));
+    } else if (request.hasTopicId() && (request.hasGetRoutes() || request.hasLocate())) {
+      lookups.submitLookup(request, responder);
     } else {
       admitCall(shard, request, responder);
     }
