@@ -5,6 +5,7 @@ import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
+import io.rangelog.runtime.TickDeadline;
 import io.rangelog.runtime.channel.Link;
 
 /**
@@ -30,7 +31,8 @@ final class PeerLink extends Link {
   private final int brokerId;
   private final SilenceDetector silence = new SilenceDetector(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   private long unusedNanos;
-  private long periodNanos;
+  private final TickDeadline periodDeadline =
+      new TickDeadline(ForwardingService.TICK_NANOS, BASE_PERIOD_NANOS);
   private long periodMinRoundTripNanos = Long.MAX_VALUE;
   private long previousMinRoundTripNanos = Long.MAX_VALUE;
 
@@ -41,9 +43,9 @@ final class PeerLink extends Link {
   }
 
   void onTick() {
-    periodNanos += ForwardingService.TICK_NANOS;
-    if (periodNanos >= BASE_PERIOD_NANOS) {
-      periodNanos = 0;
+    periodDeadline.onTick();
+    if (periodDeadline.hasExpired()) {
+      periodDeadline.restart();
       previousMinRoundTripNanos = periodMinRoundTripNanos;
       periodMinRoundTripNanos = Long.MAX_VALUE;
     }

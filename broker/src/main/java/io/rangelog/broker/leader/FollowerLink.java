@@ -14,6 +14,7 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.TickDeadline;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +37,21 @@ final class FollowerLink implements ConnectionHandler {
   private @Nullable PositionBatch commits;
   private ProducerAdmission admission = ProducerAdmission.ALL;
   private boolean open;
-  private long silentNanos;
-  private long connectionSilentNanos;
+  private final TickDeadline silenceDeadline;
+  private final TickDeadline redialDeadline =
+      new TickDeadline(DataPlaneConfig.TICK_NANOS, REDIAL_TIMEOUT_NANOS);
   private long unusedNanos;
 
   FollowerLink(DataContext context, BrokerEndpoint endpoint) {
     this.context = context;
+    this.silenceDeadline =
+        new TickDeadline(DataPlaneConfig.TICK_NANOS, context.config().stallTimeoutNanos());
     this.endpoint = endpoint;
   }
 
   void addStream(long streamId, FollowerProgress progress) {
     if (progressByStreamId.isEmpty()) {
-      silentNanos = 0;
+      silenceDeadline.restart();
     }
     progressByStreamId.put(streamId, progress);
     if (connection == null) {
@@ -91,14 +95,14 @@ final class FollowerLink implements ConnectionHandler {
   }
 
   boolean isSilent() {
-    return silentNanos >= context.config().stallTimeoutNanos();
+    return silenceDeadline.hasExpired();
   }
 
   void onTick() {
-    silentNanos += DataPlaneConfig.TICK_NANOS;
-    connectionSilentNanos += DataPlaneConfig.TICK_NANOS;
+    silenceDeadline.onTick();
+    redialDeadline.onTick();
     unusedNanos = progressByStreamId.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
-    if (connectionSilentNanos >= REDIAL_TIMEOUT_NANOS) {
+    if (redialDeadline.hasExpired()) {
       // TCP backs off during a partition, so a new connection recovers sooner than the old one.
       disconnect();
     }
@@ -132,8 +136,8 @@ final class FollowerLink implements ConnectionHandler {
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    silentNanos = 0;
-    connectionSilentNanos = 0;
+    silenceDeadline.restart();
+    redialDeadline.restart();
     switch (type) {
       case STREAM_ACKNOWLEDGEMENT -> onAcknowledgements(new StreamPositions(payload));
       case STREAM_NOTICE -> {
@@ -168,7 +172,7 @@ final class FollowerLink implements ConnectionHandler {
 
   private void connect() {
     open = false;
-    connectionSilentNanos = 0;
+    redialDeadline.restart();
     connection =
         context
             .network()

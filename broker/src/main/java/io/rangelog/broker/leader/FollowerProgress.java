@@ -10,6 +10,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.TickDeadline;
 import java.util.List;
 
 /** Replicates one stream to one follower: directly while it keeps up, else from storage. */
@@ -25,9 +26,9 @@ final class FollowerProgress {
   private boolean detached;
   private boolean diskFull;
 
-  // The follower has been behind lagPosition, once the last position, for lagNanos.
+  // The follower has been behind lagPosition, once the last position, since lagDeadline started.
   private long lagPosition;
-  private long lagNanos;
+  private final TickDeadline lagDeadline;
 
   FollowerProgress(
       DataContext context,
@@ -36,6 +37,8 @@ final class FollowerProgress {
       Replica follower,
       FollowerLink link) {
     this.context = context;
+    this.lagDeadline =
+        new TickDeadline(DataPlaneConfig.TICK_NANOS, context.config().followerLagTimeoutNanos());
     this.leader = leader;
     this.replica = replica;
     this.link = link;
@@ -78,7 +81,7 @@ final class FollowerProgress {
   }
 
   boolean isFailed() {
-    return !isReachable() || lagNanos >= context.config().followerLagTimeoutNanos();
+    return !isReachable() || lagDeadline.hasExpired();
   }
 
   /** Repeats everything that the previous connection may have lost, the last commit included. */
@@ -167,10 +170,10 @@ final class FollowerProgress {
 
   void onTick() {
     sendMissingBlocks();
-    lagNanos += DataPlaneConfig.TICK_NANOS;
+    lagDeadline.onTick();
     if (acknowledgedPosition >= lagPosition) {
       lagPosition = replica.getLastPosition();
-      lagNanos = 0;
+      lagDeadline.restart();
     }
   }
 

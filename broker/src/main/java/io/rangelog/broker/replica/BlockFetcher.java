@@ -7,6 +7,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Backoff;
+import io.rangelog.runtime.TickDeadline;
 import io.rangelog.storage.Storage;
 import java.util.List;
 
@@ -24,8 +25,8 @@ final class BlockFetcher {
   private long targetPosition;
   private int sourceIndex;
   private boolean awaitingProgress;
-  private long waitedNanos;
-  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private final TickDeadline progressDeadline =
+      new TickDeadline(DataPlaneConfig.TICK_NANOS, MIN_RETRY_DELAY_NANOS);
   private int emptyResponseCount;
 
   BlockFetcher(StreamReplica replica, ReplicaServices services) {
@@ -43,16 +44,16 @@ final class BlockFetcher {
 
   void onDurable() {
     awaitingProgress = false;
-    retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    progressDeadline.restart(MIN_RETRY_DELAY_NANOS);
     backoff.reset();
     emptyResponseCount = 0;
     sendRequest();
   }
 
   void onTick() {
-    waitedNanos += DataPlaneConfig.TICK_NANOS;
-    if (awaitingProgress && waitedNanos >= retryDelayNanos) {
-      retryDelayNanos = backoff.computeNextDelayNanos();
+    progressDeadline.onTick();
+    if (awaitingProgress && progressDeadline.hasExpired()) {
+      progressDeadline.restart(backoff.computeNextDelayNanos());
       switchSource();
     }
     sendRequest();
@@ -85,7 +86,7 @@ final class BlockFetcher {
       return;
     }
     awaitingProgress = true;
-    waitedNanos = 0;
+    progressDeadline.restart();
     TransferRequest.Builder request =
         ReplicaSources.createFetchRequest(replica.getStreamId(), afterPosition, targetPosition);
     String address = sources.get(sourceIndex % sources.size());

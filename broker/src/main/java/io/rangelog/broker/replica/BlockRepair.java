@@ -6,6 +6,8 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.runtime.Backoff;
+import io.rangelog.runtime.TickDeadline;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.Verification;
@@ -39,12 +41,14 @@ final class BlockRepair {
   private boolean stepRunning;
 
   private boolean sourceMissing;
-  private long waitNanos;
-  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private final TickDeadline retryDeadline = new TickDeadline(DataPlaneConfig.TICK_NANOS, 0);
+  private final Backoff backoff;
 
   BlockRepair(StreamReplica replica, ReplicaServices services, BlockBoundary boundary) {
     this.replica = replica;
     this.services = services;
+    this.backoff =
+        new Backoff(services.context().loop(), MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
     this.storage = services.context().storage();
     this.boundary = boundary;
   }
@@ -65,13 +69,13 @@ final class BlockRepair {
   }
 
   void onTick() {
-    waitNanos -= DataPlaneConfig.TICK_NANOS;
+    retryDeadline.onTick();
     startStep();
   }
 
   /** A recovery may be waiting for a copy that is not closed, so only closed ones are paced. */
   private void startStep() {
-    if (stepRunning || waitNanos > 0 || replica.isDeleted()) {
+    if (stepRunning || !retryDeadline.hasExpired() || replica.isDeleted()) {
       return;
     }
     if (replica.isClosed() && !services.repairBudget().hasBytes()) {
@@ -153,8 +157,7 @@ final class BlockRepair {
       return;
     }
     sourceMissing = true;
-    waitNanos = retryDelayNanos;
-    retryDelayNanos = Math.min(retryDelayNanos * 2, MAX_RETRY_DELAY_NANOS);
+    retryDeadline.restart(backoff.computeNextDelayNanos());
     stepRunning = false;
     replica.reportStatus();
   }
@@ -178,7 +181,7 @@ final class BlockRepair {
 
   private void overwriteBlocks(List<Block> blocks) {
     sourceMissing = false;
-    retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    backoff.reset();
     // The next step verifies the same boundary again, so a write that did not help is noticed. It
     // waits for a tick, which keeps a device that loses every write from causing a busy loop.
     storage.overwriteBlocks(replica.getStreamId(), boundary, blocks, () -> stepRunning = false);

@@ -8,6 +8,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.DiskSpace;
+import io.rangelog.runtime.TickDeadline;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -21,7 +22,7 @@ final class StreamFollower implements ReplicaRole {
   private final Set<Long> fetchingOperationIds = new HashSet<>();
   private LeaderConnection connection;
   private long leaderCommittedPosition;
-  private long nanosUntilSuspicionReport;
+  private final TickDeadline suspicionDeadline = new TickDeadline(DataPlaneConfig.TICK_NANOS, 0);
   private boolean stopped;
   private boolean reportedDiskFull;
 
@@ -99,9 +100,9 @@ final class StreamFollower implements ReplicaRole {
     boolean suspected = connection.isSilent();
     replica.setAdvancing(!suspected && !droppingBlocks);
     if (!suspected) {
-      nanosUntilSuspicionReport = 0;
-    } else if (nanosUntilSuspicionReport <= 0) {
-      nanosUntilSuspicionReport = SUSPICION_INTERVAL_NANOS;
+      suspicionDeadline.restart(0);
+    } else if (suspicionDeadline.hasExpired()) {
+      suspicionDeadline.restart(SUSPICION_INTERVAL_NANOS);
       services
           .reportSender()
           .send(replica.createStatus(ReplicaStatus.State.LEADER_SUSPECTED).build());
@@ -121,7 +122,7 @@ final class StreamFollower implements ReplicaRole {
 
   @Override
   public void onTick() {
-    nanosUntilSuspicionReport -= DataPlaneConfig.TICK_NANOS;
+    suspicionDeadline.onTick();
     checkLeader();
     if (droppingBlocks && !DiskSpaces.isFull(getDiskSpace())) {
       // The recovery opens a stream in which this broker takes part, and repair fills this copy.

@@ -18,6 +18,7 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.runtime.Backoff;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RecoveryDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryDriver.class);
-
-  /** A returning replica reports by itself, so a recovery that waits may resend rarely. */
-  private static final int MAX_RESEND_BACKOFF_FACTOR = 10;
 
   private static final long FIRST_WARNING_DELAY_NANOS = 5_000_000_000L;
 
@@ -310,11 +308,10 @@ public final class RecoveryDriver {
       if (nowNanos - recovery.startNanos >= recovery.warningDelayNanos) {
         logWait(recovery);
       }
+      // A returning replica reports by itself, so a recovery that waits may resend rarely.
       long intervalNanos =
-          Math.clamp(
-              (nowNanos - recovery.startNanos) / MAX_RESEND_BACKOFF_FACTOR,
-              config.resendIntervalNanos(),
-              config.resendIntervalNanos() * MAX_RESEND_BACKOFF_FACTOR);
+          Backoff.computeProportionalDelayNanos(
+              nowNanos - recovery.startNanos, config.resendIntervalNanos());
       if (!recovery.proposed && nowNanos - recovery.sentNanos >= intervalNanos) {
         sendCommands(recovery);
       }
