@@ -233,7 +233,8 @@ public final class CommandSender {
                 metadata.findOpenStream(pending.getPrepare().getSourceStreamId()));
         operation
             .getPrepareBuilder()
-            .addAllSources(brokers.getEndpoints(source.getBrokerIds()))
+            .addAllSources(
+                brokers.getEndpoints(brokers.getView().sortSlowLast(source.getBrokerIds())))
             .setStartPosition(
                 source.getLatestOwnershipStart(HashInterval.fromProto(pending.getInterval())));
       }

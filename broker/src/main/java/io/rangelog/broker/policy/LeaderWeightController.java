@@ -35,8 +35,9 @@ public final class LeaderWeightController {
   /** Reached after 3 s at the maximum ratio, after 9 s at 6 and after 27 s at 4. */
   private static final double REQUIRED_EXCESS_SECONDS = 27;
 
-  /** Evidence that takes longer shows a slow broker, but not one that fails to keep up. */
-  private static final double MAX_SEVERE_SECONDS = 5;
+  // A broker that stays above this ratio for this long is not only slow, but fails to keep up.
+  private static final double SEVERE_DELAY_RATIO = 8;
+  private static final double MIN_SEVERE_SECONDS = 2.5;
 
   private static final double SAMPLE_SECONDS = 0.5;
 
@@ -55,8 +56,7 @@ public final class LeaderWeightController {
   /** The integral of the delay ratio above the tolerated one. It never falls below 0. */
   private double excessSeconds;
 
-  /** The time since {@link #excessSeconds} was last 0. */
-  private double evidenceSeconds;
+  private double severeSeconds;
 
   private long increaseNanos;
   private long increaseDelayNanos;
@@ -80,7 +80,7 @@ public final class LeaderWeightController {
         load.replicatedBytesPerSecond() == 0 || arePeersSaturated
             ? 0
             : Math.min(MAX_DELAY_RATIO, computeDelay(percent) / computeDelay(targetPercent));
-    evidenceSeconds = (excessSeconds == 0 ? 0 : evidenceSeconds) + SAMPLE_SECONDS;
+    severeSeconds = delayRatio >= SEVERE_DELAY_RATIO ? severeSeconds + SAMPLE_SECONDS : 0;
     excessSeconds =
         Math.max(0, excessSeconds + (delayRatio - TOLERATED_DELAY_RATIO) * SAMPLE_SECONDS);
     // Saturated peers need even a slow broker's help.
@@ -132,7 +132,7 @@ public final class LeaderWeightController {
   private void decreaseWeight(BrokerLoad load, int percent, int targetPercent) {
     int supportedPercent = computeSupportedPercent(load, percent, targetPercent);
     int newPercent =
-        supportedPercent < MIN_CHANGE_PERCENT && evidenceSeconds <= MAX_SEVERE_SECONDS
+        supportedPercent < MIN_CHANGE_PERCENT && severeSeconds >= MIN_SEVERE_SECONDS
             ? 0
             : Math.max(supportedPercent, Math.max(STEP_PERCENT, weightPercent / 2));
     if (newPercent < weightPercent - MIN_CHANGE_PERCENT) {

@@ -114,6 +114,11 @@ public final class PlacementView {
     return sheddingIds.contains(brokerId);
   }
 
+  /** Returns whether the broker's streams move to others without delay or pacing. */
+  public boolean isVacating(int brokerId) {
+    return isDraining(brokerId) || isShedding(brokerId);
+  }
+
   /** Returns the broker's share of a topic's load, relative to a broker that is not slow. */
   public double getLeaderWeight(int brokerId) {
     return Math.max(
@@ -245,6 +250,13 @@ public final class PlacementView {
 
   private double getWeightedCost(int brokerId) {
     return getCost(brokerId) / getLeaderWeight(brokerId);
+  }
+
+  /** Returns {@code brokerIds} with those of a reduced leader weight last, for copying from. */
+  public List<Integer> sortSlowLast(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .sorted(Comparator.comparingDouble(id -> -getLeaderWeight(id)))
+        .toList();
   }
 
   /** Returns the racks that have a usable broker, in name order. */

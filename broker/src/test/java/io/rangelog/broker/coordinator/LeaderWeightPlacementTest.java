@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,47 @@ class LeaderWeightPlacementTest {
     cluster.runForSeconds(10);
 
     assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isZero();
+  }
+
+  @Test
+  void producerStateIsNotCopiedFromTheSlowLeaderFirst() {
+    FakeCluster cluster = startLoadedCluster(9);
+    cluster.sentCommands.clear();
+
+    cluster.brokers.get(1).utilization = SATURATED;
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.sentCommands)
+        .flatMap(sent -> sent.command().getAssign().getOperationsList())
+        .filteredOn(operation -> operation.hasPrepare())
+        .isNotEmpty()
+        .noneMatch(operation -> operation.getPrepare().getSources(0).getBrokerId() == 1);
+  }
+
+  @Test
+  void drainDoesNotWaitForAnEarlierHandoffToASlowTarget() {
+    FakeCluster cluster = startLoadedCluster(6);
+    cluster.addBroker();
+    cluster.brokers.get(6).completesPrepares = false;
+    cluster.waitUntil(() -> !cluster.getTopic().getPendingOperations().isEmpty(), 5);
+    cluster.runForSeconds(0.5);
+    OpenStream source =
+        cluster
+            .getMetadata()
+            .findOpenStream(
+                cluster
+                    .getTopic()
+                    .getPendingOperations()
+                    .iterator()
+                    .next()
+                    .getPrepare()
+                    .getSourceStreamId());
+
+    cluster.getReplica(source, 0).draining = true;
+    cluster.publishGossip();
+
+    cluster.waitUntil(() -> !cluster.isOpen(source), 2);
+    assertThat(cluster.getTopic().getSealLog().getRecoveryCount()).isZero();
   }
 
   private static FakeCluster startLoadedCluster(int brokerCount) {

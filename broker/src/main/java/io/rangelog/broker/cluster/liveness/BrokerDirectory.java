@@ -268,7 +268,9 @@ public final class BrokerDirectory {
     Entry entry = entries.get(brokerId);
     if (entry != null) {
       entry.gossiped = new Presence(identity, serving);
-      if (load.draining() != entry.load.draining()) {
+      if (load.draining() != entry.load.draining()
+          || load.utilization().leaderWeightPercent()
+              != entry.load.utilization().leaderWeightPercent()) {
         onChange.run();
       }
       entry.load = load;

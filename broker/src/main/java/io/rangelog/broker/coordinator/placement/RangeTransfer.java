@@ -36,6 +36,7 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
   public boolean isObsolete(Planner planner) {
     PlacementView cluster = planner.getView();
     return !cluster.isAlive(target.leaderId())
+        || cluster.isVacating(target.leaderId())
         || (target instanceof Move.ToStream
             && cluster.getLoad(target.leaderId()).utilization().isSaturated());
   }

@@ -4,10 +4,12 @@ import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.coordinator.sealing.Changes;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.HealingPolicy;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
@@ -16,9 +18,11 @@ import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Proposes to replace whole streams: to improve a replica set, or at the size or age limit. */
 public final class StreamReplacer {
@@ -47,6 +51,7 @@ public final class StreamReplacer {
   /** Since when each stream's leader has been draining. */
   private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
 
+  private final Set<Long> preemptedStreamIds = new HashSet<>();
   private FollowerBalance balance;
 
   public StreamReplacer(
@@ -73,14 +78,19 @@ public final class StreamReplacer {
   public void onStreamEnded(long streamId) {
     improvableNanosByStreamId.remove(streamId);
     drainNanosByStreamId.remove(streamId);
+    preemptedStreamIds.remove(streamId);
   }
 
-  /** Moves the topic's streams off draining brokers, without delay or pacing. */
+  /** Moves the topic's streams off draining and saturated brokers, without delay or pacing. */
   public void drainStreams(Topic topic) {
     PlacementView cluster = services.brokers().getView();
     for (OpenStream stream : topic.getOpenStreams()) {
-      if (stream.getBrokerIds().stream().noneMatch(cluster::isDraining)) {
+      if (stream.getBrokerIds().stream().noneMatch(cluster::isVacating)) {
         continue;
+      }
+      if (cluster.isVacating(stream.getLeaderId())
+          && preemptedStreamIds.add(stream.getStreamId())) {
+        dropPreparingHandoffs(stream);
       }
       if (isDrainOverdue(stream)) {
         recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
@@ -88,6 +98,19 @@ public final class StreamReplacer {
         findBetterReplicas(stream, services.brokers().createSelector(topic))
             .map(brokerIds -> new StreamReplacement(stream, brokerIds).createMoves(planner))
             .ifPresent(moves -> planner.submitPlan(topic, Plan.ofMoves(moves), 0));
+      }
+    }
+  }
+
+  /** A copy of producer state can take seconds, for which the stream could not be replaced. */
+  private void dropPreparingHandoffs(OpenStream stream) {
+    for (OpenStream target : stream.getTopic().getOpenStreams()) {
+      for (PendingOperation operation : target.getOperations()) {
+        if (operation.hasPrepare()
+            && (target.equals(stream)
+                || operation.getPrepare().getSourceStreamId() == stream.getStreamId())) {
+          services.proposer().propose(Changes.createDropHandoff(target, operation));
+        }
       }
     }
   }
@@ -163,10 +186,6 @@ public final class StreamReplacer {
   private long getReplacementDelayNanos(OpenStream stream) {
     PlacementView cluster = services.brokers().getView();
     if (areAllReplicasWorking(stream)) {
-      return 0;
-    }
-    if (stream.getBrokerIds().stream().anyMatch(cluster::isShedding)) {
-      // The broker has confirmed that itself.
       return 0;
     }
     return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)

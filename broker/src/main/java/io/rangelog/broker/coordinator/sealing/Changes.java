@@ -30,7 +30,7 @@ public final class Changes {
     return createReplaceReplicas(stream, replicas);
   }
 
-  static Change.Builder createDropHandoff(OpenStream target, PendingOperation prepare) {
+  public static Change.Builder createDropHandoff(OpenStream target, PendingOperation prepare) {
     return Change.newBuilder()
         .setDropHandoff(
             Change.DropHandoff.newBuilder()
