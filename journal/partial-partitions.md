@@ -65,3 +65,9 @@ With packet loss this costs 1.07 s on VMs, presumably because TCP stops the unac
 simulated network keeps delivering them, as a proxy would. A broker whose leaders are all stalled now closes
 produce connections that have been idle for 1 s. A timeout for unanswered requests in the client would also
 cover subscriptions, but a large request on a slow link would never complete, so it was not built.
+
+## The same useless forwarder, six times
+
+Two simulator seeds missed the 10 s failover deadline. A broker joined while another was isolated, and could reach it, so the isolated
+broker led a stream that only the new one could forward to. The producer drew each fallback forwarder at random, and an attempt takes 1.75 s.
+It now tries each known broker once before it repeats one (`FallbackPathTest`). With one usable forwarder, the wait still grows with the cluster.

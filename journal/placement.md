@@ -18,7 +18,7 @@ Two designs were considered; only the second was built.
 
 The second moves more ranges: growing from 6 to 9 brokers handed off 2,260 of 4,096 ranges, where a
 third would be the minimum. A handoff moves no records and one operation covers a whole interval, so
-this was accepted. All moves of a layout start at once, unless it loads a
+this was accepted. A layout's moves start as fast as the [scheduler](handoff-scheduler.md) allows, unless it loads a
 [cold broker](surge-latency.md).
 
 At 90 brokers the target layout moved too much, so a topic with more than 12 leaders now sheds only
@@ -29,7 +29,7 @@ above the best achievable. A topic takes one leader per 5,000 records/s, and at 
 created ranges. It shrinks when its peak load fits on three quarters of its leaders at half that
 rate. A range's weight is capped at one leader's share, or a hot key would hide all other imbalance.
 
-Shares within a topic are equal. Weighting them by each broker's other load was rejected on paper:
+Shares within a topic are equal, except on a [slow broker](utilization.md). Weighting them by each broker's other load was rejected on paper:
 that figure is the difference between gossip and local measurement, and is wrong for seconds after
 every move. Instead whole runs move from overloaded brokers to brokers that the topic does not use,
 each with the probability at which all coordinators together remove half of the excess.

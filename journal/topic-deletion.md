@@ -28,3 +28,9 @@ have replied or are declared lost. `TopicDeletionTest` has the fault's steps, an
 - The client reused a resolved name for one second, so a new producer could bind to a topic that
   another client had just replaced, and fail with `TOPIC_NOT_FOUND`. It now asks each time, except after
   64 creations in a row: a round trip for each would slow programs that create 100,000 producers.
+
+## A wait that nobody saw
+
+In five simulator seeds, a deletion waited for two destroyed disks, as it should. But a deleted topic is in no health report, so only
+the caller learned which brokers to declare lost, and the simulated operator never did. The wait is now the finding `DELETION_PENDING`,
+with a metric and a warning. It does not count for `safe-to-stop`, since it holds no data.
