@@ -2,7 +2,6 @@ package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Run;
-import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.SealedRun;
@@ -49,20 +48,21 @@ public final class StalledOpens {
     return Operation.Open.Repair.newBuilder()
         .addAllBrokers(brokers.getEndpoints(queriedIds))
         .addAllRequiredBrokerIds(requiredIds)
-        .addAllDeletedRuns(listDeletedRuns(stream.getTopic(), operation))
+        .addAllDeletedRuns(listDeletedRuns(stream.getTopic().getSealedRuns(), operation))
         .build();
   }
 
   /** Returns the gaps that retention has left in the history before an Open. */
-  private static List<SealedRun> listDeletedRuns(Topic topic, PendingOperation operation) {
+  static List<SealedRun> listDeletedRuns(List<Run> retainedRuns, PendingOperation operation) {
     HashInterval interval = HashInterval.fromProto(operation.getInterval());
     IntervalMap<Long> endPositions = new IntervalMap<>();
     endPositions.put(interval, 0L);
     List<SealedRun> gaps = new ArrayList<>();
     List<Run> runs =
-        topic.getSealedRuns().stream()
+        retainedRuns.stream()
             .filter(run -> run.interval().overlaps(interval))
-            .sorted(Comparator.comparingLong(Run::endPosition))
+            .sorted(
+                Comparator.comparingLong(Run::endPosition).thenComparingLong(Run::startPosition))
             .toList();
     for (Run run : runs) {
       addGaps(endPositions.getEntries(run.interval()), run.startPosition(), gaps);
