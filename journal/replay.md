@@ -100,8 +100,35 @@ The suspected regression did not appear: the new commit was better in every pair
 up to 84 ms. A replay lasts 2 to 3 s, so one pause above about 30 ms sets its p99, and a single run says little.
 The live p99 still rises 1.6 to 2.0 times, which misses the target of 1.5.
 
-## Not built
+## Read amplification
 
 The brokers read twice the bytes that they deliver, because a slice that overlaps a small part of a stream needs
 all of its blocks: one checksum covers a block. Sharing those reads needs the consumers on the same replica and at
 nearly the same position, and they choose replicas at random.
+
+## Shared reads, tried
+
+At `2b9f60bc` on an idle machine, three runs delivered 1,036, 904 and 1,010 MB/s, while four direct readers got 2,782 and
+3,102 MB/s. That is 31 to 35%. The brokers read 3.04 GB for 1.65 GB delivered, at 57 to 65% of the disk's rate. The live p99 rose
+from 4.0, 4.4 and 4.0 ms to 6.9, 7.3 and 7.0 ms, or 1.6 to 1.7 times. No record took more than 12 ms, so the unexplained pause did not recur.
+
+A prototype sent all slices to the stream's leader, and read through the page cache. In one run on a busy machine it read 1.79 GB
+and delivered 2,707 MB/s, but the live p99 rose from 3.9 to 144 ms, probably because the kernel's read-ahead escapes the limit on
+bytes in flight. It was not kept. The next attempt needs `posix_fadvise`, and a rule for page-cache reads beside direct writes
+of an open stream. **Both targets are missed.**
+
+## Replay after many handoffs
+
+A topic of 64 ranges on three brokers received 240,000 records during 148,000 forced handoffs. `consume --until-end` took 14.3 s,
+against 1.7 s for the same records without handoffs. Two thirds of the delivery loops' time was a linear scan of ownership spans. The
+rest was a redirect and a read per span, for fragments of the hash space that advanced at different speeds and never merged again.
+
+| Option | Decision |
+|---|---|
+| Binary search of the spans | Built. It leaves a round trip per span. |
+| The broker moves a subscription to the successor stream, and tells the client | Rejected on paper: still a frame and a read per span, and closed streams do not name successors. |
+| The client reads whole streams and merges them | Rejected on paper: it moves the ownership proof to the client. |
+| The broker follows each interval through the streams that the consumer has recently subscribed to | Built (`75255bd2`). One read per stream covers up to 4,096 spans. The client and the wire format are unchanged. |
+
+The same command then took 2.2 s against 1.8 s, after a restart of all brokers. Inside a warm JVM it is 0.7 to 0.8 s against 0.23 s.
+A handoff to a stream that the broker does not hold, or beyond the consumer's last 8 streams, still costs a redirect.

@@ -26,8 +26,8 @@ final class DeliveryWorker {
   /** About three times the cost of one socket write, which caps their share of the loop. */
   private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
 
-  /** About three times the cost of copying one byte into a socket. */
-  private static final long FLUSH_DELAY_NANOS_PER_BYTE = 1;
+  /** About four times the cost of delivering one byte (journal/fan-out.md). */
+  private static final long FLUSH_DELAY_NANOS_PER_BYTE = 2;
 
   /** Blocks pace this many writes well enough, and a second pause would only add latency. */
   private static final int UNPACED_WRITE_COUNT = 8;

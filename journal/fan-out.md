@@ -1,0 +1,46 @@
+# Deliveries per core
+
+## Problem
+
+`fanout.json` should reach 7 M deliveries/s per broker core. It had 5.1 M, after 5.6 M on another machine, and nobody knew
+whether that was a regression. **The target is still missed.**
+
+## It was no regression, but a later change was
+
+Three alternating runs at `--time-scale 0.4`, on an idle virtual machine with 32 cores:
+
+| Commit | M deliveries/s per core | p99, ms |
+|---|---|---|
+| `4ba2e0a`, which had 5.6 M | 4.91, 4.86, 5.33 | 179, 22, 15 |
+| `e2cdc25`, which had 5.1 M | 4.89, 4.72, 4.81 | 15, 21, 19 |
+| `d9765b0`, where 16 consumers share a connection | 4.08, 4.09, 3.79 | 25, 31, 424 |
+
+The medians of the first two differ by 2%, so most of the 9% was the machine. The third row costs 18% more CPU.
+
+## Where the time goes
+
+Two thirds of a delivery loop are in `writev`. These machines use the congestion control BBR, which paces a large write
+with timers, and wakes the receiver for each segment. One broker with 3 cores and 150 services on 2 clients, on virtual machines with
+8 cores, in M deliveries/s per core:
+
+| Variant | BBR | CUBIC, first machine | CUBIC, second machine |
+|---|---|---|---|
+| One connection per consumer | 7.84, 6.81 | 6.45, 5.50 | 6.22, 6.18 |
+| Shared connections, a pause of 1 ns per delivered byte | 5.09, 5.31 | 6.08, 6.46 | 5.93, 6.07 |
+| **Shared connections, 2 ns** | 5.55, 5.45 | 6.78, 6.87 | 6.97, 6.08 |
+
+Sharing costs CPU only under BBR. The longer pause gains 7%, and raises the p99 from about 9 to 12 ms; one run had 67 ms.
+On a second BBR machine, about half as fast, separate connections kept up at 4.02 M, while all three shared runs fell behind
+for good: lagging consumers share no frames, and after they leave the tail cache each reads the disk by itself.
+
+## Tried
+
+| Change | Result |
+|---|---|
+| A `SESSION_REPEAT` frame, so that a payload crosses a socket once for all its sessions (`eb4987f9`) | 8.98 M in one run. Removed in `8dd52cd8`: only the generator puts 75 services on one client. |
+| One buffer for all `SESSION_SELECT` frames of a write (`2b9f60bc`) | Their allocation was 2% of the loop's samples. Not timed alone. |
+| The whole scenario at `2b9f60bc`, with the 1 ns pause | BBR: 3.97, 4.11, 4.34 M. Reno: 4.50, 4.42, 4.54 M. One client per service, with 600 I/O threads in the generator: 3.71 M, once. |
+| No `TCP_NOTSENT_LOWAT` | No gain in one run with one broker: 6.02 against 6.22 M. |
+
+Setting the congestion control for loopback peers would only improve the benchmark. Even with a sixteenth of the bytes, the
+brokers used 3.3 cores, which leaves 1 core of the target's 4.3 for 6.6 GB/s. A run of 24 s also includes much compilation.
