@@ -16,12 +16,16 @@ final class AdmissionQueue {
   /** Lets the blocks of other leaders arrive before the disk's headroom is shared out again. */
   private static final long DISK_ROUND_INTERVAL_NANOS = 1_000_000;
 
+  private static final class TopicQueue {
+    final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
+    long sizeBytes;
+  }
+
   private final EventLoop loop;
   private final AdmissionBudget budget;
 
   /** In the order of their next turns. Each topic's requests are in arrival order. */
-  private final SequencedMap<Long, ArrayDeque<PendingRequest>> requestsByTopicId =
-      new LinkedHashMap<>();
+  private final SequencedMap<Long, TopicQueue> queuesByTopicId = new LinkedHashMap<>();
 
   private boolean roundOpen;
   private boolean diskLimited;
@@ -36,6 +40,12 @@ final class AdmissionQueue {
 
   long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  /** Returns whether the topic has queued at least the mean of all waiting topics. */
+  boolean hasEqualShare(long topicId) {
+    TopicQueue queue = queuesByTopicId.get(topicId);
+    return queue != null && queue.sizeBytes * queuesByTopicId.size() >= queuedBytes;
   }
 
   /** Routes as much of a new request as the current round has left. */
@@ -53,7 +63,9 @@ final class AdmissionQueue {
       throw new IllegalStateException(
           "a later request could overtake this one, since remainingBytes is " + remainingBytes);
     }
-    requestsByTopicId.computeIfAbsent(request.getTopicId(), _ -> new ArrayDeque<>()).add(request);
+    TopicQueue queue = queuesByTopicId.computeIfAbsent(request.getTopicId(), _ -> new TopicQueue());
+    queue.requests.add(request);
+    queue.sizeBytes += request.getHeapBytes();
     queuedBytes += request.getHeapBytes();
   }
 
@@ -64,34 +76,35 @@ final class AdmissionQueue {
     remainingBytes = Math.min(cpuBytes, budget.computeDiskBytes());
     diskLimited = remainingBytes < cpuBytes;
     long roundBytes = remainingBytes;
-    while (remainingBytes > 0 && !requestsByTopicId.isEmpty()) {
-      serveNextTopic(Math.ceilDiv(remainingBytes, requestsByTopicId.size()));
+    while (remainingBytes > 0 && !queuesByTopicId.isEmpty()) {
+      serveNextTopic(Math.ceilDiv(remainingBytes, queuesByTopicId.size()));
     }
     loop.execute(() -> finishRound(roundBytes));
   }
 
   private void serveNextTopic(long shareBytes) {
-    Map.Entry<Long, ArrayDeque<PendingRequest>> turn = requestsByTopicId.pollFirstEntry();
-    ArrayDeque<PendingRequest> requests = turn.getValue();
+    Map.Entry<Long, TopicQueue> turn = queuesByTopicId.pollFirstEntry();
+    ArrayDeque<PendingRequest> requests = turn.getValue().requests;
     long usedBytes = 0;
     while (usedBytes < shareBytes && !requests.isEmpty()) {
       PendingRequest request = requests.getFirst();
       usedBytes += request.routeRecords(shareBytes - usedBytes);
       if (request.isFinished()) {
         requests.removeFirst();
+        turn.getValue().sizeBytes -= request.getHeapBytes();
         queuedBytes -= request.getHeapBytes();
         request.getConnection().onDequeued(request);
       }
     }
     remainingBytes -= usedBytes;
     if (!requests.isEmpty()) {
-      requestsByTopicId.put(turn.getKey(), requests);
+      queuesByTopicId.put(turn.getKey(), turn.getValue());
     }
   }
 
   private void finishRound(long roundBytes) {
     budget.addAdmittedBytes(roundBytes - remainingBytes);
-    if (requestsByTopicId.isEmpty()) {
+    if (queuesByTopicId.isEmpty()) {
       roundOpen = false;
     } else {
       // Unlike a task, a timer runs only after the loop has written and read its sockets.

@@ -51,7 +51,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   // The requests that wait for admission, in arrival order.
   private final SequencedSet<PendingRequest> queuedRequests = new LinkedHashSet<>();
-  private long queuedRequestBytes;
   private boolean hasUnsentRefusal;
   private long rejectionCount;
   private long lastAttempt;
@@ -164,7 +163,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   void onDequeued(PendingRequest request) {
     queuedRequests.remove(request);
-    queuedRequestBytes -= request.getHeapBytes();
     confirmAttempt();
   }
 
@@ -175,14 +173,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     nextSerial = request.computeEndSerial();
     if (!request.isFinished()) {
       queuedRequests.add(request);
-      queuedRequestBytes += request.getHeapBytes();
       service.getAdmissionQueue().addRequest(request);
     }
-    service.applyBackpressure(this);
-  }
-
-  long getQueuedRequestBytes() {
-    return queuedRequestBytes;
+    service.applyBackpressure(this, request.getTopicId());
   }
 
   void setReadEnabled(boolean enabled) {

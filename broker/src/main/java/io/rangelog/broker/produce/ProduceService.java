@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,6 @@ public final class ProduceService {
   private static final long RESUME_CHECK_INTERVAL_NANOS = 1_000_000;
   private static final int CONNECTIONS_PER_TICK_TASK = 32;
 
-  /**
-   * A connection with fewer queued bytes has not caused the backlog, and is never paused for it.
-   */
-  private static final long MIN_PAUSED_QUEUE_BYTES = 64 << 10;
-
   private final DataContext context;
   private final AdmissionBudget admissionBudget;
   private final AdmissionQueue admissionQueue;
@@ -35,6 +31,9 @@ public final class ProduceService {
   private final List<TopicRouter> routers = new ArrayList<>();
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
   private final Set<ProduceConnection> pausedConnections = new LinkedHashSet<>();
+
+  // Paused because their topics fill the admission queue, in the order in which they will resume.
+  private final SequencedSet<ProduceConnection> backloggedConnections = new LinkedHashSet<>();
   private long heldBytes;
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
@@ -106,14 +105,18 @@ public final class ProduceService {
     return heldBytes < context.config().maxBufferedBytes() / 4;
   }
 
-  /** Stops reading {@code connection} while the broker is over its memory limit. */
-  void applyBackpressure(ProduceConnection connection) {
-    if (isOverLimit() || isFillingQueue(connection)) {
-      if (pausedConnections.isEmpty()) {
+  /**
+   * Stops reading {@code connection} while the broker is over its memory limit, or the topic of its
+   * latest request has filled the admission queue.
+   */
+  void applyBackpressure(ProduceConnection connection, long topicId) {
+    boolean isBacklogged = isQueueFull() && admissionQueue.hasEqualShare(topicId);
+    if (isBacklogged || isOverLimit()) {
+      if (pausedConnections.isEmpty() && backloggedConnections.isEmpty()) {
         context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
       }
       connection.setReadEnabled(false);
-      pausedConnections.add(connection);
+      (isBacklogged ? backloggedConnections : pausedConnections).add(connection);
     }
   }
 
@@ -129,9 +132,8 @@ public final class ProduceService {
     return bufferedBytes > context.config().maxBufferedBytes() && hasWorkingLeader();
   }
 
-  private boolean isFillingQueue(ProduceConnection connection) {
-    return connection.getQueuedRequestBytes() >= MIN_PAUSED_QUEUE_BYTES
-        && admissionQueue.getQueuedBytes() > context.config().maxBufferedBytes() / 2;
+  private boolean isQueueFull() {
+    return admissionQueue.getQueuedBytes() > context.config().maxBufferedBytes() / 2;
   }
 
   private boolean hasWorkingLeader() {
@@ -140,14 +142,14 @@ public final class ProduceService {
 
   private void resumeConnections() {
     if (!isOverLimit()) {
-      for (ProduceConnection connection : List.copyOf(pausedConnections)) {
-        if (!isFillingQueue(connection)) {
-          pausedConnections.remove(connection);
-          connection.setReadEnabled(true);
-        }
+      pausedConnections.forEach(connection -> connection.setReadEnabled(true));
+      pausedConnections.clear();
+      // Each has a full socket buffer, so resuming all would overshoot the limit many times.
+      if (!backloggedConnections.isEmpty() && !isQueueFull()) {
+        backloggedConnections.removeFirst().setReadEnabled(true);
       }
     }
-    if (!pausedConnections.isEmpty()) {
+    if (!pausedConnections.isEmpty() || !backloggedConnections.isEmpty()) {
       context.loop().schedule(RESUME_CHECK_INTERVAL_NANOS, this::resumeConnections);
     }
   }

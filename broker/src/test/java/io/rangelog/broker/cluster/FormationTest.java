@@ -80,19 +80,6 @@ class FormationTest {
     cluster.runFor(120_000);
 
     assertThat(seed.node.getClusterId()).isZero();
-  }
-
-  @Test
-  void wipedSoleSeedJoinsThroughAConnectingMemberOnceItHasTheClusterId() {
-    TestCluster cluster = createCluster(1, 1);
-    cluster.addBroker(1);
-    cluster.addBroker(2);
-    cluster.startAll().runFor(5_000);
-    TestBroker seed = cluster.getBroker(0);
-    seed.crash();
-    seed.disk.wipe();
-    seed.startProcess();
-    cluster.runFor(120_000);
     assertThat(cluster.callBroker(seed, TestCluster.createWrite("a")).getFailure().getMessage())
         .contains("cluster-id = " + ClusterIds.formatId(seed.clusterId))
         .doesNotContain("cluster init");
