@@ -32,5 +32,8 @@ Without a manifest, recovery used the salt 0, which a record value could imitate
 
 ## Tests
 
-`ScatteredDamageTest` damages all three disks in seven ways. Existing tests that flipped one bit to destroy a write
+`ScatteredDamageTest` damages all three disks in eight ways. Existing tests that flipped one bit to destroy a write
 now flip one in each of three consecutive bytes, since one is corrected.
+
+The first version corrected entries only in memory. The audit then changed a second byte of the same entry after a restart, on two
+brokers, and every key waited. A corrected entry is now written back. Entry files are still read only at start-up.

@@ -6,8 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The format of one entry of an {@link EntryFile}. All buffers are little-endian.
@@ -24,15 +22,23 @@ final class EntryCodec {
   static final int HEADER_BYTES = 9;
   static final int CHECKED_HEADER_BYTES = HEADER_BYTES + Integer.BYTES;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(EntryCodec.class);
   private static final int SIZE_OFFSET = 4;
   private static final int VERSION_OFFSET = 8;
   private static final byte VERSION = 2;
+
+  /** A body, and whether its entry needed error correction. */
+  record DecodedEntry(ByteString body, boolean corrected) {}
 
   private EntryCodec() {}
 
   static int countEntryBytes(int bodyBytes) {
     return CHECKED_HEADER_BYTES + bodyBytes + ErrorCorrection.countCheckBytes(bodyBytes);
+  }
+
+  /** Copies the header at the buffer's position, as far as the buffer has it. */
+  static ByteBuffer copyHeader(ByteBuffer buffer) {
+    int sizeBytes = Math.min(CHECKED_HEADER_BYTES, buffer.remaining());
+    return allocateBuffer(sizeBytes).put(0, buffer, buffer.position(), sizeBytes);
   }
 
   /** Returns the total size that the header at the buffer's position states. */
@@ -78,12 +84,13 @@ final class EntryCodec {
    *
    * @throws IOException for an unknown version, which must not be treated as damage
    */
-  static @Nullable ByteString decodeEntry(ByteBuffer entry, String fileName, long fileOffset)
+  static @Nullable DecodedEntry decodeEntry(ByteBuffer entry, String fileName, long fileOffset)
       throws IOException {
     boolean intact = entry.getInt(0) == computeChecksum(entry);
     byte version = entry.get(VERSION_OFFSET);
     if (intact && version == 1) {
-      return ByteString.copyFrom(entry.position(HEADER_BYTES));
+      return new DecodedEntry(
+          ByteString.copyFrom(entry.position(HEADER_BYTES)), /* corrected= */ false);
     }
     if (intact && version != VERSION) {
       throw new IOException(
@@ -95,10 +102,8 @@ final class EntryCodec {
         || !(intact || (correctHeader(entry, fileOffset) && correctBody(entry, bodyBytes)))) {
       return null;
     }
-    if (!intact) {
-      LOGGER.warn("Corrected flipped bits in the entry at offset {} of {}", fileOffset, fileName);
-    }
-    return ByteString.copyFrom(entry.slice(CHECKED_HEADER_BYTES, bodyBytes));
+    return new DecodedEntry(
+        ByteString.copyFrom(entry.slice(CHECKED_HEADER_BYTES, bodyBytes)), !intact);
   }
 
   /**

@@ -11,11 +11,15 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and writes the manifest, the catalog and state files: entries of {@link EntryCodec}. */
 final class EntryFile {
   /** As a size, reads the file to its end. */
   static final long WHOLE_FILE = -1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryFile.class);
 
   /** Bounds the native buffer that the JDK allocates for a read or write of heap memory. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
@@ -59,7 +63,7 @@ final class EntryFile {
   private EntryFile() {}
 
   /**
-   * Reads the first {@code sizeBytes} of a file.
+   * Reads the first {@code sizeBytes} of a file, and writes corrected entries back.
    *
    * @throws IOException also for an unknown version, which must not be treated as damage
    */
@@ -85,23 +89,33 @@ final class EntryFile {
       long previousEndOffset = 0;
       while (endOffset - offset >= EntryCodec.HEADER_BYTES) {
         window = fillWindow(window, EntryCodec.CHECKED_HEADER_BYTES, file, offset, endOffset);
-        boolean headerVerified = EntryCodec.correctHeader(window, offset);
-        long entryBytes = EntryCodec.readEntryBytes(window);
-        ByteString body = null;
+        ByteBuffer header = EntryCodec.copyHeader(window);
+        boolean headerVerified = EntryCodec.correctHeader(header, offset);
+        long entryBytes = EntryCodec.readEntryBytes(header);
+        EntryCodec.DecodedEntry decoded = null;
         // After a damaged header, the next one is searched byte by byte.
         int consumedBytes = 1;
         if ((headerVerified || offset == previousEndOffset)
             && entryBytes <= Math.min(endOffset - offset, Integer.MAX_VALUE)) {
           window = fillWindow(window, (int) entryBytes, file, offset, endOffset);
           ByteBuffer entry = window.slice(window.position(), (int) entryBytes);
-          body = EntryCodec.decodeEntry(entry.order(ByteOrder.LITTLE_ENDIAN), fileName, offset);
+          decoded = EntryCodec.decodeEntry(entry.order(ByteOrder.LITTLE_ENDIAN), fileName, offset);
           previousEndOffset = offset + entryBytes;
-          consumedBytes = headerVerified || body != null ? (int) entryBytes : 1;
+          consumedBytes = headerVerified || decoded != null ? (int) entryBytes : 1;
         }
-        if (body != null) {
-          consumer.accept(body);
+        if (decoded != null) {
+          consumer.accept(decoded.body());
         }
-        intact &= body != null;
+        if (decoded != null && decoded.corrected()) {
+          LOGGER.warn("Corrected flipped bits in the entry at offset {} of {}", offset, fileName);
+          // Intact bytes keep their values, so this harms neither a hard link nor a torn write.
+          drainWriter(
+              new WireWriter().writeBytes(EntryCodec.encodeEntry(decoded.body(), offset)),
+              file,
+              offset);
+          disk.syncFiles(List.of(file));
+        }
+        intact &= decoded != null;
         offset += consumedBytes;
         window.position(window.position() + consumedBytes);
       }

@@ -53,6 +53,19 @@ final class ErrorCorrectionTest {
   }
 
   @Test
+  void correctionsAreStoredSoThatFlipsDoNotAccumulate() {
+    fixture.restart();
+    appendEntries(createEntry(1, 20));
+    fixture.waitForCheckpoint();
+
+    for (long offset = 0; offset < fixture.disk.getFileSizeBytes(findStateFile()); offset++) {
+      fixture.disk.flipBit(findStateFile(), offset * Byte.SIZE);
+      fixture.restartAfterPowerLoss();
+      assertThat(openLog().takeRecoveredEntries()).containsExactly(createEntry(1, 20));
+    }
+  }
+
+  @Test
   void blocksBehindADestroyedGroupAreKeptAtTheirOffsets() {
     fixture.restart();
     List<Block> blocks = fixture.writeStream(1, 4, 300);
