@@ -50,5 +50,5 @@ broker was running, and the same schedule fails with fakes. A drain now drops su
 ## One backoff and one deadline
 
 `runtime.Backoff` has both retry schedules, doubling and proportional, and `runtime.TickDeadline` replaces the tick
-counters of six classes. The clocks were not merged. `consensus` does not depend on `runtime`, and `LocalBroker` derives its periodic
-tasks from whole ticks. `CoverageFetcher`, `TransferClient`, `TopicRouter`, `ClientHeartbeat`, `ProduceConnection` and `IngressGroups` still count by themselves.
+counters of seven classes. The clocks were not merged. `consensus` does not depend on `runtime`, and `LocalBroker` derives its periodic
+tasks from whole ticks. `CoverageFetcher`, `TransferClient`, `TopicRouter` and `IngressGroups` still count by themselves.

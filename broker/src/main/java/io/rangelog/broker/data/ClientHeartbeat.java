@@ -3,6 +3,7 @@ package io.rangelog.broker.data;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.TickDeadline;
 import java.util.function.Supplier;
 
 /** Lets a client tell an idle broker from a paused one. */
@@ -11,7 +12,12 @@ public final class ClientHeartbeat {
 
   private final Connection connection;
   private final Supplier<byte[]> payloadSupplier;
-  private long idleNanos;
+
+  /** Expires at the last tick within the interval. */
+  private final TickDeadline idleDeadline =
+      new TickDeadline(
+          DataPlaneConfig.TICK_NANOS,
+          Limits.CLIENT_HEARTBEAT_INTERVAL_NANOS - DataPlaneConfig.TICK_NANOS + 1);
 
   public ClientHeartbeat(Connection connection) {
     this(connection, () -> EMPTY_PAYLOAD);
@@ -23,16 +29,14 @@ public final class ClientHeartbeat {
   }
 
   public void onFrameSent() {
-    idleNanos = 0;
+    idleDeadline.restart();
   }
 
   public void onTick() {
-    idleNanos += DataPlaneConfig.TICK_NANOS;
-    boolean dueBeforeNextTick =
-        idleNanos + DataPlaneConfig.TICK_NANOS > Limits.CLIENT_HEARTBEAT_INTERVAL_NANOS;
-    if (dueBeforeNextTick && connection.getQueuedBytes() == 0) {
+    idleDeadline.onTick();
+    if (idleDeadline.hasExpired() && connection.getQueuedBytes() == 0) {
       connection.send(FrameType.HEARTBEAT, payloadSupplier.get());
-      idleNanos = 0;
+      idleDeadline.restart();
     }
   }
 }
