@@ -64,7 +64,7 @@ final class FakeCluster {
 
   final RangeBudget rangeBudget = new RangeBudget(1_000_000);
 
-  private final CoordinatorConfig config = CoordinatorConfig.createDefault();
+  private final CoordinatorConfig config;
   private final EventLoop loop;
   private TopicShard shard;
   private ShardCoordinator coordinator;
@@ -76,6 +76,11 @@ final class FakeCluster {
   }
 
   FakeCluster(int brokerCount, long seed) {
+    this(brokerCount, seed, CoordinatorConfig.createDefault());
+  }
+
+  FakeCluster(int brokerCount, long seed, CoordinatorConfig config) {
+    this.config = config;
     scheduler = new Scheduler(seed);
     random = scheduler.splitRandom();
     process = scheduler.createProcess("coordinator");

@@ -9,6 +9,7 @@ import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
+import io.rangelog.broker.policy.Repartition;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.broker.policy.ScalingPolicy;
 import io.rangelog.broker.policy.SlowStart;
@@ -17,6 +18,7 @@ import io.rangelog.protocol.proto.ForceOperations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the load-driven policies of each topic: layout, balance, splits and merges. */
@@ -107,11 +109,13 @@ public final class Autoscaler {
         !isForcing
             && mayShrink
             && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
+    Plan scalingPlan = planScaling(topic, ranges, mayMerge);
     // Moves come first and win any overlap: only they add capacity.
     if (mayMove) {
-      submitMoves(topic, state, ranges, mayShrink);
+      submitMoves(topic, state, ranges, mayShrink, scalingPlan);
     }
-    submitRepartitions(topic, ranges, mayMerge, holdsLayout);
+    planner.submitPlan(topic, Plan.ofRepartitions(scalingPlan.repartitions()), 0);
+    proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : scalingPlan.moves());
     boolean isFinal =
         mayMove
             && mayMerge
@@ -133,7 +137,7 @@ public final class Autoscaler {
   }
 
   private void submitMoves(
-      Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
+      Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink, Plan scalingPlan) {
     if (state.slowStart == null) {
       Plan plan = planMoves(topic, state, ranges, mayShrink);
       if (plan.isEmpty()) {
@@ -143,8 +147,19 @@ public final class Autoscaler {
       state.slowStart = new SlowStart(plan, ranges, placement, services.brokers().getView());
     }
     state.balanceNanos = services.getElapsedNanos();
-    proposeMoves(topic, Priority.LAYOUT, state.slowStart.takeStep(ranges));
+    // A range that has moved to its buddy would otherwise move back before each merge.
+    List<Move> moves =
+        state.slowStart.takeStep(ranges).stream()
+            .filter(move -> !isPartOfMerge(move.interval(), scalingPlan))
+            .toList();
+    proposeMoves(topic, Priority.LAYOUT, moves);
     scheduler.admitUrgentHandoffs();
+  }
+
+  private static boolean isPartOfMerge(HashInterval interval, Plan scalingPlan) {
+    return scalingPlan.repartitions().stream()
+        .map(Repartition::interval)
+        .anyMatch(merged -> merged.contains(interval) && !merged.equals(interval));
   }
 
   private void proposeMoves(Topic topic, Priority priority, List<Move> moves) {
@@ -169,8 +184,8 @@ public final class Autoscaler {
         GOSSIP_NANOS_PER_BROKER * services.brokers().getView().getBrokerIds().size());
   }
 
-  private void submitRepartitions(
-      Topic topic, List<RangeLoad> ranges, boolean mayMerge, boolean holdsLayout) {
+  /** Returns the splits and merges, and the moves that later merges need. */
+  private Plan planScaling(Topic topic, List<RangeLoad> ranges, boolean mayMerge) {
     int maxRangeCount = topic.getRangeCount();
     int minRangeCount = topic.getRangeCount();
     for (PendingOperation operation : topic.getPendingOperations()) {
@@ -185,10 +200,8 @@ public final class Autoscaler {
         Math.min(
             scaling.maxRangeCount(),
             (long) topic.getRangeCount() + services.rangeBudget().getFreeRangeCount());
-    planner.submitPlan(
-        topic,
-        ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount),
-        0);
+    Plan splits =
+        ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount);
     Plan merges =
         mayMerge
             ? ScalingPolicy.planMerges(
@@ -198,7 +211,8 @@ public final class Autoscaler {
                 minRangeCount - topic.getCreatedRangeCount(),
                 LayoutPolicy.getNoiseRecordsPerSecond(placement))
             : Plan.EMPTY;
-    planner.submitPlan(topic, Plan.ofRepartitions(merges.repartitions()), 0);
-    proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : merges.moves());
+    return new Plan(
+        merges.moves(),
+        Stream.concat(splits.repartitions().stream(), merges.repartitions().stream()).toList());
   }
 }

@@ -96,11 +96,12 @@ public final class HandoffScheduler {
 
   /**
    * Returns whether a broker that is copying {@code copyCount} closed streams may start another.
-   * Repair has the lowest priority, so it also waits while the broker receives a handoff.
+   * Repair has the lowest priority, but one copy always runs, so that handoffs cannot starve it.
    */
   boolean admitsRepair(int brokerId, long copyCount) {
-    return canReceive(brokerId)
-        && copyCount < config.maxConcurrentRepairs() * getHeadroom(brokerId);
+    return copyCount == 0
+        || (canReceive(brokerId)
+            && copyCount < config.maxConcurrentRepairs() * getHeadroom(brokerId));
   }
 
   /** Returns whether nothing of {@code proposal} remains to be started. */
