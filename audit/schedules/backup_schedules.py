@@ -29,6 +29,52 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
     cluster.wait_until_healthy()
 
 
+def run_backup_before_decommission(cluster, restored_count="3"):
+    """RESTORED_COUNT Decommissioned founders reboot on backups in which they are still voters."""
+    brokers = cluster.add_brokers(6)
+    founders, restored = brokers[:3], brokers[:int(restored_count)]
+    old_topic = create_placed_topic(cluster, "parcels", *founders)
+    for broker in restored:
+        broker.copy_disk()
+    for broker in founders:
+        assert cluster.run_command("broker", "decommission", broker.id).returncode == 0
+    old_topic.produce_records()
+    Topic(cluster, "created-after-copy").produce_records()
+    cluster.partition_network(*restored)
+    for broker in restored:
+        broker.restore_disk()
+    # The second start must not trust what the first one has written.
+    for _ in range(2):
+        for broker in restored:
+            broker.reboot_machine()
+        start_brokers(*restored)
+        for topic in cluster.topics:
+            topic.probe_answers(15)
+    cluster.heal_network()
+    cluster.wait_until_healthy()
+
+
+def run_return_to_smaller_cluster(cluster):
+    """The later brokers stop for good, and the founders continue from earlier backups."""
+    founders = list(cluster.add_brokers(3))
+    topic = Topic(cluster, "parcels")
+    topic.produce_records()
+    for broker in founders:
+        broker.copy_disk()
+    cluster.add_brokers(3)
+    time.sleep(20)
+    for broker in cluster.brokers:
+        broker.reboot_machine()
+    for broker in founders:
+        broker.restore_disk()
+    start_brokers(*founders)
+    topic.probe_answers(10)
+    for broker in founders:
+        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.wait_until_healthy()
+    assert not topic.list_missing_records(Reader(topic).read_to_end()), "LOST"
+
+
 def run_cluster_restore(cluster, broker_count="3", *options):
     """BROKER_COUNT [reboot] The runbook's backup with `cp -al`, a deletion, and the restore."""
     brokers = cluster.add_brokers(int(broker_count))

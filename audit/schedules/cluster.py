@@ -61,12 +61,13 @@ class Host:
 
 
 class Broker:
-    def __init__(self, directory, broker_id, host, seeds):
-        self.id, self.host, self.seeds = broker_id, host, seeds
+    def __init__(self, directory, broker_id, host, seeds, options=()):
+        self.id, self.host, self.seeds, self.options = broker_id, host, seeds, options
         self.address = f"{host.ip}:7400"
         self.directory = directory
         self.data_directory = directory / "data"
         self.log_path = directory / "broker.log"
+        self.state_directory = directory.parent / f"state-{host.ip}"
         self.launcher = RANGELOG
         self.process = None
         self.is_paused = False
@@ -79,8 +80,9 @@ class Broker:
             self.process = subprocess.Popen(
                 [*self.host.prefix, self.launcher, "broker", "run", f"--id={self.id}", "--insecure",
                  f"--rack=rack-{self.id % 3}", f"--listen={self.address}", f"--seeds={self.seeds}",
-                 f"--data-dir={self.data_directory}", "--warm-up=0s"],
-                stdout=log_file, stderr=log_file)
+                 f"--data-dir={self.data_directory}", "--warm-up=0s", *self.options],
+                stdout=log_file, stderr=log_file,
+                env={**os.environ, "XDG_STATE_HOME": str(self.state_directory)})
 
     def kill_process(self):
         if self.process is None:
@@ -134,6 +136,30 @@ class Broker:
         self.wipe_disk()
         log_step(f"restore {self.backups[backup_index]}")
         shutil.copytree(self.backups[backup_index], self.data_directory)
+
+    def mount_small_disk(self):
+        """Moves data_directory to a tmpfs of 512 MiB, which exists only in the host's namespace."""
+        mount_point = self.directory / "disk"
+        mount_point.mkdir()
+        run_shell(f"mount -t tmpfs -o size=512m tmpfs '{mount_point}'", self.host.prefix)
+        self.data_directory = mount_point / "data"
+
+    def fill_disk(self, free_mebibytes=0):
+        """Allocates all but free_mebibytes of the file system of mount_small_disk."""
+        log_step(f"fill the disk of {self.id}, except {free_mebibytes} MiB")
+        path = self.directory / "disk/filler"
+        run_shell(f"head -c 512M /dev/zero >> '{path}' 2> /dev/null"
+                  f" || truncate -s -{free_mebibytes}M '{path}'", self.host.prefix)
+
+    def free_disk_space(self):
+        log_step(f"free the disk of {self.id}")
+        run_shell(f"rm -f '{self.directory}/disk/filler'", self.host.prefix)
+
+    def get_java_command(self, source_name):
+        """Returns the command that runs source_name with the running broker's JVM and jars."""
+        arguments = Path(f"/proc/{self.process.pid}/cmdline").read_text().split("\0")
+        return [arguments[0], "-XX:+UseSerialGC", "-Xmx1g", "-cp",
+                arguments[arguments.index("-cp") + 1], Path(__file__).with_name(source_name)]
 
     def find_in_log(self, text):
         """Returns the path and offset of the last occurrence of text in the write-ahead log."""
@@ -204,8 +230,10 @@ class Cluster:
     def __init__(self, directory):
         self.directory = directory
         self.brokers = []
+        self.broker_options = []
         self.foreign_brokers = []
         self.topics = []
+        self.client_processes = []
         self.loss_accepted_time = math.inf
         run_shell("ip link set lo up; ip link add name bridge0 address 02:00:00:00:00:01 type bridge;"
                   "ip address add 192.0.2.1/24 dev bridge0; ip link set bridge0 up")
@@ -215,13 +243,17 @@ class Cluster:
         hosts = [Host(broker_id) for broker_id in broker_ids]
         seeds = self.brokers[0].seeds if self.brokers else ",".join(
             f"{host.ip}:7400" for host in hosts[:3])
-        self.brokers += [Broker(self.directory / f"broker-{broker_id}", broker_id, host, seeds)
+        self.brokers += [Broker(self.directory / f"broker-{broker_id}", broker_id, host, seeds,
+                                self.broker_options)
                          for broker_id, host in zip(broker_ids, hosts)]
         return self.brokers[broker_ids.start:]
 
-    def add_brokers(self, broker_count):
+    def add_brokers(self, broker_count, has_small_disks=False):
         """The first call forms the cluster, with up to three founders. Returns all brokers."""
-        start_brokers(*self.create_brokers(broker_count))
+        new_brokers = self.create_brokers(broker_count)
+        for broker in new_brokers if has_small_disks else []:
+            broker.mount_small_disk()
+        start_brokers(*new_brokers)
         if len(self.brokers) == broker_count:
             seeds = self.brokers[0].seeds
             assert run_command("cluster", "init", "--bootstrap", seeds).returncode == 0
@@ -262,6 +294,13 @@ class Cluster:
                 f"ip neighbor replace {target.host.ip} lladdr 02:00:00:00:00:02 dev eth0;"
                 for target in self.brokers if (source in side) != (target in side)),
                 source.host.prefix)
+
+    def drop_responses(self, *brokers):
+        """Silently drops the packets from brokers to the clients, until heal_network."""
+        log_step(f"drop the responses of {[broker.id for broker in brokers]}")
+        for broker in brokers:
+            run_shell("ip neighbor replace 192.0.2.1 lladdr 02:00:00:00:00:02 dev eth0",
+                      broker.host.prefix)
 
     def connect_brokers(self, first, second):
         log_step(f"connect {first.id} and {second.id}")

@@ -1,5 +1,6 @@
 """Schedules in which a copy of every acknowledged record survives, so none may be lost."""
 
+import random
 import time
 
 from cluster import flip_burst, log_step, start_brokers, truncate_file, wait_until
@@ -199,3 +200,33 @@ def run_successive_disk_faults(cluster, damage="restore"):
             broker.wipe_disk()
         start_brokers(broker)
         cluster.wait_until_healthy()
+
+
+def run_correctable_damage(cluster, seed="1", round_count="2"):
+    """SEED ROUND_COUNT Bytes of every file change on all disks at once. No command is needed."""
+    generator = random.Random(int(seed))
+    cluster.broker_options += ["--set=coordinator.maintenance.rollAgeNanos=5s",
+                               "--set=storage.checkpointIntervalNanos=7s"]
+    brokers = cluster.add_brokers(3)
+    for round_index in range(int(round_count)):
+        topic = Topic(cluster, f"parcels-{round_index}", 8)
+        topic.start_load()
+        topic.start_range_changes()
+        time.sleep(18)
+        for broker in brokers:
+            broker.pause_process()
+        for broker in brokers:
+            generator.choice([broker.kill_process, broker.reboot_machine])()
+            for path in sorted(broker.data_directory.iterdir()):
+                data = bytearray(path.read_bytes())
+                used_size = len(data.rstrip(b"\0"))
+                # Each replica is damaged at other offsets, and at most once in each KiB.
+                first_offset = 3 * generator.randrange(min(used_size, 30_000) // 3 + 1) + broker.id
+                for offset in range(first_offset, used_size, 30_000):
+                    log_step(f"change a byte of {path} at {offset}")
+                    data[offset] ^= generator.randrange(1, 256)
+                path.write_bytes(data)
+        start_brokers(*brokers)
+        cluster.wait_until_healthy()
+        for damaged_topic in cluster.topics:
+            damaged_topic.add_reader().read_to_end()

@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 from cluster import RANGELOG, Host, log_step, run_command, start_brokers, wait_until
 from disk_schedules import LONG_OUTAGE_SECONDS
@@ -93,10 +92,8 @@ def run_reused_address(cluster):
     brokers = cluster.add_brokers(4)
     Topic(cluster, "background").start_load()
     assert cluster.run_command("topic", "create", "parcels").returncode == 0
-    java_arguments = Path(f"/proc/{brokers[0].process.pid}/cmdline").read_text().split("\0")
     clients = subprocess.Popen(
-        [java_arguments[0], "-cp", java_arguments[java_arguments.index("-cp") + 1],
-         Path(__file__).with_name("LongLivedClients.java"), cluster.get_bootstrap(), "parcels"],
+        [*brokers[0].get_java_command("LongLivedClients.java"), cluster.get_bootstrap(), "parcels"],
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     acknowledged_values = []
 
@@ -123,6 +120,29 @@ def run_reused_address(cluster):
     clients.communicate()
     assert not read_values(foreign.address, "parcels"), "the second cluster has records"
     assert read_values(cluster.get_bootstrap(), "parcels") == sorted(acknowledged_values)
+
+
+def run_foreign_seeds(cluster, foreign_count="2"):
+    """1|2 A second cluster has this many of the seeds of a broker with an empty disk."""
+    brokers = cluster.add_brokers(3)
+    Topic(cluster, "parcels").produce_records()
+    cluster.wait_until_healthy()
+    for broker in brokers:
+        broker.kill_process()
+    replaced = brokers[:int(foreign_count)]
+    seeds = ",".join(broker.address for broker in replaced)
+    start_brokers(*(cluster.create_foreign_broker(broker.id, broker.host, seeds)
+                    for broker in replaced))
+    assert run_command("cluster", "init", "--bootstrap", seeds).returncode == 0
+    brokers[2].wipe_disk()
+    start_brokers(brokers[2])
+    time.sleep(20)
+    assert not brokers[2].is_ready(), "broker 2 has joined the second cluster"
+    assert brokers[2].address not in run_command("cluster", "status", "--bootstrap", seeds).stdout
+    for foreign in cluster.foreign_brokers:
+        foreign.kill_process()
+    start_brokers(*brokers[:2])
+    cluster.wait_until_healthy()
 
 
 def run_same_base_port(cluster):

@@ -1,10 +1,12 @@
 """Schedules that destroy a majority, and continue with --accept-data-loss."""
 
+import random
 import time
 
 from cluster import flip_bit, flip_burst, start_brokers, wait_until
 from disk_schedules import check_wait_is_reported
-from topic import Topic, create_placed_topic
+from random_schedules import end_faults, inject_fault
+from topic import Reader, Topic, create_placed_topic
 
 
 def run_two_replaced_disks(cluster, broker_count="6", *options):
@@ -65,6 +67,39 @@ def run_stale_survivor(cluster, *options):
         topics[0].probe_answers(15)
         start_brokers(*destroyed)
     cluster.wait_until_healthy()
+
+
+def run_retries_after_losses(cluster, seed="1", loss_count="2"):
+    """SEED LOSS_COUNT After each accepted loss, shuffled retries overlap with further faults."""
+    generator = random.Random(int(seed))
+    brokers = cluster.add_brokers(3)
+    topic = Topic(cluster, "parcels", 8)
+    # check_history assumes a single loss.
+    cluster.topics.clear()
+    topic.start_range_changes(0.2)
+    for _ in range(int(loss_count)):
+        survivor, *destroyed = generator.sample(brokers, 3)
+        topic.produce_records()
+        survivor.kill_process()
+        topic.produce_records()
+        for broker in destroyed:
+            broker.wipe_disk()
+        start_brokers(*brokers)
+        time.sleep(5)
+        for broker in destroyed:
+            cluster.declare_lost(broker, "--accept-data-loss")
+        for _ in range(5):
+            for batch in generator.sample(topic.batches, 10):
+                if not topic.send_batch(batch):
+                    break
+            inject_fault(cluster, generator)
+            time.sleep(generator.choice([0, 0.3, 2]))
+        end_faults(cluster)
+        reader = Reader(topic).read_to_end()
+        assert reader.loss_count, "no DATA_LOST"
+        topic.check_retries(stored=set())
+    topic.stop_load()
+    assert not topic.errors_by_code, f"UNEXPECTED_ERROR: {topic.errors_by_code}"
 
 
 def damage_logs(cluster, damaged_count, damage_file):

@@ -53,6 +53,20 @@ def resume_brokers(brokers):
     start_brokers(*(broker for broker in brokers if broker.process is None))
 
 
+def end_faults(cluster, damaged=None):
+    """Returns once the health is ok. Only the earlier disks of damaged may be declared lost."""
+    cluster.heal_network()
+    resume_brokers(cluster.brokers)
+    if damaged:
+        try:
+            cluster.wait_until_healthy(timeout_seconds=30)
+        except AssertionError:
+            # A replaced disk may be awaited. For a running broker, this retires only earlier disks.
+            cluster.run_command("cluster", "status")
+            cluster.run_command("broker", "declare-lost", damaged.id)
+    cluster.wait_until_healthy()
+
+
 def run_random(cluster, seed="1", broker_count="3", round_count="3"):
     """SEED BROKER_COUNT ROUND_COUNT"""
     generator = random.Random(int(seed))
@@ -77,12 +91,4 @@ def run_random(cluster, seed="1", broker_count="3", round_count="3"):
                 topic.probe_answers(generator.choice([1, 5, 35]))
             inject_fault(cluster, generator)
             time.sleep(generator.choice([0, 0.3, 1, 2, 5]))
-        cluster.heal_network()
-        resume_brokers(brokers)
-        try:
-            cluster.wait_until_healthy(timeout_seconds=30)
-        except AssertionError:
-            # A replaced disk may be awaited. For a running broker, this retires only earlier disks.
-            cluster.run_command("cluster", "status")
-            cluster.run_command("broker", "declare-lost", damaged.id)
-            cluster.wait_until_healthy()
+        end_faults(cluster, damaged)

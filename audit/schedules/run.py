@@ -39,6 +39,8 @@ def run_schedule(directory, name, arguments):
         if failures:
             (directory / "status").write_text(cluster.run_command("cluster", "status").stdout)
     finally:
+        for process in cluster.client_processes:
+            process.kill()
         for broker in cluster.brokers + cluster.foreign_brokers:
             run_step(broker.kill_process)
     if not failures:

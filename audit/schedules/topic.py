@@ -132,10 +132,10 @@ class Topic:
         self.repeat_task(send_next_batch, 0.1)
         self.repeat_task(lambda: reader.poll_records("timeout=1s"), 0.2)
 
-    def start_range_changes(self):
+    def start_range_changes(self, interval_seconds=1, count=1):
         self.repeat_task(lambda: random.choice(self.cluster.list_running_brokers()).send_request(
             "POST", f"/v1/topics/{self.name}/{random.choice(['split', 'merge', 'handoff'])}",
-            {"count": 1}), 1)
+            {"count": count}), interval_seconds)
 
     def repeat_task(self, task, interval_seconds):
         def run_loop():

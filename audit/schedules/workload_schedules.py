@@ -1,5 +1,6 @@
 """Runs the Java workload and its checker on nine brokers, which is enough for forwarding."""
 
+import contextlib
 import os
 import subprocess
 import time
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from cluster import log_step, start_brokers, truncate_file
 from disk_schedules import LONG_OUTAGE_SECONDS
-from random_schedules import resume_brokers
+from random_schedules import end_faults
 
 AUDIT = Path(__file__).parents[2] / "bin/audit"
 
@@ -18,41 +19,55 @@ def count_forwarded_frames(brokers):
                if line.startswith("rangelog_forwarded_frames_total"))
 
 
-def run_workload(cluster, records_per_second="1000", duration_seconds="330"):
-    """RECORDS_PER_SECOND SECONDS `audit record` under kills, pauses, partitions and old disks."""
-    brokers = cluster.add_brokers(9)
+@contextlib.contextmanager
+def record_history(cluster, records_per_second, duration_seconds):
+    """Yields the function that starts a phase, and checks the history on exit."""
     history = cluster.directory / "history"
     history.mkdir()
     arguments = [history, cluster.get_bootstrap(), "audit"]
-    os.environ["AUDIT_HTTP_URLS"] = ",".join(f"http://{broker.host.ip}:8400" for broker in brokers)
+    os.environ["AUDIT_HTTP_URLS"] = ",".join(
+        f"http://{broker.host.ip}:8400" for broker in cluster.brokers)
 
     def start_phase(name):
         with (history / "faults").open("a") as faults_file:
             print(time.time_ns() // 1_000_000, name, file=faults_file)
 
-    def end_faults(delay_seconds):
-        time.sleep(delay_seconds)
-        cluster.heal_network()
-        resume_brokers(brokers)
-        cluster.wait_until_healthy()
-        time.sleep(5)
-
     with subprocess.Popen(
             [AUDIT, "record", *arguments, records_per_second, duration_seconds]) as recorder:
         time.sleep(30)
+        yield start_phase
+        start_phase("end")
+        assert recorder.poll() is None, "the workload ended before the faults"
+    frame_count = count_forwarded_frames(cluster.brokers)
+    log_step(f"RESULT {frame_count:.0f} forwarded frames since the last restart")
+    assert recorder.returncode == 0 and frame_count > 0
+    subprocess.run([AUDIT, "read-back", *arguments], check=True)
+    subprocess.run([AUDIT, "check", history], check=True)
+
+
+def end_phase(cluster, delay_seconds):
+    time.sleep(delay_seconds)
+    end_faults(cluster)
+    time.sleep(5)
+
+
+def run_workload(cluster, records_per_second="1000", duration_seconds="330"):
+    """RECORDS_PER_SECOND SECONDS `audit record` under kills, pauses, partitions and old disks."""
+    brokers = cluster.add_brokers(9)
+    with record_history(cluster, records_per_second, duration_seconds) as start_phase:
         start_phase("rack-kill")
         for broker in brokers[0::3]:
             broker.kill_process()
-        end_faults(5)
+        end_phase(cluster, 5)
         start_phase("broker-pause")
         brokers[1].pause_process()
-        end_faults(20)
+        end_phase(cluster, 20)
         start_phase("rack-partition")
         cluster.partition_network(*brokers[2::3])
-        end_faults(15)
+        end_phase(cluster, 15)
         start_phase("truncated-log")
         truncate_file(*brokers[4].find_group(50))
-        end_faults(0)
+        end_phase(cluster, 0)
         start_phase("old-disk-and-long-outage no-quorum")
         brokers[1].copy_disk()
         for broker in brokers[2::3]:
@@ -62,15 +77,30 @@ def run_workload(cluster, records_per_second="1000", duration_seconds="330"):
             broker.pause_process()
         brokers[1].restore_disk()
         start_brokers(brokers[1], *brokers[2::3])
-        end_faults(LONG_OUTAGE_SECONDS)
+        end_phase(cluster, LONG_OUTAGE_SECONDS)
         start_phase("reboot-of-all no-quorum")
         for broker in brokers:
             broker.reboot_machine()
-        end_faults(0)
-        start_phase("end")
-        assert recorder.poll() is None, "the workload ended before the faults"
-    frame_count = count_forwarded_frames(brokers)
-    log_step(f"RESULT {frame_count:.0f} forwarded frames since the last restart")
-    assert recorder.returncode == 0 and frame_count > 0
-    subprocess.run([AUDIT, "read-back", *arguments], check=True)
-    subprocess.run([AUDIT, "check", history], check=True)
+        end_phase(cluster, 0)
+
+
+def run_workload_on_full_disks(cluster, records_per_second="1000", duration_seconds="150"):
+    """RECORDS_PER_SECOND SECONDS `audit record` while the disks of a rack fill, and then all."""
+    brokers = cluster.add_brokers(9, has_small_disks=True)
+    with record_history(cluster, records_per_second, duration_seconds) as start_phase:
+        start_phase("full-rack")
+        for broker in brokers[0::3]:
+            broker.fill_disk()
+        time.sleep(15)
+        start_phase("all-full full-disks")
+        for broker in brokers:
+            broker.fill_disk()
+        time.sleep(10)
+        start_phase("reboot-while-full full-disks no-quorum")
+        for broker in brokers:
+            broker.reboot_machine()
+        start_brokers(*brokers)
+        time.sleep(10)
+        for broker in brokers:
+            broker.free_disk_space()
+        end_phase(cluster, 0)

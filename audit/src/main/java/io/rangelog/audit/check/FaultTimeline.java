@@ -5,14 +5,16 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Divides a run into phases, and reports the delays and errors of each. A line of the fault file is
- * {@code EPOCH_MILLIS NAME [no-quorum]}, and its phase lasts until the next line's.
+ * {@code EPOCH_MILLIS NAME [no-quorum] [full-disks]}, and its phase lasts until the next line's.
  */
 final class FaultTimeline {
   private static final long SLOW_DELIVERY_NANOS = 1_000_000_000;
@@ -20,6 +22,7 @@ final class FaultTimeline {
   private static final class Phase {
     final String name;
     final boolean hasQuorum;
+    final boolean hasFullDisks;
     final Map<String, Long> errorCounts = new TreeMap<>();
     long deliveryCount;
     long slowDeliveryCount;
@@ -27,9 +30,10 @@ final class FaultTimeline {
     long maxDeliverNanos;
     long maxDeliveryGapNanos;
 
-    Phase(String name, boolean hasQuorum) {
+    Phase(String name, List<String> flags) {
       this.name = name;
-      this.hasQuorum = hasQuorum;
+      hasQuorum = !flags.contains("no-quorum");
+      hasFullDisks = flags.contains("full-disks");
     }
   }
 
@@ -37,24 +41,27 @@ final class FaultTimeline {
   private long lastDeliveryNanos = Long.MAX_VALUE;
 
   FaultTimeline() {
-    phases.put(Long.MIN_VALUE, new Phase("start", true));
+    phases.put(Long.MIN_VALUE, new Phase("start", List.of()));
   }
 
   void readFaults(Path path, HistoryEvent.ClockSampled clock) throws IOException {
     for (String line : Files.readAllLines(path)) {
-      String[] fields = line.strip().split(" +", 3);
+      String[] fields = line.strip().split(" +", -1);
+      List<String> flags = List.of(fields).subList(2, fields.length);
       long offsetNanos = (Long.parseLong(fields[0]) - clock.epochMillis()) * 1_000_000;
-      phases.put(
-          clock.timeNanos() + offsetNanos, new Phase(fields[1], !line.endsWith(" no-quorum")));
+      phases.put(clock.timeNanos() + offsetNanos, new Phase(fields[1], flags));
     }
   }
 
   /** Counts an error, and returns whether every range had a quorum throughout the failed call. */
   boolean addError(long invokedNanos, long failedNanos, String error) {
     getPhase(failedNanos).errorCounts.merge(error.split(":", 2)[0], 1L, Long::sum);
-    return getPhase(invokedNanos).hasQuorum
-        && phases.subMap(invokedNanos, true, failedNanos, true).values().stream()
-            .allMatch(phase -> phase.hasQuorum);
+    return streamPhases(invokedNanos, failedNanos).allMatch(phase -> phase.hasQuorum);
+  }
+
+  /** Returns whether a majority's disks were full at any time from startNanos to endNanos. */
+  boolean hadFullDisks(long startNanos, long endNanos) {
+    return streamPhases(startNanos, endNanos).anyMatch(phase -> phase.hasFullDisks);
   }
 
   /** Adds a delivery to the tail reader. Delays belong to the phase that scheduled the record. */
@@ -93,6 +100,12 @@ final class FaultTimeline {
           phase.maxDeliveryGapNanos / 1_000_000,
           phase.errorCounts.isEmpty() ? "" : phase.errorCounts);
     }
+  }
+
+  private Stream<Phase> streamPhases(long startNanos, long endNanos) {
+    return Stream.concat(
+        Stream.of(getPhase(startNanos)),
+        phases.subMap(startNanos, true, endNanos, true).values().stream());
   }
 
   private Phase getPhase(long timeNanos) {

@@ -117,6 +117,10 @@ public final class HistoryChecker {
     if (event.error().startsWith("STALE_SEQUENCE")) {
       timeline.addError(event.invokedNanos(), event.timeNanos(), event.error());
       violations.add(Kind.STALE_SEQUENCE, record, event);
+    } else if (Stream.of("RESOURCE_EXHAUSTED", "HTTP_RESOURCE_EXHAUSTED")
+            .anyMatch(event.error()::startsWith)
+        && timeline.hadFullDisks(event.invokedNanos(), event.timeNanos())) {
+      timeline.addError(event.invokedNanos(), event.timeNanos(), event.error());
     } else if (!sender.shortTimeout() || !event.error().startsWith("TIMEOUT")) {
       checkError(event.invokedNanos(), event.timeNanos(), event.error(), record);
     }

@@ -235,6 +235,29 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsRefusedSendWithFullDisks() throws IOException {
+    faults = "100 fill full-disks\n200 freed\n";
+    sends.add(new HistoryEvent.SenderStarted(false, false));
+    addSend(5, 190, 210, NOT_STORED, "RESOURCE_EXHAUSTED: test");
+    assertViolations();
+  }
+
+  @Test
+  void detectsRefusedSendAfterSpaceHasReturned() throws IOException {
+    faults = "100 fill full-disks\n200 freed no-quorum\n";
+    sends.add(new HistoryEvent.SenderStarted(false, false));
+    addSend(5, 210, 220, NOT_STORED, "RESOURCE_EXHAUSTED: test");
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
+  void detectsRefusedReadWithFullDisks() throws IOException {
+    faults = "100 fill full-disks\n";
+    reads.add(new HistoryEvent.CallFailed(300 * MILLIS, 150 * MILLIS, "RESOURCE_EXHAUSTED: test"));
+    assertViolations(Kind.UNEXPECTED_ERROR);
+  }
+
+  @Test
   void detectsExpiredCursorWithoutQuorum() throws IOException {
     faults = "100 outage no-quorum\n";
     reads.add(new HistoryEvent.CallFailed(300 * MILLIS, 150 * MILLIS, "CURSOR_EXPIRED: test"));
