@@ -51,6 +51,11 @@ def run_backup_before_decommission(cluster, restored_count="3"):
         for topic in cluster.topics:
             topic.probe_answers(15)
     cluster.heal_network()
+    wait_until("the founders know their mode", lambda: all(
+        broker.send_request("GET", "/readyz")[1].get("text", "").strip() == "decommissioned"
+        for broker in founders))
+    for broker in founders:
+        broker.kill_process()
     cluster.wait_until_healthy()
 
 

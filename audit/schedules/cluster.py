@@ -67,7 +67,7 @@ class Broker:
         self.directory = directory
         self.data_directory = directory / "data"
         self.log_path = directory / "broker.log"
-        self.state_directory = directory.parent / f"state-{host.ip}"
+        self.environment = {"XDG_STATE_HOME": directory.parent / f"state-{host.ip}"}
         self.launcher = RANGELOG
         self.process = None
         self.is_paused = False
@@ -81,8 +81,7 @@ class Broker:
                 [*self.host.prefix, self.launcher, "broker", "run", f"--id={self.id}", "--insecure",
                  f"--rack=rack-{self.id % 3}", f"--listen={self.address}", f"--seeds={self.seeds}",
                  f"--data-dir={self.data_directory}", "--warm-up=0s", *self.options],
-                stdout=log_file, stderr=log_file,
-                env={**os.environ, "XDG_STATE_HOME": str(self.state_directory)})
+                stdout=log_file, stderr=log_file, env={**os.environ, **self.environment})
 
     def kill_process(self):
         if self.process is None:
@@ -154,6 +153,19 @@ class Broker:
     def free_disk_space(self):
         log_step(f"free the disk of {self.id}")
         run_shell(f"rm -f '{self.directory}/disk/filler'", self.host.prefix)
+
+    def preload_clock_library(self):
+        """Enables set_clock_offset for the processes that start later."""
+        library_path, offset_path = self.directory / "clock.so", self.directory / "clock-offset"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path,
+                        Path(__file__).with_name("wall_clock_offset.c")], check=True)
+        offset_path.write_bytes(bytes(8))
+        self.environment.update(LD_PRELOAD=library_path, CLOCK_OFFSET_FILE=offset_path)
+
+    def set_clock_offset(self, offset_seconds):
+        log_step(f"set the clock offset of {self.id} to {offset_seconds:.3f} s")
+        with self.environment["CLOCK_OFFSET_FILE"].open("r+b") as offset_file:
+            offset_file.write(struct.pack("q", int(offset_seconds * 1e9)))
 
     def get_java_command(self, source_name):
         """Returns the command that runs source_name with the running broker's JVM and jars."""
@@ -248,11 +260,11 @@ class Cluster:
                          for broker_id, host in zip(broker_ids, hosts)]
         return self.brokers[broker_ids.start:]
 
-    def add_brokers(self, broker_count, has_small_disks=False):
+    def add_brokers(self, broker_count, prepare_broker=lambda broker: None):
         """The first call forms the cluster, with up to three founders. Returns all brokers."""
         new_brokers = self.create_brokers(broker_count)
-        for broker in new_brokers if has_small_disks else []:
-            broker.mount_small_disk()
+        for broker in new_brokers:
+            prepare_broker(broker)
         start_brokers(*new_brokers)
         if len(self.brokers) == broker_count:
             seeds = self.brokers[0].seeds

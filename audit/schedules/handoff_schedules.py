@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-from cluster import log_step, start_brokers
+from cluster import Broker, log_step, start_brokers
 from native_topic import NativeTopic
 from random_schedules import damage_disk, end_faults, inject_fault, resume_brokers
 from topic import Topic
@@ -54,6 +54,28 @@ def run_interrupted_handoffs(cluster, seed="1", broker_count="4", round_count="4
         damage_disk(damaged, generator)
         inject_fault(cluster, generator)
         end_faults(cluster, damaged)
+
+
+def run_clock_steps(cluster, seed="1", broker_count="4"):
+    """SEED BROKER_COUNT Wall clocks step past promised ends and back, by up to 3 hours."""
+    generator = random.Random(int(seed))
+    cluster.broker_options += [FREQUENT_ROLLS, MANY_LEADERS]
+    brokers = cluster.add_brokers(int(broker_count), Broker.preload_clock_library)
+    native_topic, http_topic = start_topics(cluster)
+    for topic in (native_topic, http_topic):
+        topic.start_range_changes(0.02, 3)
+    for max_offset_seconds in (0.5, 3, 60, 10_800):
+        for _ in range(6):
+            for _ in range(8):
+                generator.choice(brokers).set_clock_offset(
+                    generator.uniform(-1, 1) * max_offset_seconds)
+                time.sleep(0.2)
+            inject_brief_fault(cluster, generator)
+        inject_fault(cluster, generator)
+        end_faults(cluster)
+        http_topic.probe_answers(2)
+    for broker in brokers:
+        broker.set_clock_offset(0)
 
 
 def run_divided_recovery(cluster, seed="1", broker_count="3", round_count="8"):

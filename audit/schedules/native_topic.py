@@ -22,19 +22,22 @@ class NativeTopic(Topic):
         self.outcomes_path = cluster.directory / f"{name}.outcomes"
         self.tail_path = cluster.directory / f"{name}.tail"
         self.replayed_records = []
-        self.producer = self.tail_consumer = None
+        self.producers = []
 
     def start_load(self, records_per_second=500, padding_bytes=0, records_per_producer=500):
-        bootstrap = self.cluster.get_bootstrap()
-        command = self.cluster.list_running_brokers()[0].get_java_command("PipelinedProducers.java")
-        self.producer = self.start_client(self.outcomes_path, *command, bootstrap, self.name,
-                                          records_per_second, padding_bytes, records_per_producer)
-        self.tail_consumer = self.start_client(
-            self.tail_path, RANGELOG, "consume", self.name, "--bootstrap", bootstrap)
+        self.start_producers(records_per_second, padding_bytes, records_per_producer)
+        self.start_client(self.tail_path, RANGELOG, "consume", self.name,
+                          "--bootstrap", self.cluster.get_bootstrap())
         wait_until(f"{self.name}: the clients run", lambda: self.tail_path.stat().st_size)
 
+    def start_producers(self, records_per_second, padding_bytes, records_per_producer):
+        command = self.cluster.list_running_brokers()[0].get_java_command("PipelinedProducers.java")
+        self.producers.append(self.start_client(
+            self.outcomes_path, *command, self.cluster.get_bootstrap(), self.name,
+            records_per_second, padding_bytes, records_per_producer, len(self.producers) * 10**9))
+
     def start_client(self, output_path, *command):
-        with output_path.open("w") as output_file:
+        with output_path.open("a") as output_file:
             process = subprocess.Popen(map(str, command), stdin=subprocess.PIPE, stdout=output_file)
         self.cluster.client_processes.append(process)
         return process
@@ -55,8 +58,9 @@ class NativeTopic(Topic):
 
     def check_history(self):
         self.stop_load()
-        self.producer.communicate(timeout=120)
-        assert self.producer.returncode == 0, f"the producer exited with {self.producer.returncode}"
+        for producer in self.producers:
+            producer.communicate(timeout=120)
+            assert producer.returncode == 0, f"a producer exited with {producer.returncode}"
         records = self.consume_records()
         code_counts = self.count_codes()
         log_step(f"{self.name}: RESULT {len(records)} records, {dict(code_counts)},"

@@ -4,7 +4,7 @@ import random
 import signal
 import time
 
-from cluster import start_brokers, wait_until
+from cluster import Broker, start_brokers, wait_until
 from handoff_schedules import inject_brief_fault
 from native_topic import NativeTopic
 from random_schedules import end_faults
@@ -48,7 +48,7 @@ def run_overload(cluster, seed="1", broker_count="3"):
 def run_full_disks(cluster, seed="1", broker_count="3", round_count="8"):
     """SEED BROKER_COUNT ROUND_COUNT Disks fill, brokers restart on them, and refusals are lost."""
     generator = random.Random(int(seed))
-    brokers = cluster.add_brokers(int(broker_count), has_small_disks=True)
+    brokers = cluster.add_brokers(int(broker_count), Broker.mount_small_disk)
     topic = NativeTopic(cluster, "native", allowed_codes=["RESOURCE_EXHAUSTED"])
     topic.start_load(1000, padding_bytes=100)
     topic.start_range_changes(0.3)
@@ -92,23 +92,26 @@ def run_paused_producer(cluster, *options):
     topic = NativeTopic(cluster, "native", allowed_codes=["STALE_SEQUENCE", "TOO_MANY_PRODUCERS"])
     topic.start_load(1000, records_per_producer=1)
     topic.start_range_changes()
-    time.sleep(15)
+    wait_until("the limit is reached", lambda: topic.count_codes()["TOO_MANY_PRODUCERS"])
     cluster.drop_responses(*brokers)
     time.sleep(0.3)
-    topic.producer.send_signal(signal.SIGSTOP)
+    topic.producers[0].send_signal(signal.SIGSTOP)
     for broker in brokers:
         broker.kill_process()
     time.sleep(1)
     cluster.heal_network()
     start_brokers(*brokers)
+    # IDs expire after two minutes only while the topic is near its limit.
+    topic.start_producers(300, padding_bytes=0, records_per_producer=1)
     for broker in brokers:
         time.sleep(45)
         if "restarts" in options:
             broker.wipe_disk()
             restart_brokers(*brokers)
-    topic.producer.send_signal(signal.SIGCONT)
+    topic.producers[0].send_signal(signal.SIGCONT)
     wait_for_acknowledgements(topic)
     time.sleep(5)
     earlier_counts = topic.count_codes()
+    assert options or earlier_counts["STALE_SEQUENCE"], "no producer ID has expired"
     wait_for_acknowledgements(topic)
     assert not (topic.count_codes() - earlier_counts)["STALE_SEQUENCE"], "new records are stale"

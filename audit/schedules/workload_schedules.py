@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import log_step, start_brokers, truncate_file
+from cluster import Broker, log_step, start_brokers, truncate_file
 from disk_schedules import LONG_OUTAGE_SECONDS
 from random_schedules import end_faults
 
@@ -86,7 +86,7 @@ def run_workload(cluster, records_per_second="1000", duration_seconds="330"):
 
 def run_workload_on_full_disks(cluster, records_per_second="1000", duration_seconds="150"):
     """RECORDS_PER_SECOND SECONDS `audit record` while the disks of a rack fill, and then all."""
-    brokers = cluster.add_brokers(9, has_small_disks=True)
+    brokers = cluster.add_brokers(9, Broker.mount_small_disk)
     with record_history(cluster, records_per_second, duration_seconds) as start_phase:
         start_phase("full-rack")
         for broker in brokers[0::3]:
@@ -104,3 +104,13 @@ def run_workload_on_full_disks(cluster, records_per_second="1000", duration_seco
         for broker in brokers:
             broker.free_disk_space()
         end_phase(cluster, 0)
+
+
+def run_workload_in_rack_cuts(cluster, records_per_second="1000", duration_seconds="200"):
+    """RECORDS_PER_SECOND SECONDS `audit record` while each rack in turn is cut for 20 s."""
+    brokers = cluster.add_brokers(9)
+    with record_history(cluster, records_per_second, duration_seconds) as start_phase:
+        for rack_index in range(3):
+            start_phase(f"rack-{rack_index}-partition")
+            cluster.partition_network(*brokers[rack_index::3])
+            end_phase(cluster, 20)
