@@ -248,6 +248,25 @@ class OldDiskTest {
   }
 
   @Test
+  void backupFromBeforeTwoDisksWereReplacedDoesNotLeadAlone() {
+    List<TestBroker> replaced = List.of(holder, bystander);
+    replaced.forEach(TestBroker::losePower);
+    replaced.forEach(broker -> broker.disk.wipe());
+    cluster.runFor(3_000);
+    replaced.forEach(broker -> cluster.declareLost(subject, broker.getBrokerId(), true));
+    SimulatedDisk.Snapshot backup = subject.disk.takeSnapshot();
+    cluster.startAll().runFor(10_000);
+    cluster.writeName(subject, "acknowledged");
+    cluster.brokers.forEach(TestBroker::losePower);
+
+    subject.disk.restoreSnapshot(backup);
+    subject.startProcess();
+
+    assertNoCoordinatorStarts();
+    assertThat(cluster.startAll().readNames(subject)).containsExactly("acknowledged");
+  }
+
+  @Test
   void ballotLeavesNoSoleVoterWhileASecondDiskResponds() {
     ToIntFunction<TestBroker> countVoters =
         broker -> findRootStatus(broker).orElseThrow().membership().voters().size();

@@ -39,8 +39,7 @@ final class GroupWitnesses {
       view.getBrokers().stream()
           .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)
           .forEach(broker -> brokerIds.add(broker.getEndpoint().getBrokerId()));
-      if (watermark.hasMoreBrokersThan(view)
-          && !losses.isDamageAccepted(lineage.getIncarnation())) {
+      if (watermark.hasMoreDisksThan(view) && !losses.isDamageAccepted(lineage.getIncarnation())) {
         witnesses.add(new MemberId(local.getBrokerId(), DiskRegistry.UNKNOWN_DISK_ID));
       }
     }

@@ -9,7 +9,7 @@ import io.rangelog.runtime.MachineMemory;
  */
 public final class RegistryWatermark {
   private static final int VERSION_SLOT = 0;
-  private static final int BROKER_COUNT_SLOT = 1;
+  private static final int DISK_COUNT_SLOT = 1;
 
   private final MachineMemory memory;
 
@@ -21,14 +21,18 @@ public final class RegistryWatermark {
     return memory.getValue(VERSION_SLOT) > view.getVersion();
   }
 
-  /** Returns whether brokers have registered that {@code view} does not name. */
-  public boolean hasMoreBrokersThan(ClusterView view) {
-    return isNewerThan(view) && memory.getValue(BROKER_COUNT_SLOT) > view.getBrokers().size();
+  /** Returns whether disks have registered that {@code view} does not name. */
+  public boolean hasMoreDisksThan(ClusterView view) {
+    return isNewerThan(view) && memory.getValue(DISK_COUNT_SLOT) > countDisks(view);
+  }
+
+  private static int countDisks(ClusterView view) {
+    return view.getBrokers().stream().mapToInt(broker -> 1 + broker.getRetiredDiskIdsCount()).sum();
   }
 
   void raise(ClusterView durableView) {
     if (!isNewerThan(durableView)) {
-      memory.setValue(BROKER_COUNT_SLOT, durableView.getBrokers().size());
+      memory.setValue(DISK_COUNT_SLOT, countDisks(durableView));
       memory.setValue(VERSION_SLOT, durableView.getVersion());
     }
   }
