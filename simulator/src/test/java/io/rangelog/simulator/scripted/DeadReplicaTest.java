@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,27 @@ class DeadReplicaTest {
 
     assertThat(stream.getInitialBrokerIds()).contains(brokerIds.getLast());
     assertThat(stream.getIncarnation(brokerIds.getLast())).isEqualTo(OpenStream.NO_INCARNATION);
+  }
+
+  /**
+   * A broker whose disk has just recovered still counts as lost, and reports each new stream as
+   * fenced.
+   */
+  @SeededTest
+  void lostBrokerThatStillRepliesDoesNotMakeRecoveriesLoop(long seed) {
+    ScriptedRun run = createBuilder(seed).setBrokerCount(3).start();
+    BrokerHost hung = run.getBroker(run.selectReplicas(0).getLast());
+    run.startProducer("producer").startTraffic(Keys.ALL, Duration.ofMillis(100));
+    hung.getDisk().setHung(true);
+    run.runFor(REPAIR_DELAY.multipliedBy(2));
+    run.forceOperation(ForceOperations.Kind.HANDOFF);
+    int streamCount = run.getModel().getStreams().size();
+
+    hung.getDisk().setHung(false);
+    run.runFor(REPAIR_DELAY.multipliedBy(2));
+
+    assertThat(run.getModel().getStreams()).hasSize(streamCount + 1);
+    run.finish();
   }
 
   private static RunBuilder createBuilder(long seed) {

@@ -69,7 +69,11 @@ public final class FailureDetector {
                 && sender.getBrokerId() != stream.getLeaderId()
                 && services.getElapsedNanos() - stream.getOpenElapsedNanos()
                     < config.quorumTimeoutNanos();
-        if (!isDeferred) {
+        // A successor would name no process of a lost broker either, and be reported in turn.
+        boolean isLeftOut =
+            stream.getIncarnation(sender.getBrokerId()) == OpenStream.NO_INCARNATION
+                && services.brokers().isLost(sender.getBrokerId());
+        if (!isDeferred && !isLeftOut) {
           assignments.getHealth(stream).recordStoppedReplica();
           assignments.recoverIfFailed(stream);
         }
