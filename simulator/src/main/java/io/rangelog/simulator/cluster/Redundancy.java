@@ -83,6 +83,13 @@ public final class Redundancy {
     return deficits;
   }
 
+  /** Describes each broker that does not serve, unless it is destroyed. */
+  public List<String> findStoppedBrokers() {
+    List<String> deficits = new ArrayList<>();
+    findServingMembers(deficits);
+    return deficits;
+  }
+
   /** Returns the streams that metadata lists on the broker. */
   public List<StreamModel> findStreams(int brokerId) {
     return listRetainedStreams().stream()
