@@ -4,7 +4,10 @@ package io.rangelog.protocol;
 public enum FrameType {
   HELLO(1),
   HELLO_RESPONSE(2),
-  /** To a direct producer whose requests the broker reads, the varint count of received records. */
+  /**
+   * To a direct producer whose requests the broker reads, the varint count of received records. To
+   * a consumer, that of its SUBSCRIBE and CREDIT frames.
+   */
   HEARTBEAT(3),
   CONTROL_REQUEST(10),
   CONTROL_RESPONSE(11),

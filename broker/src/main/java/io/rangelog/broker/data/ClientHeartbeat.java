@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 
 /** Lets a client tell an idle broker from a paused one. */
 public final class ClientHeartbeat {
-  private static final byte[] EMPTY_PAYLOAD = {};
 
   private final Connection connection;
   private final Supplier<byte[]> payloadSupplier;
@@ -18,10 +17,6 @@ public final class ClientHeartbeat {
       new TickDeadline(
           DataPlaneConfig.TICK_NANOS,
           Limits.CLIENT_HEARTBEAT_INTERVAL_NANOS - DataPlaneConfig.TICK_NANOS + 1);
-
-  public ClientHeartbeat(Connection connection) {
-    this(connection, () -> EMPTY_PAYLOAD);
-  }
 
   public ClientHeartbeat(Connection connection, Supplier<byte[]> payloadSupplier) {
     this.payloadSupplier = payloadSupplier;

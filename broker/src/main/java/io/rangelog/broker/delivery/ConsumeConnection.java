@@ -38,6 +38,9 @@ final class ConsumeConnection implements ConnectionHandler {
 
   private static final int MAX_RECENT_STREAM_COUNT = 8;
 
+  /** A consumer that gets deliveries must also learn that its requests do not arrive. */
+  private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
+
   private final DeliveryWorker worker;
   private final DeliveryWorker.SocketMeter meter;
   private final EventLoop loop;
@@ -51,6 +54,8 @@ final class ConsumeConnection implements ConnectionHandler {
   private final LinkedHashSet<Long> recentStreamIds = new LinkedHashSet<>();
 
   private long subscriptionCount;
+  private long requestCount;
+  private long nanosSinceReceipt;
   private long creditBytes;
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
   private boolean drainCheckScheduled;
@@ -66,11 +71,12 @@ final class ConsumeConnection implements ConnectionHandler {
     this.worker = worker;
     this.meter = meter;
     this.connection = connection;
-    this.heartbeat = new ClientHeartbeat(connection);
+    this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
   }
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
+    requestCount += type == FrameType.HEARTBEAT ? 0 : 1;
     switch (type) {
       case SUBSCRIBE -> onSubscribe(Messages.parse(Subscribe.parser(), payload));
       case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
@@ -129,7 +135,9 @@ final class ConsumeConnection implements ConnectionHandler {
 
   private void sendPayload(FrameType type, WireWriter payload) {
     meter.countDelivery(payload.getSize());
-    heartbeat.onFrameSent();
+    if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
+      heartbeat.onFrameSent();
+    }
     connection.sendShared(type, payload);
   }
 
@@ -139,8 +147,14 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   void onTick() {
+    nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
     heartbeat.onTick();
     resumeBlockedStreams();
+  }
+
+  private byte[] encodeReceipt() {
+    nanosSinceReceipt = 0;
+    return new WireWriter(Long.BYTES).writeVarint(requestCount).toByteArray();
   }
 
   private void onSubscribe(Subscribe request) {

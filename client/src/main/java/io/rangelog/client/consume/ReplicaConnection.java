@@ -1,6 +1,8 @@
 package io.rangelog.client.consume;
 
+import com.google.protobuf.MessageLite;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
@@ -43,6 +45,7 @@ final class ReplicaConnection implements ConnectionHandler {
   private final Listener listener;
   private final SharedConnection sharedConnection;
   private final Connection connection;
+  private final ReceiptMonitor receipts;
 
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
@@ -55,6 +58,7 @@ final class ReplicaConnection implements ConnectionHandler {
     this.context = context;
     this.address = address;
     this.listener = listener;
+    this.receipts = new ReceiptMonitor(context.config().silenceTimeout()::toNanos);
     Hello hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_CONSUME)
@@ -73,7 +77,7 @@ final class ReplicaConnection implements ConnectionHandler {
   }
 
   void sendSubscription(long streamId, IntervalMap<Long> positions) {
-    connection.send(
+    sendRequest(
         FrameType.SUBSCRIBE,
         Subscribe.newBuilder()
             .setStreamId(streamId)
@@ -86,7 +90,7 @@ final class ReplicaConnection implements ConnectionHandler {
   }
 
   void raiseCredit(long targetBytes) {
-    connection.send(
+    sendRequest(
         FrameType.CREDIT, Credit.newBuilder().setSizeBytes(targetBytes - creditBytes).build());
     creditBytes = targetBytes;
   }
@@ -96,7 +100,7 @@ final class ReplicaConnection implements ConnectionHandler {
       checkedFrameCount = sharedConnection.getReceivedFrameCount();
       silentTickCount = 0;
     }
-    if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
+    if (context.exceedsSilenceTimeout(++silentTickCount, open) || receipts.isTimedOut()) {
       String reason = "silent for " + context.config().silenceTimeout().toMillis() + " ms";
       sharedConnection.failSessions(reason);
       close();
@@ -121,7 +125,7 @@ final class ReplicaConnection implements ConnectionHandler {
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
-      case HEARTBEAT -> {}
+      case HEARTBEAT -> receipts.onHeartbeat(payload, context.loop().getMonotonicNanos());
       case DELIVERY -> onDelivery(payload);
       case COMPRESSED_DELIVERY -> onDelivery(CompressedDelivery.decompressPayload(payload));
       case REDIRECT -> listener.onRedirect(this, Messages.parse(Redirect.parser(), payload));
@@ -138,6 +142,11 @@ final class ReplicaConnection implements ConnectionHandler {
     } else {
       listener.onClose(this, failure.getMessage());
     }
+  }
+
+  private void sendRequest(FrameType type, MessageLite request) {
+    receipts.onRequestSent(/* itemCount= */ 1, request.getSerializedSize());
+    connection.send(type, request);
   }
 
   private void onDelivery(byte[] payload) {

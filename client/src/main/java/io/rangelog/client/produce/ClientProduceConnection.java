@@ -1,6 +1,7 @@
 package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.forwarding.ClientChannel;
 import io.rangelog.client.forwarding.LeaderPath;
@@ -234,7 +235,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   public void onFrame(FrameType type, byte[] payload) {
     silence.onFrame();
     switch (type) {
-      case HEARTBEAT -> handleHeartbeat(payload);
+      case HEARTBEAT -> receipts.onHeartbeat(payload, context.loop().getMonotonicNanos());
       case CREDIT -> flushTask.request();
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
@@ -302,14 +303,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void changePath() {
     close();
     listener.onPathChange(this);
-  }
-
-  private void handleHeartbeat(byte[] payload) {
-    if (payload.length == 0) {
-      receipts.onReadPaused();
-    } else {
-      receipts.onReceipt(new WireReader(payload).readVarint(), context.loop().getMonotonicNanos());
-    }
   }
 
   private void handleRejection(ProduceRejection rejection) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
@@ -168,6 +169,25 @@ class PartitionTest {
 
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
     assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @SeededTest
+  void consumerLeavesAReplicaThatReceivesNoneOfItsSubscriptions(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    TestConsumer consumer = run.startConsumer(0);
+    TestProducer producer = run.startProducer("producer");
+    producer.startTraffic(Keys.ALL, SEND_INTERVAL);
+    run.runFor(Duration.ofSeconds(1));
+
+    run.getNetwork().blockLink(consumer.getHostName(), Hosts.formatBrokerHost(0));
+    run.handOff(Keys.UPPER, run.getReplicaIds(Keys.UPPER).reversed());
+    SentRecord record = producer.sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofSeconds(5));
+
+    assertThat(consumer.hasReceived(record)).isTrue();
+    run.getNetwork().heal();
+    run.finish();
   }
 
   @SeededTest

@@ -1,4 +1,4 @@
-package io.rangelog.client.produce;
+package io.rangelog.client.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

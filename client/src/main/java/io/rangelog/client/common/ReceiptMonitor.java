@@ -1,39 +1,49 @@
-package io.rangelog.client.produce;
+package io.rangelog.client.common;
 
+import io.rangelog.protocol.WireReader;
 import java.util.function.LongSupplier;
 
 /**
  * Detects a direct connection that delivers the broker's heartbeats, but none of the client's
- * requests. Each heartbeat has the count of records that the broker has received.
+ * requests. Each heartbeat has the count of items that the broker has received: the records of a
+ * producer, or the frames of a consumer.
  */
-final class ReceiptMonitor {
+public final class ReceiptMonitor {
   /** Allows for 64 KiB/s, so that a large request on a slow network is not resent forever. */
   private static final long TRANSMISSION_NANOS_PER_BYTE = 1_000_000_000 / (64 << 10);
 
   private final LongSupplier timeoutNanos;
-  private long sentRecordCount;
+  private long sentItemCount;
   private long maxRequestBytes;
 
-  /** The serial number of the first record that the broker lacks, or -1. */
+  /** The serial number of the first item that the broker lacks, or -1. */
   private long missingSerial = -1;
 
   private long missingSinceNanos;
   private boolean timedOut;
 
-  ReceiptMonitor(LongSupplier timeoutNanos) {
+  public ReceiptMonitor(LongSupplier timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
   }
 
-  void onRequestSent(int recordCount, int requestBytes) {
-    sentRecordCount += recordCount;
+  public void onRequestSent(int itemCount, int requestBytes) {
+    sentItemCount += itemCount;
     maxRequestBytes = Math.max(maxRequestBytes, requestBytes);
   }
 
-  void onReceipt(long receivedRecordCount, long nowNanos) {
-    if (receivedRecordCount >= sentRecordCount) {
+  public void onHeartbeat(byte[] payload, long nowNanos) {
+    if (payload.length == 0) {
+      onReadPaused();
+    } else {
+      onReceipt(new WireReader(payload).readVarint(), nowNanos);
+    }
+  }
+
+  void onReceipt(long receivedItemCount, long nowNanos) {
+    if (receivedItemCount >= sentItemCount) {
       maxRequestBytes = 0;
-    } else if (receivedRecordCount != missingSerial) {
-      missingSerial = receivedRecordCount;
+    } else if (receivedItemCount != missingSerial) {
+      missingSerial = receivedItemCount;
       missingSinceNanos = nowNanos;
     } else {
       timedOut =
@@ -47,7 +57,7 @@ final class ReceiptMonitor {
     missingSerial = -1;
   }
 
-  boolean isTimedOut() {
+  public boolean isTimedOut() {
     return timedOut;
   }
 }
