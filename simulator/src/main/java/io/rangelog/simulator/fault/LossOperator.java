@@ -9,7 +9,9 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -41,6 +43,7 @@ public final class LossOperator {
    */
   private final boolean eager;
 
+  private final Set<BrokerHost> drawnBrokers = new HashSet<>();
   private long settledNanos = History.NEVER;
   private int declarationCount;
   private int acceptanceCount;
@@ -118,13 +121,25 @@ public final class LossOperator {
             }
             schedulePoll();
           } else {
-            declareLost(Draws.drawElement(random, candidates), false);
+            declareLost(drawNextCandidate(candidates), false);
           }
         },
         failure -> {
           ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
           schedulePoll();
         });
+  }
+
+  /** Draws no broker again before it has drawn all the other candidates. */
+  private BrokerHost drawNextCandidate(List<BrokerHost> candidates) {
+    if (drawnBrokers.containsAll(candidates)) {
+      drawnBrokers.clear();
+    }
+    BrokerHost broker =
+        Draws.drawElement(
+            random, candidates.stream().filter(each -> !drawnBrokers.contains(each)).toList());
+    drawnBrokers.add(broker);
+    return broker;
   }
 
   /** If no seed is left in the cluster, the log of an empty broker asks for this setting. */
