@@ -4,6 +4,8 @@ import io.rangelog.bench.BenchRunner;
 import io.rangelog.bench.http.HttpThroughput;
 import io.rangelog.bench.measure.IterationRate;
 import io.rangelog.bench.plot.ReportPlot;
+import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.cli.broker.JitWarmUp;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.ClientSecurityOptions;
 import io.rangelog.cli.common.CommandException;
@@ -26,6 +28,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "bench", description = "Generates load and checks every delivery.")
 final class BenchCommand {
+  /**
+   * Each client has a thread. From this count on, they stall for seconds at the first failover,
+   * because all of them link the same code at once.
+   */
+  private static final int MIN_WARMED_CLIENT_COUNT = 100;
+
+  private static final Duration CLIENT_WARM_UP = Duration.ofSeconds(4);
+
   private final StandardStreams streams;
 
   BenchCommand(StandardStreams streams) {
@@ -55,6 +65,11 @@ final class BenchCommand {
           @Nullable List<URI> metricsUrls,
       @Mixin ClientSecurityOptions securityOptions)
       throws IOException, InterruptedException {
+    Scenario scenario =
+        Scenario.parse(options.getOverrides().readScenario(scenarioFile), scenarioFile.toString());
+    if (bootstrap == null && scenario.load().clientCount() >= MIN_WARMED_CLIENT_COUNT) {
+      JitWarmUp.run(CLIENT_WARM_UP);
+    }
     requirePromisesKept(
         BenchRunner.runScenario(
             scenarioFile,

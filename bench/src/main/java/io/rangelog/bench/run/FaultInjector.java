@@ -47,8 +47,14 @@ record FaultInjector(BrokerControl brokers, Duration normalFsyncDelay) {
     };
   }
 
+  /**
+   * Returns when Rangelog's brokers serve, since their return disturbs traffic, not their start.
+   */
   void restartBrokers(List<Integer> indexes) throws IOException, InterruptedException {
     applyConcurrently(indexes, brokers::restartBroker);
+    if (brokers instanceof FaultControl control) {
+      control.waitUntilReady();
+    }
   }
 
   FaultControl getFaultControl() {

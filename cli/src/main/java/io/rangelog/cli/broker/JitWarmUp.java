@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * loaded, linked and compiled that code before the broker joins. A cold broker that receives its
  * share of a surge stalls long enough to be suspected (journal/jvm.md).
  */
-final class JitWarmUp {
+public final class JitWarmUp {
   /** Bounds the memory of the simulated disks. */
   static final int MAX_PHASE_COUNT = 100;
 
@@ -84,7 +84,7 @@ final class JitWarmUp {
   }
 
   /** Runs the phases in turn until {@code duration} of real time has passed. */
-  static void run(Duration duration) {
+  public static void run(Duration duration) {
     if (duration.isZero()) {
       return;
     }
