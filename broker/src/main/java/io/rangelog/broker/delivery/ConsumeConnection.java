@@ -57,6 +57,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private long requestCount;
   private long nanosSinceReceipt;
   private long creditBytes;
+  private long lastFlushNumber;
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
   private boolean drainCheckScheduled;
 
@@ -134,7 +135,7 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   private void sendPayload(FrameType type, WireWriter payload) {
-    meter.countDelivery(payload.getSize());
+    lastFlushNumber = meter.countDelivery(payload.getSize(), lastFlushNumber);
     if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
       heartbeat.onFrameSent();
     }

@@ -46,6 +46,7 @@ final class DeliveryWorker {
   private final LongAdder deliveredBytes = new LongAdder();
   private long flushNumber;
   private int writtenConnectionCount;
+  private int writtenSessionCount;
   private long writtenBytes;
   private boolean ticking;
   private boolean applyingUpdates;
@@ -112,7 +113,9 @@ final class DeliveryWorker {
   final class SocketMeter {
     private long lastFlushNumber;
 
-    void countDelivery(int sizeBytes) {
+    /** Counts a frame of a session, and returns the number of the flush that it belongs to. */
+    long countDelivery(int sizeBytes, long sessionFlushNumber) {
+      writtenSessionCount += sessionFlushNumber == flushNumber ? 0 : 1;
       deliveredBytes.add(sizeBytes);
       if (lastFlushNumber != flushNumber) {
         lastFlushNumber = flushNumber;
@@ -120,6 +123,7 @@ final class DeliveryWorker {
       }
       // A pause for its bytes would only slow a lone consumer that is catching up.
       writtenBytes += writtenConnectionCount > 1 ? sizeBytes : 0;
+      return flushNumber;
     }
   }
 
@@ -147,17 +151,21 @@ final class DeliveryWorker {
     flushScheduled.set(false);
     flushNumber++;
     writtenConnectionCount = 0;
+    writtenSessionCount = 0;
     writtenBytes = 0;
     applyingUpdates = true;
     viewFeed.applyUpdates(loop);
     applyingUpdates = false;
     // A stream that asks again waits for the next flush.
-    for (int count = waitingStreams.size(); count > 0; count--) {
+    int streamCount = waitingStreams.size();
+    for (int count = streamCount; count > 0; count--) {
       waitingStreams.remove().serve();
     }
+    // Blocks pace one frame per stream. Each further one costs its client as much as a write.
+    int writeCount = Math.max(writtenConnectionCount, writtenSessionCount - streamCount);
     long minDelayNanos =
         Math.min(
-            writtenConnectionCount * FLUSH_DELAY_NANOS_PER_CONNECTION
+            writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
     // A stream that asks again has a backlog, whose frames are full already.
