@@ -13,6 +13,7 @@ import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.stream.StoredStream;
 import io.rangelog.storage.stream.StreamScrubber;
 import io.rangelog.storage.stream.StreamTable;
+import io.rangelog.storage.wal.LogBatch;
 import io.rangelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +44,7 @@ public final class LogStorage implements Storage {
   private final Mutations mutations;
   private final Checkpointer checkpointer;
   private final WriteAheadLog log;
+  private final LogBatch batch;
   private final StateLogs stateLogs;
   private final StreamScrubber scrubber;
   private final SpaceMonitor spaceMonitor;
@@ -83,6 +85,7 @@ public final class LogStorage implements Storage {
             new WriteThroughPolicy(config, streams.getCommitWriter(), mutations, result.state()),
             lineage);
     this.log = checkpointer.getLog();
+    this.batch = new LogBatch(log, dataLoop);
     this.stateLogs =
         new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
     this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
@@ -155,7 +158,7 @@ public final class LogStorage implements Storage {
 
   @Override
   public long getUnsyncedBytes() {
-    return log.getUnsyncedBytes();
+    return log.getUnsyncedBytes() + batch.getSizeBytes();
   }
 
   @Override
@@ -194,6 +197,7 @@ public final class LogStorage implements Storage {
             .setFileNumber(stream == null ? fileNames.allocateNumber() : stream.getFileNumber())
             .setMetadata(ByteString.copyFrom(metadata))
             .setSharedMetadataBytes(sharedBytes);
+    batch.flushRecords();
     log.append(mutations.applyMutation(Mutation.newBuilder().setPutStreamMetadata(put).build()));
   }
 
@@ -206,12 +210,13 @@ public final class LogStorage implements Storage {
               .formatted(
                   block.getPreviousPosition(), block.getStreamId(), stream.getLastPosition()));
     }
-    log.append(mutations.appendBlock(stream, block));
+    batch.addRecord(mutations.appendBlock(stream, block));
     spaceMonitor.onBlockAppended(block.getSizeBytes());
   }
 
   @Override
   public void sync(Runnable callback) {
+    batch.flushRecords();
     log.sync(dataLoop, callback);
   }
 
@@ -224,6 +229,7 @@ public final class LogStorage implements Storage {
   public void deleteStream(long streamId) {
     StoredStream stream = streams.getStream(streamId);
     if (stream != null) {
+      batch.flushRecords();
       log.append(mutations.applyMutation(Mutation.newBuilder().setDeleteStream(streamId).build()));
       log.requestCommit();
       deletedStreams.add(stream);

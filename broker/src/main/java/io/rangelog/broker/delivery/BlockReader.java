@@ -37,6 +37,10 @@ final class BlockReader {
     this.maxReadBytes = maxReadBytes;
   }
 
+  int getMaxReadBytes() {
+    return maxReadBytes;
+  }
+
   @Nullable List<Block> readCached(long streamId, long afterPosition, long throughPosition) {
     return storage.readCached(streamId, afterPosition, throughPosition, maxReadBytes);
   }

@@ -1,6 +1,7 @@
 package io.rangelog.broker.delivery;
 
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.protocol.Block;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
@@ -35,8 +36,9 @@ public final class DeliveryService {
         .admit(hello.getAcceptsCompression());
   }
 
-  public void publishView(long streamId, StreamView view) {
-    views.setView(streamId, view);
+  /** {@code newBlocks} are those by which the view has advanced, or none. */
+  public void publishView(long streamId, StreamView view, List<Block> newBlocks) {
+    views.setView(streamId, view, newBlocks);
   }
 
   /** Sets what publishes a released view again when its stream gets a subscriber. */

@@ -1,8 +1,9 @@
 package io.rangelog.broker.delivery;
 
+import io.rangelog.protocol.Block;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -11,7 +12,7 @@ final class PublishedViews {
   private static final class Entry {
     StreamView view = StreamView.UNKNOWN;
     boolean released = true;
-    final List<Consumer<StreamView>> listeners = new ArrayList<>(0);
+    final List<BiConsumer<StreamView, List<Block>>> listeners = new ArrayList<>(0);
   }
 
   private final Long2ObjectHashMap<Entry> entriesByStreamId = new Long2ObjectHashMap<>();
@@ -21,17 +22,17 @@ final class PublishedViews {
     loader = newLoader;
   }
 
-  void setView(long streamId, StreamView view) {
+  void setView(long streamId, StreamView view, List<Block> newBlocks) {
     Entry entry = getOrCreateEntry(streamId);
     entry.view = view;
     entry.released = false;
     for (int i = 0; i < entry.listeners.size(); i++) {
-      entry.listeners.get(i).accept(view);
+      entry.listeners.get(i).accept(view, newBlocks);
     }
   }
 
   void removeView(long streamId) {
-    setView(streamId, StreamView.UNKNOWN);
+    setView(streamId, StreamView.UNKNOWN, List.of());
     releaseView(streamId);
   }
 
@@ -42,14 +43,14 @@ final class PublishedViews {
   }
 
   /** Calls {@code listener} with the current view, and with each later one. */
-  void addListener(long streamId, Consumer<StreamView> listener) {
+  void addListener(long streamId, BiConsumer<StreamView, List<Block>> listener) {
     loader.accept(streamId);
     Entry entry = getOrCreateEntry(streamId);
     entry.listeners.add(listener);
-    listener.accept(entry.view);
+    listener.accept(entry.view, List.of());
   }
 
-  void removeListener(long streamId, Consumer<StreamView> listener) {
+  void removeListener(long streamId, BiConsumer<StreamView, List<Block>> listener) {
     getOrCreateEntry(streamId).listeners.remove(listener);
     removeIfUnused(streamId);
   }

@@ -45,6 +45,7 @@ final class StreamSubscribers {
   private final Map<ReadKey, Read> sharedReads = new HashMap<>();
   private StreamView view = StreamView.UNKNOWN;
   private StreamView latestView = StreamView.UNKNOWN;
+  private NewBlocks newBlocks = NewBlocks.NONE;
   private boolean serviceRequested;
   private boolean mergeRequested;
   private long unusedNanos;
@@ -89,7 +90,8 @@ final class StreamSubscribers {
   }
 
   /** The view takes effect in the next {@link #serve}. */
-  void setView(StreamView newView) {
+  void setView(StreamView newView, NewBlocks addedBlocks) {
+    newBlocks = newBlocks.appendBlocks(addedBlocks, blockReader.getMaxReadBytes());
     latestView = newView;
     requestService();
   }
@@ -110,6 +112,7 @@ final class StreamSubscribers {
       }
     }
     sharedReads.clear();
+    newBlocks = NewBlocks.NONE;
     if (mergeRequested) {
       mergeSubscriptions();
     }
@@ -210,6 +213,12 @@ final class StreamSubscribers {
     return view.limitPosition(subscription.ownedThroughPosition);
   }
 
+  private @Nullable List<Block> readCachedBlocks(long afterPosition, long throughPosition) {
+    return newBlocks.matchesPositions(afterPosition, throughPosition)
+        ? newBlocks.blocks()
+        : blockReader.readCached(streamId, afterPosition, throughPosition);
+  }
+
   private @Nullable Read findCachedRead(long afterPosition, long maxPosition) {
     ReadKey key = new ReadKey(afterPosition, maxPosition);
     Read read = sharedReads.get(key);
@@ -218,7 +227,7 @@ final class StreamSubscribers {
       List<Block> blocks =
           afterPosition >= readablePosition
               ? List.of()
-              : blockReader.readCached(streamId, afterPosition, readablePosition);
+              : readCachedBlocks(afterPosition, readablePosition);
       if (blocks == null) {
         return null;
       }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.delivery;
 
+import io.rangelog.protocol.Block;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
@@ -10,24 +11,31 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Passes the views of the subscribed streams from the data loop to one delivery loop. The changes
  * of one loop pass travel together, so the threads synchronize once per pass instead of per block.
  */
 final class ViewFeed {
-  private record Update(StreamSubscribers subscribers, StreamView view) {}
+  /** Bounds the heap that new blocks occupy while the delivery loop is behind. */
+  private static final long MAX_QUEUED_BLOCK_BYTES = 4 << 20;
 
-  private record Batch(List<Update> updates, long sendNanos) {}
+  private record Update(StreamSubscribers subscribers, StreamView view, NewBlocks newBlocks) {}
+
+  private record Batch(List<Update> updates, long sendNanos, long endBlockBytes) {}
 
   private final EventLoop dataLoop;
 
   private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
 
+  private volatile long appliedBlockBytes;
+
   // Only the data loop uses these.
+  private long addedBlockBytes;
   private final PublishedViews views;
-  private final Map<Long, Consumer<StreamView>> listenersByStreamId = new HashMap<>();
+  private final Map<Long, BiConsumer<StreamView, List<Block>>> listenersByStreamId =
+      new HashMap<>();
   private final CoalescedTask sendTask;
   private List<Update> updates = new ArrayList<>();
 
@@ -39,7 +47,7 @@ final class ViewFeed {
         new CoalescedTask(
             dataLoop,
             () -> {
-              batches.add(new Batch(updates, dataLoop.getMonotonicNanos()));
+              batches.add(new Batch(updates, dataLoop.getMonotonicNanos(), addedBlockBytes));
               updates = new ArrayList<>();
               onUpdatesSent.run();
             });
@@ -50,7 +58,8 @@ final class ViewFeed {
     long streamId = subscribers.getStreamId();
     dataLoop.execute(
         () -> {
-          Consumer<StreamView> listener = view -> addUpdate(new Update(subscribers, view));
+          BiConsumer<StreamView, List<Block>> listener =
+              (view, blocks) -> addUpdate(subscribers, view, blocks);
           listenersByStreamId.put(streamId, listener);
           views.addListener(streamId, listener);
         });
@@ -71,12 +80,20 @@ final class ViewFeed {
           LatencyStage.DELIVERY,
           deliveryLoop.getMonotonicNanos() - batch.sendNanos(),
           batch.updates().size());
-      batch.updates().forEach(update -> update.subscribers().setView(update.view()));
+      batch
+          .updates()
+          .forEach(update -> update.subscribers().setView(update.view(), update.newBlocks()));
+      appliedBlockBytes = batch.endBlockBytes();
     }
   }
 
-  private void addUpdate(Update update) {
-    updates.add(update);
+  private void addUpdate(StreamSubscribers subscribers, StreamView view, List<Block> blocks) {
+    NewBlocks newBlocks =
+        addedBlockBytes - appliedBlockBytes < MAX_QUEUED_BLOCK_BYTES
+            ? NewBlocks.createFrom(blocks)
+            : NewBlocks.NONE;
+    addedBlockBytes += newBlocks.sizeBytes();
+    updates.add(new Update(subscribers, view, newBlocks));
     sendTask.request();
   }
 }

@@ -5,41 +5,66 @@ import io.rangelog.protocol.SpanSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What has to happen when one block commits. */
 final class CommitActions {
-  private record Acknowledgement(RecordSender sender, ProduceOutcome outcome, SpanSet serials) {}
+  /** A list node. Most blocks of a quiet stream have only one, and so need no array. */
+  private static final class Acknowledgement {
+    final RecordSender sender;
+    final ProduceOutcome outcome;
+    final SpanSet serials = new SpanSet();
+    @Nullable Acknowledgement next;
 
-  private final List<Acknowledgement> acknowledgements = new ArrayList<>();
-  private final List<Runnable> callbacks = new ArrayList<>(1);
+    Acknowledgement(RecordSender sender, ProduceOutcome outcome) {
+      this.sender = sender;
+      this.outcome = outcome;
+    }
+  }
+
+  private @Nullable Acknowledgement first;
+  private @Nullable Acknowledgement last;
+  private @Nullable List<Runnable> callbacks;
 
   void addAcknowledgement(RecordSender sender, ProduceOutcome outcome, long serial) {
-    Acknowledgement last = acknowledgements.isEmpty() ? null : acknowledgements.getLast();
     if (last == null || !last.sender.equals(sender) || last.outcome != outcome) {
-      last = new Acknowledgement(sender, outcome, new SpanSet());
-      acknowledgements.add(last);
+      Acknowledgement added = new Acknowledgement(sender, outcome);
+      if (last == null) {
+        first = added;
+      } else {
+        last.next = added;
+      }
+      last = added;
     }
     last.serials.add(serial);
   }
 
   boolean hasAcknowledgements() {
-    return !acknowledgements.isEmpty();
+    return first != null;
   }
 
   void addCallback(Runnable callback) {
+    if (callbacks == null) {
+      callbacks = new ArrayList<>(1);
+    }
     callbacks.add(callback);
   }
 
   void run() {
-    for (Acknowledgement acknowledgement : acknowledgements) {
-      acknowledgement.sender.acknowledge(acknowledgement.outcome, acknowledgement.serials);
+    for (Acknowledgement each = first; each != null; each = each.next) {
+      each.sender.acknowledge(each.outcome, each.serials);
     }
-    callbacks.forEach(Runnable::run);
+    if (callbacks != null) {
+      callbacks.forEach(Runnable::run);
+    }
   }
 
   /** Moves the waiting senders into {@code senders}. They will resend and wait anew. */
   void drainSenders(Set<RecordSender> senders) {
-    acknowledgements.forEach(acknowledgement -> senders.add(acknowledgement.sender));
-    acknowledgements.clear();
+    for (Acknowledgement each = first; each != null; each = each.next) {
+      senders.add(each.sender);
+    }
+    first = null;
+    last = null;
   }
 }

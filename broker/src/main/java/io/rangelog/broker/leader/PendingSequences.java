@@ -4,18 +4,19 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sequences in a stream's uncommitted blocks and in its next block. They are not facts yet, so
  * they never enter the producer table from here, and they end with the leader.
+ *
+ * <p>Producers are held in two generations, each of which is dropped whole once its blocks are
+ * committed. A commit thus visits no producer, and a committed sequence may still look pending.
  *
  * <p>A block also passes on the spans that producers report as acknowledged. Those that reach a
  * producer's lowest unresolved sequence go into a second summary, so that the block's own sequences
@@ -25,7 +26,12 @@ final class PendingSequences {
   /** An upper bound of the encoded size of one span. */
   private static final int SPAN_BYTES = 20;
 
-  private final Map<ProducerId, Producer> producers = new HashMap<>();
+  private Map<ProducerId, Producer> producers = new HashMap<>();
+  private Map<ProducerId, Producer> olderProducers = new HashMap<>();
+  private int uncommittedBlockCount;
+
+  // How many of the uncommitted blocks belong to olderProducers.
+  private int olderBlockCount;
   private final List<Producer> nextBlockProducers = new ArrayList<>();
   private int nextBlockSummaryBytes;
 
@@ -39,9 +45,13 @@ final class PendingSequences {
 
   private static final class Producer {
     final ProducerId producerId;
-    final Queue<SpanSet> uncommittedSequences = new ArrayDeque<>(1);
+    @Nullable SpanSet earlierSequences;
     @Nullable SpanSet nextBlockSequences;
     @Nullable SpanSet reportedSequences;
+
+    /** The same producer in the previous generation. */
+    @Nullable Producer older;
+
     long lowestUnresolvedSequence;
     long highestSequence = -1;
     SendTimes sendTimes = SendTimes.NONE;
@@ -51,10 +61,11 @@ final class PendingSequences {
     }
 
     void addReportedSpans(SpanSet spans) {
-      if (reportedSequences == null) {
-        reportedSequences = new SpanSet(spans);
-      } else {
-        reportedSequences.addAll(spans);
+      SpanSet previous = reportedSequences;
+      // The first set still belongs to its section.
+      reportedSequences = previous == null ? spans : new SpanSet(spans);
+      if (previous != null) {
+        reportedSequences.addAll(previous);
       }
     }
 
@@ -63,13 +74,16 @@ final class PendingSequences {
       // A report alone says nothing about unresolved sequences, so it must not raise the floor.
       long lowestSequence = sequences.isEmpty() ? 0 : lowestUnresolvedSequence;
       summaries.add(new ProducerSummary(producerId, lowestSequence, sequences, sendTimes));
-      uncommittedSequences.add(sequences);
       if (reportedSequences != null && reportedSequences.getEnd() <= lowestSequence) {
         sequences.addAll(reportedSequences);
       } else if (reportedSequences != null) {
         summaries.add(
             new ProducerSummary(producerId, lowestSequence, reportedSequences, sendTimes));
-        uncommittedSequences.add(reportedSequences);
+      }
+      if (earlierSequences == null) {
+        earlierSequences = sequences;
+      } else {
+        earlierSequences.addAll(sequences);
       }
       nextBlockSequences = null;
       reportedSequences = null;
@@ -78,17 +92,17 @@ final class PendingSequences {
     boolean contains(long sequence) {
       return sequence <= highestSequence
           && ((nextBlockSequences != null && nextBlockSequences.contains(sequence))
-              || uncommittedSequences.stream().anyMatch(set -> set.contains(sequence)));
+              || (earlierSequences != null && earlierSequences.contains(sequence)));
     }
   }
 
   boolean containsProducer(ProducerId producerId) {
-    return producers.containsKey(producerId);
+    return producers.containsKey(producerId) || olderProducers.containsKey(producerId);
   }
 
   boolean contains(ProducerId producerId, long sequence) {
-    Producer producer = producers.get(producerId);
-    return producer != null && producer.contains(sequence);
+    return containsSequence(producers.get(producerId), sequence)
+        || containsSequence(olderProducers.get(producerId), sequence);
   }
 
   /** Adds {@code sequence} to the next block, or returns false if it is pending already. */
@@ -97,9 +111,9 @@ final class PendingSequences {
     Producer producer = cachedProducer;
     boolean isNewSection = section != cachedSection;
     if (producer == null || isNewSection) {
-      producer = producers.computeIfAbsent(section.producerId(), Producer::new);
+      producer = getOrAddProducer(section.producerId());
     }
-    if (producer.contains(sequence)) {
+    if (producer.contains(sequence) || containsSequence(producer.older, sequence)) {
       return false;
     }
     SpanSet sequences = getNextBlockSequences(producer, section);
@@ -124,7 +138,7 @@ final class PendingSequences {
 
   /** Adds the acknowledged spans of a section without records to the next block. */
   void addReport(ProducerSummary report) {
-    Producer producer = producers.computeIfAbsent(report.producerId(), Producer::new);
+    Producer producer = getOrAddProducer(report.producerId());
     getNextBlockSequences(producer, report);
     producer.addReportedSpans(report.sequences());
     nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
@@ -135,7 +149,7 @@ final class PendingSequences {
     return nextBlockSummaryBytes;
   }
 
-  /** Returns the summaries of the next block, which stay pending until they are released. */
+  /** Returns the summaries of the next block, which are valid until the next call. */
   List<ProducerSummary> finishBlock() {
     List<ProducerSummary> summaries = new ArrayList<>(nextBlockProducers.size());
     for (Producer producer : nextBlockProducers) {
@@ -144,18 +158,39 @@ final class PendingSequences {
     nextBlockProducers.clear();
     nextBlockSummaryBytes = 0;
     cachedSection = null;
+    uncommittedBlockCount++;
+    if (olderBlockCount == 0) {
+      Map<ProducerId, Producer> emptyProducers = olderProducers;
+      olderProducers = producers;
+      producers = emptyProducers;
+      olderBlockCount = uncommittedBlockCount;
+    }
     return summaries;
   }
 
   /** Releases the oldest uncommitted block, whose sequences the producer table now has. */
-  void release(List<ProducerSummary> summaries) {
-    for (ProducerSummary summary : summaries) {
-      Producer producer = Objects.requireNonNull(producers.get(summary.producerId()));
-      producer.uncommittedSequences.remove();
-      if (producer.uncommittedSequences.isEmpty() && producer.nextBlockSequences == null) {
-        producers.remove(producer.producerId);
+  void releaseBlock() {
+    uncommittedBlockCount--;
+    if (olderBlockCount > 0) {
+      if (--olderBlockCount == 0) {
+        olderProducers.clear();
       }
+    } else if (uncommittedBlockCount == 0 && nextBlockProducers.isEmpty()) {
+      producers.clear();
     }
+  }
+
+  private Producer getOrAddProducer(ProducerId producerId) {
+    Producer producer = producers.computeIfAbsent(producerId, Producer::new);
+    producer.older = olderBlockCount == 0 ? null : olderProducers.get(producerId);
+    if (producer.older != null) {
+      producer.older.older = null;
+    }
+    return producer;
+  }
+
+  private static boolean containsSequence(@Nullable Producer producer, long sequence) {
+    return producer != null && producer.contains(sequence);
   }
 
   private SpanSet getNextBlockSequences(Producer producer, ProducerSummary section) {

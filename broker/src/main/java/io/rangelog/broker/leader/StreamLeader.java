@@ -40,8 +40,7 @@ public final class StreamLeader implements ReplicaRole {
           .setInterval(HashInterval.ALL.toProto())
           .build();
 
-  private record UncommittedBlock(
-      Block block, List<ProducerSummary> summaries, CommitActions actions, long cutNanos) {}
+  private record UncommittedBlock(Block block, CommitActions actions, long cutNanos) {}
 
   private final LeaderServices services;
   private final DataContext context;
@@ -266,8 +265,7 @@ public final class StreamLeader implements ReplicaRole {
         Block barrier =
             blockBuilder.buildMarkerBlock(endSchedule.getClockPosition(), List.of(BARRIER));
         appendBlock(
-            new UncommittedBlock(
-                barrier, List.of(), nextBlockActions, context.loop().getMonotonicNanos()));
+            new UncommittedBlock(barrier, nextBlockActions, context.loop().getMonotonicNanos()));
         nextBlockActions = new CommitActions();
       }
       return;
@@ -281,7 +279,7 @@ public final class StreamLeader implements ReplicaRole {
         .loop()
         .recordLatency(
             LatencyStage.LEADER_QUEUE, nowNanos - nextBlockStartNanos, block.getRecordCount());
-    appendBlock(new UncommittedBlock(block, summaries, nextBlockActions, nowNanos));
+    appendBlock(new UncommittedBlock(block, nextBlockActions, nowNanos));
     nextBlockActions = new CommitActions();
   }
 
@@ -289,8 +287,7 @@ public final class StreamLeader implements ReplicaRole {
     Block block = blockBuilder.buildMarkerBlock(minPosition, markers);
     CommitActions actions = new CommitActions();
     actions.addCallback(() -> onCommitted.accept(block));
-    appendBlock(
-        new UncommittedBlock(block, List.of(), actions, context.loop().getMonotonicNanos()));
+    appendBlock(new UncommittedBlock(block, actions, context.loop().getMonotonicNanos()));
   }
 
   /** Commits what any majority has made durable, whether or not the leader is part of it. */
@@ -320,7 +317,9 @@ public final class StreamLeader implements ReplicaRole {
               nowNanos - committed.cutNanos(),
               committed.block().getRecordCount());
       addUncommittedBytes(-committed.block().getSizeBytes());
-      pendingSequences.release(committed.summaries());
+      if (committed.block().getRecordCount() > 0) {
+        pendingSequences.releaseBlock();
+      }
       committed.actions().run();
     }
     services.flushPacer().onCommit();

@@ -24,6 +24,8 @@ final class TopicRouter implements LeaderListener {
   /** A successor is a good hint only shortly after the handoff. */
   private static final long SUCCESSOR_TIMEOUT_NANOS = 30_000_000_000L;
 
+  private static final long NO_SEND_SECONDS = Long.MAX_VALUE;
+
   private sealed interface Route {}
 
   private record Open(StreamLeader leader) implements Route {}
@@ -43,6 +45,8 @@ final class TopicRouter implements LeaderListener {
   // In arrival order. A key has held records only while its route is Held. They are kept per
   // connection, so that rejecting each of n clients does not visit the records of all n.
   private Map<ProduceConnection, List<HeldRecord>> heldRecords = new LinkedHashMap<>();
+  // A send time that was current in this tick. Clients differ from it by up to a second.
+  private long checkedSendSeconds = NO_SEND_SECONDS;
   private long tickedNanos;
   private long lastEndNanos;
 
@@ -61,13 +65,18 @@ final class TopicRouter implements LeaderListener {
 
   /** Returns the time that the sender of {@code section} has to learn first, or 0. */
   long findMissingSendSeconds(ProducerSummary section) {
-    if (!section.producerId().isAutomatic() || leaders.isEmpty()) {
+    long sendSeconds = section.sendTimes().maxSeconds();
+    if (Math.abs(sendSeconds - checkedSendSeconds) <= 1
+        || !section.producerId().isAutomatic()
+        || leaders.isEmpty()) {
       return 0;
     }
     ProducerState state = leaders.iterator().next().getProducerState();
-    return state.synchronizeSendClock(section.sendTimes().maxSeconds())
-        ? state.getSendSeconds()
-        : 0;
+    if (state.synchronizeSendClock(sendSeconds)) {
+      return state.getSendSeconds();
+    }
+    checkedSendSeconds = sendSeconds;
+    return 0;
   }
 
   void appendBarriers(ObjLongConsumer<IntervalSet> onCommitted) {
@@ -88,6 +97,7 @@ final class TopicRouter implements LeaderListener {
 
   void onTick(long holdTimeoutNanos) {
     tickedNanos += DataPlaneConfig.TICK_NANOS;
+    checkedSendSeconds = NO_SEND_SECONDS;
     heldRecords.forEach(
         (connection, records) -> {
           while (!records.isEmpty()

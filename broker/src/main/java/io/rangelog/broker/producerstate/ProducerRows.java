@@ -63,6 +63,9 @@ final class ProducerRows {
   // Also the last row, and the index of the last bucket.
   private int producerCount;
 
+  // Consecutive lookups are mostly for the records of one request section.
+  private int lastFoundRow;
+
   @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
   private long prefetchChecksum;
 
@@ -78,12 +81,14 @@ final class ProducerRows {
 
   /** Returns the producer's row, or {@link #NO_ROW}. */
   int findRow(ProducerId id) {
+    if (lastFoundRow != NO_ROW && lastFoundRow <= producerCount && hasId(lastFoundRow, id)) {
+      return lastFoundRow;
+    }
     int row = getLink(computeBucket(id.high(), id.low()), LinkColumn.BUCKET_HEAD);
-    while (row != NO_ROW
-        && (getLong(row, LongColumn.ID_LOW) != id.low()
-            || getLong(row, LongColumn.ID_HIGH) != id.high())) {
+    while (row != NO_ROW && !hasId(row, id)) {
       row = getLink(row, LinkColumn.NEXT_IN_BUCKET);
     }
+    lastFoundRow = row;
     return row;
   }
 
@@ -187,6 +192,11 @@ final class ProducerRows {
       sparseSequences[chunkIndex] = new SparseSequences[blockVersions[chunkIndex].length];
     }
     sparseSequences[chunkIndex][row & CHUNK_MASK] = sequences;
+  }
+
+  private boolean hasId(int row, ProducerId id) {
+    return getLong(row, LongColumn.ID_LOW) == id.low()
+        && getLong(row, LongColumn.ID_HIGH) == id.high();
   }
 
   private long getBlockVersion(int row) {

@@ -55,12 +55,16 @@ final class CommittedPrefix {
     uncommittedBlocks.add(block);
   }
 
-  /** Applies the blocks through {@code committedPosition}, and returns whether there were any. */
-  boolean applyCommittedBlocks(long committedPosition) {
-    long previousPosition = position;
+  /** Applies the blocks through {@code committedPosition}, and returns them. */
+  List<Block> applyCommittedBlocks(long committedPosition) {
+    if (committedPosition <= position) {
+      return List.of();
+    }
+    List<Block> blocks = new ArrayList<>(1);
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.element().getLastPosition() <= committedPosition) {
       Block block = uncommittedBlocks.remove();
+      blocks.add(block);
       position = block.getLastPosition();
       if (block.getRecordCount() > 0) {
         deferredBlocks.add(block);
@@ -73,7 +77,7 @@ final class CommittedPrefix {
       updateProducerTable();
     }
     notifyWaiters();
-    return position != previousPosition;
+    return blocks;
   }
 
   /** Passes true once {@code awaitedPosition} is committed, or false if the copy stops before. */

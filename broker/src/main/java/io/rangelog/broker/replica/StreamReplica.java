@@ -17,6 +17,7 @@ import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,8 +170,11 @@ public final class StreamReplica {
 
   /** Applies and publishes the held blocks through a position that the leader has committed. */
   public void commit(long position) {
-    if (state instanceof Active active && active.committed().applyCommittedBlocks(position)) {
-      publishView(active.committed(), active.advancing());
+    if (state instanceof Active active) {
+      List<Block> blocks = active.committed().applyCommittedBlocks(position);
+      if (!blocks.isEmpty()) {
+        publishView(active.committed(), active.advancing(), blocks);
+      }
     }
   }
 
@@ -195,7 +199,7 @@ public final class StreamReplica {
   public void setAdvancing(boolean value) {
     if (state instanceof Active active && active.advancing() != value) {
       setState(new Active(active.role(), active.committed(), value));
-      publishView(active.committed(), value);
+      publishView(active.committed(), value, List.of());
     }
   }
 
@@ -205,7 +209,7 @@ public final class StreamReplica {
       stopRole();
       stateNumber++;
       requestSync();
-      publishView(active.committed(), /* advancing= */ false);
+      publishView(active.committed(), /* advancing= */ false, List.of());
     }
   }
 
@@ -307,7 +311,7 @@ public final class StreamReplica {
             Math.min(lastPosition, closure.getEndPosition()),
             /* complete= */ holdsAll,
             /* advancing= */ holdsAll);
-    services.delivery().publishView(streamId, view);
+    services.delivery().publishView(streamId, view, List.of());
   }
 
   /** Returns the position through which this copy's blocks matter. */
@@ -452,11 +456,11 @@ public final class StreamReplica {
     }
   }
 
-  private void publishView(CommittedPrefix committed, boolean advancing) {
+  private void publishView(CommittedPrefix committed, boolean advancing, List<Block> newBlocks) {
     StreamView view =
         new StreamView(
             committed.getOwnership(), committed.getPosition(), /* complete= */ false, advancing);
-    services.delivery().publishView(streamId, view);
+    services.delivery().publishView(streamId, view, newBlocks);
   }
 
   private void stopRole() {

@@ -146,9 +146,13 @@ public final class WriteAheadLog {
   }
 
   /** Queues {@code record}. It wakes no thread unless a write buffer's worth is waiting. */
-  public synchronized void append(LogRecord record) {
-    pendingRecords.add(record);
-    appendedOffset += record.getSizeBytes();
+  public void append(LogRecord record) {
+    appendAll(List.of(record), record.getSizeBytes());
+  }
+
+  synchronized void appendAll(List<LogRecord> records, long sizeBytes) {
+    pendingRecords.addAll(records);
+    appendedOffset += sizeBytes;
     unwrittenBytes = appendedOffset - writtenOffset;
     unsyncedBytes = appendedOffset - durableOffset;
     if (appendedOffset - requestedOffset >= config.writeBufferBytes()) {
