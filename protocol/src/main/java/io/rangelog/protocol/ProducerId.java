@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
 public record ProducerId(long high, long low) {
   private static final long AUTOMATIC_PREFIX = 0xd1b5_4a32_d192_0000L;
   private static final long PREFIX_MASK = 0xffff_ffff_ffff_0000L;
-  private static final long SCOPED_AUTOMATIC_BIT = 0x1_0000;
+  private static final int SCOPE_TAG_SHIFT = 16;
+  private static final long SCOPE_TAG_MASK = 0xff << SCOPE_TAG_SHIFT;
+  private static final long SCOPED_AUTOMATIC_BIT = 0x200_0000;
   private static final long SCOPED_NAMED_PREFIX = 0x6c8e_9cf5_0000_0000L;
   private static final long SCOPED_NAMED_MASK = 0xffff_ffff_0000_0000L;
 
@@ -29,11 +31,21 @@ public record ProducerId(long high, long low) {
   }
 
   public boolean isAutomatic() {
-    return (high & PREFIX_MASK & ~SCOPED_AUTOMATIC_BIT) == AUTOMATIC_PREFIX;
+    return ((high ^ AUTOMATIC_PREFIX) & PREFIX_MASK & ~SCOPED_AUTOMATIC_BIT & ~SCOPE_TAG_MASK) == 0;
   }
 
-  /** One name in 2^32 looks scoped, so only the count of producers may depend on this. */
-  public boolean isScoped() {
+  /** Returns a mask for {@link #withMask} that always changes the scope tag. */
+  public static long createMask(long randomBits, long lossEpoch) {
+    return (randomBits & ~SCOPE_TAG_MASK) | (1L << (SCOPE_TAG_SHIFT + (lossEpoch % Byte.SIZE)));
+  }
+
+  /** Returns 0 for an unscoped ID, and else a number that most other scopes do not share. */
+  public int getScopeTag() {
+    return isScoped() ? 1 + (int) ((high & SCOPE_TAG_MASK) >>> SCOPE_TAG_SHIFT) : 0;
+  }
+
+  /** One name in 2^32 looks scoped, which affects only its tag. */
+  private boolean isScoped() {
     return isAutomatic()
         ? (high & SCOPED_AUTOMATIC_BIT) != 0
         : (high & SCOPED_NAMED_MASK) == SCOPED_NAMED_PREFIX;
@@ -44,11 +56,15 @@ public record ProducerId(long high, long low) {
     if (idMask == 0) {
       return this;
     }
-    return new ProducerId(
-        isAutomatic()
-            ? high | SCOPED_AUTOMATIC_BIT
-            : (high & ~SCOPED_NAMED_MASK) | SCOPED_NAMED_PREFIX,
-        low ^ (idMask << Integer.SIZE));
+    long scopedHigh = high;
+    if (!isScoped()) {
+      scopedHigh =
+          isAutomatic()
+              ? high | SCOPED_AUTOMATIC_BIT
+              : (high & ~SCOPED_NAMED_MASK) | SCOPED_NAMED_PREFIX;
+      scopedHigh &= ~SCOPE_TAG_MASK;
+    }
+    return new ProducerId(scopedHigh ^ (idMask & SCOPE_TAG_MASK), low ^ (idMask << Integer.SIZE));
   }
 
   /** Returns 48 random bits of this ID that {@link #withMask} preserves. */

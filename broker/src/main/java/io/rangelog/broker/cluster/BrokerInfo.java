@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
+import java.util.List;
 
 /**
  * What this broker currently believes about a registered broker. All of it is a hint.
@@ -20,7 +21,8 @@ public record BrokerInfo(
     long downNanos,
     BrokerLoad load,
     BrokerMode mode,
-    DeclaredLosses losses) {
+    DeclaredLosses losses,
+    List<Long> retiredDiskIds) {
   public int getBrokerId() {
     return endpoint.getBrokerId();
   }

@@ -180,6 +180,13 @@ public final class BrokerTracker {
     return new ReplicaId(brokerId, requireNonNull(entries.get(brokerId)).diskId);
   }
 
+  /** Returns whether the broker had an earlier disk that is not declared lost. */
+  public boolean hasUndeclaredRetiredDisk(int brokerId) {
+    return entries.containsKey(brokerId)
+        && !requireNonNull(entries.get(brokerId)).gossip.retiredDiskIds().stream()
+            .allMatch(getLosses()::isLost);
+  }
+
   /** Returns whether all the brokers are in this broker's copy of the registry, which may lag. */
   public boolean areRegistered(List<Integer> brokerIds) {
     return entries.keySet().containsAll(brokerIds);

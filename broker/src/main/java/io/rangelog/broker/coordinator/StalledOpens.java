@@ -45,10 +45,15 @@ public final class StalledOpens {
             .distinct()
             .filter(id -> id != stream.getLeaderId())
             .toList();
+    // A reply from a new disk says nothing about the old one, which may only be unmounted.
+    boolean awaitsDisk =
+        operation.getOpen().getSourceBrokerIdsList().stream()
+            .anyMatch(brokers::hasUndeclaredRetiredDisk);
     return Operation.Open.Repair.newBuilder()
         .addAllBrokers(brokers.getEndpoints(queriedIds))
         .addAllRequiredBrokerIds(requiredIds)
-        .addAllDeletedRuns(listDeletedRuns(stream.getTopic().getSealedRuns(), operation))
+        .addAllDeletedRuns(
+            awaitsDisk ? List.of() : listDeletedRuns(stream.getTopic().getSealedRuns(), operation))
         .build();
   }
 

@@ -479,6 +479,7 @@ public final class StreamLeader implements ReplicaRole {
             .setSizeBytes(sizeBytes)
             .setLastRecordPosition(replica.getLastRecordPosition())
             .setRefusesProducerIds(refusesProducerIds)
+            .setLacksProducerState(scopeRebuilder.lacksProducerState())
             .setHasQuorum(!stalled);
     for (FollowerProgress follower : followers) {
       if (follower.isFailed()) {

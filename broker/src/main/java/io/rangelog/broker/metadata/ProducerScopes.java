@@ -5,6 +5,7 @@ import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -50,8 +51,10 @@ public final class ProducerScopes {
         ScopeChange.newBuilder()
             .setInterval(run.interval().toProto())
             .setIdMask(
-                Hashing.xxh3_64()
-                    .hashLongLongLongToLong(run.streamId(), run.startPosition(), lossEpoch))
+                ProducerId.createMask(
+                    Hashing.xxh3_64()
+                        .hashLongLongLongToLong(run.streamId(), run.startPosition(), lossEpoch),
+                    lossEpoch))
             .setLossEpoch(lossEpoch)
             .setLossPosition(run.startPosition())
             .build());

@@ -31,6 +31,7 @@ final class CoverageRepair {
   private final long topicId;
   private final Map<String, RemoteScanner> scannersByAddress = new HashMap<>();
   private Operation.Open.Repair repair = Operation.Open.Repair.getDefaultInstance();
+  private List<Operation> searchedOperations = List.of();
   private int brokerIndex;
   private boolean requiredReplyMissing;
 
@@ -47,8 +48,20 @@ final class CoverageRepair {
     this.topicId = topicId;
   }
 
+  /** Returns whether a stalled Open waits for this broker, and not only for its followers. */
+  boolean lacksCoverage(List<Operation> operations) {
+    return operations.stream()
+        .filter(operation -> operation.getOpen().hasRepair())
+        .anyMatch(
+            operation ->
+                fetcher
+                        .getState()
+                        .getCoveredThrough(HashInterval.fromProto(operation.getInterval()), 0)
+                    < operation.getOpen().getStartPosition());
+  }
+
   /** Starts a search for all stalled Opens among {@code operations}, unless one is running. */
-  void startSearch(Iterable<Operation> operations) {
+  void startSearch(List<Operation> operations) {
     if (brokerIndex < repair.getBrokersCount()) {
       return;
     }
@@ -56,13 +69,14 @@ final class CoverageRepair {
     operations.forEach(operation -> merged.mergeFrom(operation.getOpen().getRepair()));
     List<BrokerEndpoint> brokers = merged.getBrokersList().stream().distinct().toList();
     repair = merged.clearBrokers().addAllBrokers(brokers).build();
+    searchedOperations = operations;
     brokerIndex = 0;
     requiredReplyMissing = false;
     scanNextBroker();
   }
 
   private void scanNextBroker() {
-    if (!budget.canImportProducers()) {
+    if (!budget.canImportProducers() || !lacksCoverage(searchedOperations)) {
       brokerIndex = repair.getBrokersCount();
     } else if (brokerIndex < repair.getBrokersCount()) {
       scannersByAddress
@@ -71,7 +85,12 @@ final class CoverageRepair {
               _ -> new RemoteScanner(loop, this::requestPage, fetcher.getWriter(), null))
           .startScan(_ -> finishBroker(/* replied= */ true));
     } else if (!requiredReplyMissing) {
-      repair.getDeletedRunsList().forEach(this::coverDeletedRun);
+      List<SealedRun> lostRuns =
+          repair.getDeletedRunsList().stream().filter(this::isUncovered).toList();
+      if (!lostRuns.isEmpty()) {
+        fetcher.getState().refuseExpiredRetries();
+        lostRuns.forEach(this::coverDeletedRun);
+      }
     }
   }
 
@@ -98,17 +117,20 @@ final class CoverageRepair {
     return repair.getBrokers(brokerIndex);
   }
 
+  private boolean isUncovered(SealedRun run) {
+    HashInterval interval = HashInterval.fromProto(run.getInterval());
+    return fetcher.getState().getCoveredThrough(interval, run.getStartPosition())
+        < run.getEndPosition();
+  }
+
   private void coverDeletedRun(SealedRun run) {
     HashInterval interval = HashInterval.fromProto(run.getInterval());
-    ProducerState state = fetcher.getState();
-    if (state.getCoveredThrough(interval, run.getStartPosition()) < run.getEndPosition()) {
-      LOG.warn(
-          "Every copy of the producer state of topic {} in {} before position {} is lost: a retry"
-              + " of a record that retention has deleted there may be stored again",
-          topicId,
-          interval,
-          run.getEndPosition());
-      state.addCoverage(interval, run.getStartPosition(), run.getEndPosition());
-    }
+    LOG.warn(
+        "Every copy of the producer state of topic {} in {} before position {} is lost: a named producer's retry"
+            + " of a record that retention has deleted there may be stored again",
+        topicId,
+        interval,
+        run.getEndPosition());
+    fetcher.getState().addCoverage(interval, run.getStartPosition(), run.getEndPosition());
   }
 }

@@ -77,6 +77,14 @@ public final class ProducerState {
     return clientSeconds < mergeSendSeconds(clientSeconds) - MAX_CLIENT_CLOCK_LAG_SECONDS;
   }
 
+  /**
+   * Refuses the records of automatic producers that are old enough for retention to have deleted.
+   */
+  void refuseExpiredRetries() {
+    table.raiseSendTimeFloor(
+        getSendSeconds() - TimeUnit.MILLISECONDS.toSeconds(retentionMillis) + 1);
+  }
+
   private long mergeSendSeconds(long otherSeconds) {
     long nowNanos = loop.getMonotonicNanos();
     sendClock.advanceTo(

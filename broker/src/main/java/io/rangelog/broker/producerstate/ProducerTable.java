@@ -19,6 +19,7 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +53,8 @@ public final class ProducerTable {
   private final Hasher64 idHasher;
   private final ProducerRows rows;
   private final RowSequences sequenceSets;
-  private int unscopedRowCount;
-  private int scopedRowCount;
+  private final Int2IntCounterMap rowCountsByScopeTag = new Int2IntCounterMap(0);
+  private int producerCount;
   private long highestSendSeconds;
   private long retentionNanos;
   private long version;
@@ -133,9 +134,9 @@ public final class ProducerTable {
     return sequenceSets.isSparse(rows.findRow(producerId));
   }
 
-  /** A producer may have rows of both kinds, and counts once. */
+  /** A producer may have a row in each scope, so this is the row count of the largest scope. */
   int getProducerCount() {
-    return Math.max(unscopedRowCount, scopedRowCount);
+    return producerCount;
   }
 
   long getVersion() {
@@ -374,11 +375,8 @@ public final class ProducerTable {
   private void countProducer(int row, int deltaCount) {
     ProducerId producerId = getProducerId(row);
     int previousCount = getProducerCount();
-    if (producerId.isScoped()) {
-      scopedRowCount += deltaCount;
-    } else {
-      unscopedRowCount += deltaCount;
-    }
+    rowCountsByScopeTag.addAndGet(producerId.getScopeTag(), deltaCount);
+    producerCount = rowCountsByScopeTag.maxValue();
     budget.addProducer(idHasher.hashLongToLong(producerId.getUnmaskedBits()), deltaCount);
     budget.discountRepeatedRows(deltaCount - (getProducerCount() - previousCount));
   }

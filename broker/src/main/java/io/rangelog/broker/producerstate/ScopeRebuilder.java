@@ -8,6 +8,7 @@ import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
@@ -19,7 +20,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Builds, on a stream's leader, the producer rows of its new scopes from the surviving blocks of
@@ -33,8 +36,11 @@ public final class ScopeRebuilder {
   private final ProducerState state;
   private final Set<String> queriedAddresses = new HashSet<>();
 
+  /** How far a source has been read for the records of some intervals. */
+  private record Progress(IntervalSet intervals, long position) {}
+
   /** The keys have no replicas, because repair may change those. */
-  private final Map<Source, Long> readPositionsBySource = new HashMap<>();
+  private final Map<Source, Progress> progressBySource = new HashMap<>();
 
   private List<Operation> operations = List.of();
   private int replicaIndex;
@@ -46,6 +52,10 @@ public final class ScopeRebuilder {
     this.transferClient = transferClient;
     this.fetcher = fetcher;
     this.state = fetcher.getState();
+  }
+
+  public boolean lacksProducerState() {
+    return repair.lacksCoverage(operations);
   }
 
   /** Returns the position up to which retention had deleted sources when a rebuild ended. */
@@ -67,6 +77,7 @@ public final class ScopeRebuilder {
     for (Operation operation : operations) {
       for (ProducerScope scope : operation.getOpen().getScopesList()) {
         if (!requesting && scope.getRebuilding() && !state.hasScope(scope)) {
+          startSources(scope);
           scope.getSourcesList().stream()
               .filter(source -> getReadPosition(source) < source.getEndPosition())
               .findFirst()
@@ -128,15 +139,43 @@ public final class ScopeRebuilder {
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && !operations.isEmpty()) {
       Block block = Block.read(reader);
-      for (ProducerSummary summary :
-          source.getAfterLoss() ? readOwnSequences(block) : block.readProducerSummaries()) {
-        if (!summary.sequences().isEmpty()) {
-          state.addSummary(summary.withIdMask(source.getIdMask()), block.getLastPosition());
-        }
+      IntervalSet intervals = getProgress(source).intervals();
+      // Rows for the producers of other keys would only take memory.
+      if (IntStream.range(0, block.getRecordCount())
+          .anyMatch(index -> intervals.contains(block.getKeyHash(index)))) {
+        addBlock(source, block);
       }
-      readPositionsBySource.put(removeReplicas(source), block.getLastPosition());
+      progressBySource.put(
+          removeReplicas(source), new Progress(intervals, block.getLastPosition()));
     }
     requestBlocks();
+  }
+
+  /** One pass over a source serves all scopes with the same mask. */
+  private void startSources(ProducerScope scope) {
+    IntervalSet needed = IntervalSet.of(HashInterval.fromProto(scope.getInterval()));
+    IntervalSet intervals =
+        operations.stream()
+            .flatMap(operation -> operation.getOpen().getScopesList().stream())
+            .filter(other -> other.getIdMask() == scope.getIdMask())
+            .map(other -> IntervalSet.of(HashInterval.fromProto(other.getInterval())))
+            .reduce(needed, IntervalSet::union);
+    for (Source source : scope.getSourcesList()) {
+      progressBySource.merge(
+          removeReplicas(source),
+          new Progress(intervals, source.getStartPosition()),
+          (existing, restarted) ->
+              needed.subtract(existing.intervals()).isEmpty() ? existing : restarted);
+    }
+  }
+
+  private void addBlock(Source source, Block block) {
+    for (ProducerSummary summary :
+        source.getAfterLoss() ? readOwnSequences(block) : block.readProducerSummaries()) {
+      if (!summary.sequences().isEmpty()) {
+        state.addSummary(summary.withIdMask(source.getIdMask()), block.getLastPosition());
+      }
+    }
   }
 
   /**
@@ -168,7 +207,11 @@ public final class ScopeRebuilder {
   }
 
   private long getReadPosition(Source source) {
-    return readPositionsBySource.getOrDefault(removeReplicas(source), source.getStartPosition());
+    return getProgress(source).position();
+  }
+
+  private Progress getProgress(Source source) {
+    return Objects.requireNonNull(progressBySource.get(removeReplicas(source)));
   }
 
   private static Source removeReplicas(Source source) {

@@ -101,7 +101,8 @@ final class FakeBroker {
         /* downNanos= */ 0,
         load,
         mode,
-        cluster.losses);
+        cluster.losses,
+        List.of());
   }
 
   /** Sets whether the process runs, and tells the gossip. */

@@ -148,7 +148,15 @@ final class ForwardingFixture {
           BrokerEndpoint.newBuilder().setBrokerId(id).setAddress(formatAddress(id)).build();
       brokers.add(
           new BrokerInfo(
-              endpoint, 1, 1, true, 0, BrokerLoad.NONE, BrokerMode.ACTIVE, DeclaredLosses.NONE));
+              endpoint,
+              1,
+              1,
+              true,
+              0,
+              BrokerLoad.NONE,
+              BrokerMode.ACTIVE,
+              DeclaredLosses.NONE,
+              List.of()));
       startBroker(id);
     }
     services.forEach(service -> service.setBrokers(brokers));

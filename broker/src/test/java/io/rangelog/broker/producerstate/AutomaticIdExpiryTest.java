@@ -79,6 +79,20 @@ class AutomaticIdExpiryTest {
     assertThat(state.getTable().getSendTimeFloorSeconds()).isZero();
   }
 
+  @Test
+  void retriesOlderThanTheRetentionAreRefusedOnceTheirStateIsLost() {
+    state.extendRetention(Duration.ofMinutes(1).toMillis());
+    ProducerId id = ProducerId.createAutomatic(loop.getRandom());
+    ProducerSummary expired = storeRecord(id, 0, Duration.ZERO);
+    sweepAfter(Duration.ofMinutes(1));
+    ProducerSummary retained = storeRecord(id, 1, Duration.ZERO);
+
+    state.refuseExpiredRetries();
+
+    assertThat(state.getTable().isExpired(expired)).isTrue();
+    assertThat(state.getTable().isExpired(retained)).isFalse();
+  }
+
   private ProducerSummary storeRecord(ProducerId id, long sequence, Duration clockError) {
     long seconds = clockError.plusNanos(loop.getWallClockNanos()).toSeconds();
     SpanSet sequences = new SpanSet();

@@ -149,7 +149,8 @@ final class HistoryRun {
           /* downNanos= */ 0,
           BrokerLoad.NONE,
           BrokerMode.ACTIVE,
-          DeclaredLosses.NONE);
+          DeclaredLosses.NONE,
+          List.of());
     }
   }
 }

@@ -20,6 +20,7 @@ class LostProducerStateTest {
   private TestProducer expiredProducer;
   private SentRecord waitingRecord;
   private int holderId;
+  private int wipedId;
 
   @SeededTest
   void keysWaitForTheLastCopyAndKeepItsDuplicates(long seed) {
@@ -38,6 +39,9 @@ class LostProducerStateTest {
 
     run.getBroker(holderId).destroy();
     run.declareLost(holderId, /* acceptDataLoss= */ false);
+    run.runFor(Duration.ofSeconds(5));
+    assertThat(waitingRecord.isAcknowledged()).isFalse();
+    run.declareLost(wipedId, /* acceptDataLoss= */ false);
 
     run.waitUntil("the acknowledgement", waitingRecord::isAcknowledged);
   }
@@ -49,6 +53,7 @@ class LostProducerStateTest {
     StreamModel firstStream = run.handOff(Keys.UPPER, run.selectReplicas(4));
     List<Integer> replicaIds = run.selectReplicas(1);
     holderId = replicaIds.getFirst();
+    wipedId = replicaIds.get(1);
     FrameRules.Rule firstCopy =
         run.getFrameRules()
             .hold(
@@ -70,6 +75,6 @@ class LostProducerStateTest {
     run.runFor(Duration.ofSeconds(25));
 
     assertThat(waitingRecord.isAcknowledged()).isFalse();
-    assertThat(run.listAwaitedBrokerIds()).containsExactly(holderId);
+    assertThat(run.listAwaitedBrokerIds()).containsExactlyInAnyOrder(holderId, wipedId);
   }
 }

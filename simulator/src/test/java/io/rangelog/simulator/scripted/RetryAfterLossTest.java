@@ -62,6 +62,23 @@ class RetryAfterLossTest {
         .hasSize(5);
   }
 
+  @SeededTest
+  void producersCountOnceAfterASecondLoss(long seed) {
+    ScriptedRun run =
+        new RunBuilder(seed).setBrokerCount(9).setMaxProducerCount(MAX_PRODUCER_COUNT).start();
+    sendFromProducers(run, "old", MAX_PRODUCER_COUNT - 5);
+
+    for (List<Integer> replicaIds : List.of(run.selectReplicas(1), run.selectReplicas(5))) {
+      run.handOff(Keys.UPPER, replicaIds);
+      run.runFor(Duration.ofSeconds(20));
+      destroyMajority(run, replicaIds);
+    }
+
+    assertThat(sendFromProducers(run, "new", MAX_PRODUCER_COUNT))
+        .filteredOn(SentRecord::isAcknowledged)
+        .hasSize(5);
+  }
+
   private static List<SentRecord> sendFromProducers(ScriptedRun run, String prefix, int count) {
     return IntStream.range(0, count)
         .mapToObj(

@@ -378,7 +378,8 @@ public final class BrokerDirectory {
         reachable ? 0 : local.getUptimeNanos() - entry.unreachableSinceNanos,
         entry.load,
         entry.registration.getMode(),
-        local.getLosses());
+        local.getLosses(),
+        entry.registration.getRetiredDiskIdsList());
   }
 
   private void reviewWriteDelays() {

@@ -152,7 +152,7 @@ final class HealthScan {
   }
 
   private void addOpenStream(TopicScan scan, OpenStream stream) {
-    stream.getOperations().forEach(operation -> addProducerStateSources(scan, operation));
+    stream.getOperations().forEach(operation -> addProducerStateSources(scan, stream, operation));
     if (!isSelected(stream.getBrokerIds())) {
       return;
     }
@@ -245,7 +245,8 @@ final class HealthScan {
   }
 
   /** Once an Open is complete, a majority of its own stream has the producer state durably. */
-  private void addProducerStateSources(TopicScan scan, PendingOperation operation) {
+  private void addProducerStateSources(
+      TopicScan scan, OpenStream stream, PendingOperation operation) {
     List<Integer> sourceIds = operation.getOpen().getSourceBrokerIdsList();
     if (sourceIds.stream().anyMatch(stoppedIds::contains)) {
       roles.setProducerStateSourceCount(roles.getProducerStateSourceCount() + 1);
@@ -257,10 +258,12 @@ final class HealthScan {
           .addStream(sourceIds)
           .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
     }
-    if (stoppedIds.isEmpty() && StalledOpens.isStalled(operation, services.getElapsedNanos())) {
+    if (stoppedIds.isEmpty()
+        && assignments.getStatus(stream).getLacksProducerState()
+        && StalledOpens.isStalled(operation, services.getElapsedNanos())) {
       List<Integer> awaitedIds =
           StalledOpens.listRequiredBrokerIds(operation, services.brokers()).stream()
-              .filter(id -> !cluster.isAlive(id))
+              .filter(id -> !cluster.isAlive(id) || services.brokers().hasUndeclaredRetiredDisk(id))
               .toList();
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
           .addWait(DiskWait.newBuilder().addAllBrokerIds(awaitedIds).build())
