@@ -55,3 +55,20 @@ preempts it.
 The last row gains too little for two more options. Generational Shenandoah was a wrong guess: unlike ZGC's
 heap, its heap gets transparent huge pages here, but the data thread took 0.53 and 0.59 cores at 250,000
 records/s against 0.54 and 0.56 with ZGC, and its own threads took 0.07 cores instead of 0.025.
+
+## Less work for the optimizing compiler
+
+On 90 brokers, C2 still took 5% of a core at the peak, in bursts of a whole core, and [bursts set the p99](cpu-quota.md) there.
+A method that runs once per block reaches C2's threshold only after minutes. Nine brokers on one busy machine, each with other options,
+ran `surge-one-topic.json` at a tenth of its rate. The figures are CPU seconds from one run.
+
+| Options | C2 before the peak | C2 in the 30 s peak | Data thread in the peak |
+|---|---|---|---|
+| Default | 13.5 | 1.4 | 6.9 |
+| No uncommon traps | 12.3 | 0.9 | 6.9 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 7.5 | 0.7 | 7.0 |
+| **Both** | 6.9 | 0.5 | 7.2 |
+| Both, with half those sizes and `MaxInlineLevel=6` | 6.6 | 0.4 | 7.5 |
+| C2's thresholds at about a quarter | 18.5 | 2.3 | 6.9 |
+
+Lower thresholds were a wrong guess: they compile more methods, not the same ones sooner. The bold row was then tried on 90 brokers, and kept.
