@@ -48,6 +48,18 @@ batches was that it would save TCP's own acknowledgements. It was wrong: a broke
 
 One phase had intervals of under 1 ms by mistake. Its p50 was 302 ms, with 12,000 packets/s into each broker, and no range was recovered.
 
+## Less compilation
+
+Half of the brokers got lower inlining limits and no uncommon traps, and the other half got them in the next run. These figures are
+means over 45 brokers, for the 30 to 40 s in which the rate reached its peak. The options are now the default.
+
+| Run | Options | C2, cores | Data thread, cores | Commits above 30 ms | Timers over 10 ms late |
+|---|---|---|---|---|---|
+| 1 | Without | 0.072 | 0.28 | 0.73% | 0.83% |
+| 1 | With | 0.034 | 0.30 | 0.68% | 0.75% |
+| 2 | Without | 0.081 | 0.28 | 1.57% | 1.25% |
+| 2 | With | 0.030 | 0.30 | 0.57% | 0.56% |
+
 ## Moving leaders off slow machines
 
 The first placement by utilization made a healthy cluster worse. It handed off 66,000 ranges in 185 s, against 67, and
