@@ -39,6 +39,9 @@ public final class LeaderWeightController {
   private static final double SEVERE_DELAY_RATIO = 8;
   private static final double MIN_SEVERE_SECONDS = 2.5;
 
+  /** A broker that leads more of the mean load may only be working off another's backlog. */
+  private static final double MAX_BALANCED_SHARE = 1.3;
+
   private static final double SAMPLE_SECONDS = 0.5;
 
   private static final int STEP_PERCENT = 25;
@@ -132,7 +135,8 @@ public final class LeaderWeightController {
   private void decreaseWeight(BrokerLoad load, int percent, int targetPercent) {
     int supportedPercent = computeSupportedPercent(load, percent, targetPercent);
     int newPercent =
-        supportedPercent < MIN_CHANGE_PERCENT && severeSeconds >= MIN_SEVERE_SECONDS
+        severeSeconds >= MIN_SEVERE_SECONDS
+                && computeShare(load, BrokerLoad::ledRecordsPerSecond) <= MAX_BALANCED_SHARE
             ? 0
             : Math.max(supportedPercent, Math.max(STEP_PERCENT, weightPercent / 2));
     if (newPercent < weightPercent - MIN_CHANGE_PERCENT) {

@@ -77,6 +77,21 @@ class LeaderWeightControllerTest {
   }
 
   @Test
+  void saturatedBrokerAmongBusyPeersGivesUpEverythingInOneStep() {
+    peerPercent = 55;
+    runSeconds(4, _ -> createLoad(1.2, 1, 100));
+
+    assertThat(weightPercents).containsExactly(100, 0);
+  }
+
+  @Test
+  void brokerThatTookOverABacklogKeepsLeading() {
+    runSeconds(4, _ -> createLoad(1.5, 1.25, 100));
+
+    assertThat(weightPercents).containsExactly(100, 50);
+  }
+
+  @Test
   void brokerThatLeadsTwiceTheLoadKeepsItsWeight() {
     runSeconds(60, _ -> createLoadAtSpeed(2, 1));
 
