@@ -47,11 +47,14 @@ A range has one operation at a time, and a Prepare takes seconds on a cold or sa
 machines, one stopping leader was not handed off within its 0.9 s, and was recovered. A layout for the previously restarted
 broker was running, and the same schedule fails with fakes. A drain now drops such Prepares first.
 
-## Two ways not to finish
+## Work that did not finish
 
 A simulator seed moved one range of an idle topic back and forth 240 times. It moved to its buddy for a merge, and the next layout took
 it back before the merge. A layout now leaves out a move that only separates ranges which are about to merge. Those handoffs also starved
 repair, which had strictly the lowest priority. One copy per broker is now always admitted.
+
+The audit found a forced handoff that timed out after a rack cut. It waited for a topic without operations, and paced healing always had
+one running. It now waits only for other forced handoffs.
 
 ## One backoff and one deadline
 

@@ -3,9 +3,12 @@ package io.rangelog.broker.coordinator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.ScalingConfig;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,32 @@ class SchedulerProgressTest {
 
     assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isEqualTo(handoffCount);
     assertThat(cluster.getTopic().getRangeCount()).isEqualTo(rangeCount);
+  }
+
+  @Test
+  void forcedHandoffDoesNotWaitForTheHealingOfOtherStreams() {
+    FakeCluster cluster = new FakeCluster(30);
+    cluster.createTopic(480);
+    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(50, 100));
+    cluster.commandDelayNanos = SECOND_NANOS / 3;
+    // Its handoffs overlap all others.
+    cluster.brokers.get(1).completesPrepares = false;
+    IntStream.range(0, 10).forEach(index -> cluster.brokers.get(3 * index).setAlive(false));
+    cluster.waitUntil(
+        () ->
+            cluster.getTopic().getOpenStreams().stream()
+                .anyMatch(
+                    stream -> stream.getLeaderId() == 1 && stream.getOwnedIntervals().isEmpty()),
+        30);
+
+    ControlRequest.Builder request = cluster.createForceRequest(ForceOperations.Kind.HANDOFF, 1);
+    request.getForceOperationsBuilder().addTargetBrokerIds(2);
+    cluster.executeRequest(request);
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.executeRequest(request).getForcedProgress().getRemainingCount()).isZero();
+    assertThat(cluster.getTopic().getOpenStreams())
+        .anyMatch(stream -> stream.getBrokerIds().stream().anyMatch(id -> id % 3 == 0));
   }
 
   @Test

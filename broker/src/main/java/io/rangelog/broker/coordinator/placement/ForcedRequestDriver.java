@@ -82,7 +82,7 @@ public final class ForcedRequestDriver {
 
   /**
    * Plans the next round of each request, on disjoint ranges. Only a handoff waits for the topic's
-   * other operations, because it chooses its target from the layout that they change.
+   * other forced handoffs, because it chooses its target from the layout that they change.
    */
   public void advanceRequests(Topic topic) {
     List<RangeLoad> ranges = null;
@@ -90,7 +90,7 @@ public final class ForcedRequestDriver {
       boolean isHandoff = request.getOperations().getKind() == ForceOperations.Kind.HANDOFF;
       Retry retry = retries.get(new RoundKey(topic, request));
       if ((retry != null && services.getElapsedNanos() < retry.dueNanos())
-          || (isHandoff && !planner.isSettled(topic))
+          || (isHandoff && hasForcedHandoff(topic))
           || countPendingOperations(topic, request) > 0) {
         continue;
       }
@@ -110,6 +110,11 @@ public final class ForcedRequestDriver {
                   .toList());
       ranges.removeIf(range -> planned.contains(range.interval().first()));
     }
+  }
+
+  private boolean hasForcedHandoff(Topic topic) {
+    return !planner.isSettled(
+        topic, operation -> operation.getForcedKey() != 0 && !operation.hasRepartition());
   }
 
   public void removeFinishedRounds() {

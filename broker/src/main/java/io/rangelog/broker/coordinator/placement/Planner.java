@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Connects the policies to the metadata: it provides their input, and proposes their plans. */
 public final class Planner {
@@ -91,6 +93,10 @@ public final class Planner {
    * do not count, so that one unavailable range does not freeze the others.
    */
   boolean isSettled(Topic topic) {
+    return isSettled(topic, _ -> true);
+  }
+
+  boolean isSettled(Topic topic, Predicate<PendingOperation> isCounted) {
     long minStartNanos =
         services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
     return !hasUnappliedPlan(topic)
@@ -98,6 +104,7 @@ public final class Planner {
             .noneMatch(
                 stream ->
                     stream.getOperations().stream()
+                            .filter(isCounted)
                             .anyMatch(operation -> operation.getStartElapsedNanos() > minStartNanos)
                         && assignments.isAvailable(stream));
   }
