@@ -5,8 +5,10 @@ import static io.rangelog.protocol.ProduceOutcome.DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.simulated.FrameInterceptor;
 import java.util.ArrayList;
@@ -40,6 +42,41 @@ class HandoffTransferTest extends DataPlaneFixture {
     TestClient retrier = TestClient.createProducer(this, d);
     sendFromAllProducers(retrier, LOWER_KEY, 0, DUPLICATE);
     assertThat(send(retrier, 3, LOWER_KEY, 2)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
+  void openSkipsASilentSourceAndScansOnlyTheBlockRowsOfAnother() {
+    TestStream target = new TestStream(d);
+    target.complete(createPrepare(LOWER, a, b));
+    sendFromAllProducers(producer, LOWER_KEY, 0, APPENDED);
+    long endPosition = source.complete(createEnd(LOWER, target));
+    Operation open = createOpen(LOWER, endPosition, a, b);
+    Operation.Builder waiting = open.toBuilder();
+    waiting
+        .getOpenBuilder()
+        .getPendingEndBuilder()
+        .setStreamId(source.streamId)
+        .setLeaderAddress(a.getEndpoint().getAddress());
+    List<TransferRequest> requestsToFollower = new ArrayList<>();
+    holdFrames(
+        frame -> {
+          boolean isRequest = frame.type() == FrameType.TRANSFER_REQUEST;
+          if (isRequest && frame.getDestinationHost().equals(b.host)) {
+            requestsToFollower.add(Messages.parse(TransferRequest.parser(), frame.payload()));
+          }
+          return isRequest && frame.getDestinationHost().equals(a.host);
+        });
+    target.assign(waiting.build());
+    runForMillis(700);
+
+    target.assign(open);
+    runForMillis(150);
+
+    assertThat(target.findCompletion(open)).isPresent();
+    assertThat(requestsToFollower)
+        .isNotEmpty()
+        .allMatch(request -> request.getFetchProducerState().getBlocksOnly());
+    sendFromAllProducers(TestClient.createProducer(this, d), LOWER_KEY, 0, DUPLICATE);
   }
 
   @Test

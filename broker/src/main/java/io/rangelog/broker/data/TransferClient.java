@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  */
 public final class TransferClient {
   private static final long RESPONSE_TIMEOUT_NANOS = 2_000_000_000;
+  private static final long SILENCE_THRESHOLD_NANOS = 300_000_000;
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
   private final DataContext context;
@@ -44,6 +45,12 @@ public final class TransferClient {
   /** Returns whether the broker sent {@code response}, even if it had nothing to return. */
   public static boolean isReply(TransferResponse response) {
     return response.getRequestId() != 0;
+  }
+
+  /** Returns whether the broker owes a response, and has sent none for an unusually long time. */
+  public boolean isSilent(String address) {
+    Link link = linksByAddress.get(address);
+    return link != null && !link.callbacks.isEmpty() && link.silentNanos > SILENCE_THRESHOLD_NANOS;
   }
 
   public void onTick() {

@@ -178,7 +178,9 @@ public final class CoverageFetcher {
       }
       if (operation.hasOpen()) {
         // The Prepare may have fallen back to another source than the first.
-        sources.sort(Comparator.comparing(source -> !source.hasRecentCopy()));
+        sources.sort(
+            Comparator.<Source, Boolean>comparing(source -> transferClient.isSilent(source.address))
+                .thenComparing(source -> !source.hasRecentCopy()));
       }
     }
 
@@ -209,7 +211,8 @@ public final class CoverageFetcher {
       Source source = sources.get(attemptCount++ % sources.size());
       if (!operation.hasOpen()) {
         scanAllRows(source, pageCount -> catchUp(source, pageCount, MAX_CATCH_UP_SCAN_COUNT));
-      } else if (source.hasRecentCopy()) {
+      } else if (sources.stream().anyMatch(Source::hasRecentCopy)) {
+        // Any replica's block rows complete the Prepare's copy, in a quarter of the round trips.
         scanBlockRows(source, _ -> scanAllRowsForOpen(source));
       } else {
         scanAllRowsForOpen(source);
