@@ -25,6 +25,7 @@ public final class SlowStart {
 
   private final List<Move> moves;
   private final List<Integer> leaderCandidateIds;
+  private final List<Integer> coldLeaderIds;
   private int remainingStepCount;
 
   /** Takes one step only, unless {@code plan} gives a cold leader much of {@code ranges}. */
@@ -32,7 +33,8 @@ public final class SlowStart {
       Plan plan, List<RangeLoad> ranges, PlacementConfig config, PlacementView cluster) {
     this.moves = plan.moves();
     this.leaderCandidateIds = cluster.getLeaderCandidateIds();
-    this.remainingStepCount = hasColdLeader(indexRanges(ranges), config, cluster) ? STEP_COUNT : 1;
+    this.coldLeaderIds = findColdLeaderIds(indexRanges(ranges), config, cluster);
+    this.remainingStepCount = coldLeaderIds.isEmpty() ? 1 : STEP_COUNT;
   }
 
   public boolean hasNextStep() {
@@ -56,7 +58,7 @@ public final class SlowStart {
           Move.appendCoalesced(stepMoves, range.interval(), move.target());
         }
         remainingRate -= range.recordsPerSecond();
-        if (remainingRate <= 0 && remainingStepCount > 1) {
+        if (remainingRate <= 0 && remainingStepCount > 1 && !isWarmNewLeader(move.target())) {
           break;
         }
       }
@@ -71,7 +73,12 @@ public final class SlowStart {
         : range.leaderId() == target.leaderId();
   }
 
-  private boolean hasColdLeader(
+  /** Such a leader gives up no ranges in later steps, so its whole share does not overload it. */
+  private boolean isWarmNewLeader(Move.Target target) {
+    return target instanceof Move.ToBrokers && !coldLeaderIds.contains(target.leaderId());
+  }
+
+  private List<Integer> findColdLeaderIds(
       NavigableMap<Long, RangeLoad> rangesByFirst, PlacementConfig config, PlacementView cluster) {
     Map<Integer, Double> addedRatesByLeader = new HashMap<>();
     for (Move move : moves) {
@@ -84,10 +91,12 @@ public final class SlowStart {
     }
     double safeRate = config.recordsPerSecondPerLeader() * SAFE_LOAD_FRACTION;
     return addedRatesByLeader.entrySet().stream()
-        .anyMatch(
+        .filter(
             entry ->
                 entry.getValue()
-                    > Math.max(safeRate, MAX_LOAD_GROWTH * cluster.getCost(entry.getKey())));
+                    > Math.max(safeRate, MAX_LOAD_GROWTH * cluster.getCost(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static NavigableMap<Long, RangeLoad> indexRanges(List<RangeLoad> ranges) {
