@@ -15,6 +15,9 @@ A waiting handoff names its target's leader, not its stream, because streams are
 The first version ran 12 or more handoffs at a time at any load. On 90 brokers at 1.5 M records/s, it restored the rack spread at 3,000
 to 8,000 ranges/s, with a p99 of 200 to 600 ms. A busy shard now runs 3 at a time. The price is that a stream stays in two racks for longer.
 
+In one run with that limit (`85f4234b`), the p99 was mostly 110 to 200 ms while followers were replaced, which took about 26 s after the return.
+The leaders were not yet balanced 47 s after it. The counts suggest that one cold broker made all new leaders take five steps, so a warm one now takes its share at once.
+
 ## Each old heuristic
 
 The kept ones were switched off one at a time, with the real coordinator and fake brokers in virtual time
@@ -40,6 +43,7 @@ backlog arrived, and handed off [5,560 of 35,000 ranges](rack-cut-handoffs.md) a
 between both survivors, at the middle of its ranges. That needs no load estimate, which a new coordinator lacks.
 With 30 fake brokers, all 20 leaders are within 10% of their share, without any handoff (`DividedRecoveryTest`).
 Both successors have the same three brokers, so only one new follower copies the producer state. Drains divide streams too.
+On 90 brokers, no range was handed off in the 6 s after a cut, and the longest delay was 2.3 s. The division was not timed alone.
 
 ## Urgent handoffs drop others
 
