@@ -44,3 +44,9 @@ for good: lagging consumers share no frames, and after they leave the tail cache
 
 Setting the congestion control for loopback peers would only improve the benchmark. Even with a sixteenth of the bytes, the
 brokers used 3.3 cores, which leaves 1 core of the target's 4.3 for 6.6 GB/s. A run of 24 s also includes much compilation.
+
+## Result
+
+At `7b4477f8`, the whole scenario reached 4.53, 4.65 and 4.85 M under BBR, with a p99 of 21 to 23 ms. In alternating runs under Reno, it reached 5.73, 5.72 and
+5.79 M, with 20 to 21 ms. Against the 1 ns pause on another machine of the same type, that is 13% and 27% more per core, and
+under Reno about twice the p99.
