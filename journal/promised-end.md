@@ -44,6 +44,9 @@ pending Open already inherits the Open's sources. It also shortens each failover
 - A target that polled for coverage from the seal on would scan whole tables for 500 ms. It asks the source to answer when E is committed.
 - Four of the first 300 seeds failed in `SealChecker`. An accepted loss divides a sealed run into a surviving and a lost part, which
   only this change makes common. The checker now compares the outer bounds.
+- On 90 brokers, a leader that was paused at its end marker delayed the handed-off keys by 3.45 s. Before this change its recovery
+  would have dropped the handoff. By the code, the target asked the paused leader first, and then copied a follower's whole table in pages of 64 KiB.
+  It now skips a silent source, and scans only the follower's block rows. The simulator's tables are too small to show this.
 
 ## Measurements
 
@@ -75,6 +78,10 @@ The guess was wrong: the recoveries queue behind steady per-range work, at each 
 keeps only each stream's latest load report and evaluates nothing, for at most 3 s. From the cut to the last recovery, with commands delayed
 by 0.4 s, its CPU time fell from 518 to 280 ms. Deferring the reports removed 265 ms, and computing successors per run 31 of 81 ms.
 A recovery still visits each range, to set its segment start and list it for the new leader. That is under 2 ms per stream in the interpreter, and was left.
+
+That was only half of the cause. On 90 brokers, each recovery still took 1.0 to 2.1 s on a new coordinator, and 1.3 to 2.9 s on a warm one.
+The fake brokers have no clients, whose repeated lookups reached 6,600 per second. In a later run, in which brokers also
+coalesced those lookups, the 30 recoveries took 0.18 to 0.46 s each. Each figure is of one run.
 
 ## A follower's copy of producer state
 
