@@ -29,6 +29,9 @@ public final class LeaderConnection implements ConnectionHandler {
   /** With the default timeout, the failover from an overloaded leader stays below 1.5 s. */
   private static final double MAX_TIMEOUT_FACTOR = 1.8;
 
+  /** This multiple of the backlog that admission allows is written within a leader timeout. */
+  private static final int MAX_BACKLOG_FACTOR = 8;
+
   private final ReplicaStore store;
   private final DataContext context;
   private final BrokerIdentity leader;
@@ -127,10 +130,18 @@ public final class LeaderConnection implements ConnectionHandler {
     if (follower != null) {
       follower.onBlock(block);
     }
-    if (!readPaused && context.storage().getUnsyncedBytes() > context.config().maxBufferedBytes()) {
+    if (!readPaused && hasDiskBacklog()) {
       setReadPaused(true);
       context.storage().sync(() -> setReadPaused(false));
     }
+  }
+
+  /** The blocks that a follower has missed arrive all at once, without a leader's admission. */
+  private boolean hasDiskBacklog() {
+    long unsyncedBytes = context.storage().getUnsyncedBytes();
+    long admissibleBytes = unsyncedBytes + context.storage().getWriteHeadroomBytes();
+    return unsyncedBytes
+        > Math.min(context.config().maxBufferedBytes(), MAX_BACKLOG_FACTOR * admissibleBytes);
   }
 
   private void onCommits(StreamPositions commits) {

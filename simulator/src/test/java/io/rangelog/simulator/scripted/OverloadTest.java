@@ -69,6 +69,24 @@ class OverloadTest {
   }
 
   @SeededTest
+  void followerThatCatchesUpOnASaturatedDiskKeepsServing(long seed) {
+    ScriptedRun run = startRun(seed);
+    BROKER_IDS.forEach(id -> run.getBroker(id).getDisk().setWriteBytesPerSecond(2 << 20));
+    int followerId = run.selectReplicas(0).getLast();
+    Keys.ALL.forEach(key -> run.await(run.startHandoff(key, run.selectReplicas(0))));
+    startLoad(run, run.createClient(c -> c), run.getTopic(), 1_500);
+    run.getProcess(followerId).pause();
+    run.runFor(Duration.ofSeconds(4));
+
+    run.getProcess(followerId).resume();
+
+    for (int index = 0; index < 40; index++) {
+      run.runFor(Duration.ofMillis(100));
+      assertThat(run.getBroker(followerId).getMemberStatus().serving()).isTrue();
+    }
+  }
+
+  @SeededTest
   void slowFsyncsDoNotLimitTheRate(long seed) {
     ScriptedRun run = startRun(seed);
     List<SentRecord> records = startLoad(run, run.createClient(c -> c), run.getTopic(), 4_000);
