@@ -12,7 +12,7 @@ final class WriteCapacity {
   private static final long TARGET_DELAY_NANOS = 25_000_000;
 
   /** The backlog limit is at least this fraction of a write buffer. */
-  private static final int MIN_BACKLOG_DIVISOR = 8;
+  private static final int MIN_BACKLOG_DIVISOR = 32;
 
   /** The commit of a group up to this size counts as fixed cost. */
   private static final long SMALL_GROUP_BYTES = 16 << 10;
