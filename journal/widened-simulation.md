@@ -145,3 +145,26 @@ went from 30 to 80 instead. About a third had been errors of the harness, or con
 | A caught-up group's cursor expired | New: `IdleGroupTest`, which fails with the fix reverted |
 | A delayed start bound a follower to a closed connection | `followerAcknowledgesAfterADelayedStartFromAnAbandonedConnection` |
 | A recovery waited for a replaced disk; a Prepare lacked producer state; a refusal was overtaken | `recoveryDoesNotWaitForAReplacedDisk`; `ProducerStateCopyTest`; `recordDoesNotOvertakeOneWhoseRefusalIsLost` |
+
+## What the wider runs found
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| d3b04e01 | 31,948 | 14 |
+| 38be091b | 50,860 | 7 |
+| 85f4234b with the next four fixes | 39,695 | 3 |
+
+| Seeds | Cause | Test that failed before the fix |
+|---|---|---|
+| 11775518, 11805358 | Metadata forked. The survivor of three brokers was restored to the moment after an accepted loss. It knew only lost disks, and its watermark counted brokers, so it elected itself. Only faults after a declaration reach this. | `backupFromBeforeTwoDisksWereReplacedDoesNotLeadAlone` |
+| 11465053 | Lost keys in the upper half of a merged range kept their producer rows, so a lost record got `DUPLICATE`. The run showed only a stuck Open, because random runs lose no record. | `lostRecordIsStoredAlthoughItsRangeHasMerged` |
+| 11270817 | Every copy of the producer state of expired history was destroyed, and the keys waited forever. | `LostProducerStateTest` |
+| 11380388 and 7 more | The fix for that took retained history for deleted, because an empty run sorted before its predecessor. A retry was stored twice. | `StalledOpensTest` |
+| 11785538 | Naming no process of a lost broker made recoveries loop while that broker replied but the gossip lagged: 1,970 in 1.4 s. | `lostBrokerThatStillRepliesDoesNotMakeRecoveriesLoop` |
+| 11490237, 11390291, 11820546 | In a one-way partition, heartbeats kept producers and consumers on a broker that received nothing. | Two in `PartitionTest` |
+| 11770854 | A range moved back and forth for a merge, and those handoffs starved repair. | `SchedulerProgressTest` |
+| 11410454 and 6 more | After several accepted losses, a producer counted once per scope, and new ones were refused. | See [accepted data loss](accepted-data-loss.md) |
+| 11845005, 12080662 | Harness. The repair stage started before a new machine served, and the operator's random draws kept missing one of six awaited brokers. | |
+
+Seed 12005229 was stopped unfinished after three minutes. It was repairing 4,400 tiny streams at 1.4 a second, because a repair
+holds its slot until the next maintenance interval commits its mark.
