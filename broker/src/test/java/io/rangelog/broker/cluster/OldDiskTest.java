@@ -267,6 +267,27 @@ class OldDiskTest {
   }
 
   @Test
+  void removedMemberLeadsOnceAllVotersAreAcceptedAsLost() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    TestBroker removed = findBroker(OldDiskTest::hasShardMember);
+    cluster.writeName(removed, "acknowledged");
+    cluster.runFor(1_000);
+    removed.crash();
+    cluster.runFor(OUTAGE_MILLIS);
+    removed.startProcess();
+    cluster.runFor(10_000);
+    List<TestBroker> voters =
+        cluster.brokers.stream().filter(each -> !each.equals(removed)).toList();
+    voters.forEach(TestBroker::losePower);
+    cluster.runFor(10_000);
+
+    voters.forEach(voter -> cluster.declareLost(removed, voter.getBrokerId(), true));
+
+    cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 10_000);
+    assertThat(cluster.readNames(removed)).containsExactly("acknowledged");
+  }
+
+  @Test
   void ballotLeavesNoSoleVoterWhileASecondDiskResponds() {
     ToIntFunction<TestBroker> countVoters =
         broker -> findRootStatus(broker).orElseThrow().membership().voters().size();

@@ -213,6 +213,11 @@ public final class RaftNode<R> {
     return askLeader(role -> role.startTransfer(target));
   }
 
+  /** Lets a removed member campaign until it is told of its removal again, as after a restart. */
+  public void clearRemoval() {
+    removalIndex = 0;
+  }
+
   public RaftStatus getStatus() {
     MemberId followedLeader = follower == null ? null : follower.getLeader();
     return new RaftStatus(

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
@@ -56,6 +57,7 @@ final class RaftGroup<R> implements RaftHost {
   private @Nullable Leadership leadership;
   private List<Integer> announcedVoterIds = List.of();
   private @Nullable MemberId knownLeader;
+  private DeclaredLosses knownLosses = DeclaredLosses.NONE;
   private boolean removed;
 
   RaftGroup(
@@ -99,6 +101,13 @@ final class RaftGroup<R> implements RaftHost {
       // Brokers route to the highest term, even if restored backups produced it and then stopped.
       node.onTermAnnounced(leaders.getTerm(group));
     }
+    DeclaredLosses losses = environment.local().getLosses();
+    if (removed && !losses.equals(knownLosses)) {
+      // Its log may now be the only one.
+      node.clearRemoval();
+      removed = false;
+    }
+    knownLosses = losses;
     if (!removed) {
       node.tick();
     }
