@@ -1,10 +1,12 @@
 """Schedules that destroy a majority, and continue with --accept-data-loss."""
 
+import math
 import random
 import time
 
 from cluster import flip_bit, flip_burst, start_brokers, wait_until
 from disk_schedules import check_wait_is_reported
+from handoff_schedules import FREQUENT_ROLLS
 from random_schedules import end_faults, inject_fault
 from topic import Reader, Topic, create_placed_topic
 
@@ -124,9 +126,7 @@ def run_scattered_bit_flips(cluster, damaged_count="3"):
     cluster.wait_until_healthy()
 
 
-def run_scattered_destroyed_writes(cluster, damaged_count="3"):
-    """DAMAGED_COUNT A different write is destroyed on each of these disks. No record may be lost."""
-    damage_logs(cluster, damaged_count, flip_burst)
+def check_intact_copies_survive(cluster):
     cluster.accept_awaited_losses()
     cluster.wait_until_healthy()
     for topic in cluster.topics:
@@ -135,3 +135,69 @@ def run_scattered_destroyed_writes(cluster, damaged_count="3"):
         wait_until("a read reaches the end", reader.poll_records)
         missing = topic.list_missing_records(reader, start_time)
         assert not missing, f"LOST: {len(missing)} records of {topic.name} that had intact copies"
+
+
+def run_scattered_destroyed_writes(cluster, damaged_count="3"):
+    """DAMAGED_COUNT A different write is destroyed on each of these disks. No record may be lost."""
+    damage_logs(cluster, damaged_count, flip_burst)
+    check_intact_copies_survive(cluster)
+
+
+def run_destroyed_writes_in_handoffs(cluster, seed="1"):
+    """SEED Each disk loses a write of another time, and an entry of another Raft group."""
+    generator = random.Random(int(seed))
+    cluster.broker_options.append(FREQUENT_ROLLS)
+    brokers = cluster.add_brokers(3)
+    for index in range(3):
+        topic = Topic(cluster, f"parcels-{index}", 8)
+        topic.start_load()
+        topic.start_range_changes(0.1)
+    time.sleep(40)
+    for broker in brokers:
+        broker.pause_process()
+    stored_batches = [batch for batch in topic.batches if batch.acknowledged_time < math.inf]
+    for index, broker in enumerate(generator.sample(brokers, 3)):
+        flip_burst(*broker.find_in_log(stored_batches[-10 - 20 * index].records[0][1]))
+        shard = int(cluster.topics[index].id[:2], 16)
+        path = max(broker.data_directory.glob(f"state-raft-shard-{shard}-*"))
+        flip_burst(path, generator.randrange(path.stat().st_size))
+    start_brokers(*brokers)
+    topic.probe_answers(10)
+    check_intact_copies_survive(cluster)
+
+
+def run_expired_retries_after_loss(cluster):
+    """After an accepted loss, no retry of a record that retention has deleted is stored again."""
+    survivor, *destroyed = cluster.add_brokers(3)
+    topic = Topic(cluster, "parcels", 8)
+    cluster.topics.clear()
+    assert topic.send_request("PATCH", "", {"retention": "20s"})[0] == 200
+    topic.start_range_changes(0.3)
+    reader = Reader(topic).read_to_end()
+    topic.produce_records()
+    expired_batches = list(topic.batches)
+    time.sleep(40)
+    reader.poll_records()
+    assert "CURSOR_EXPIRED" in topic.errors_by_code, "an expired cursor was accepted"
+    assert not Reader(topic).read_to_end().records, "retention has not deleted the records"
+    assert topic.send_request("PATCH", "", {"retention": "1h"})[0] == 200
+    topic.produce_records()
+    time.sleep(2)
+    survivor.kill_process()
+    topic.produce_records()
+    for broker in destroyed:
+        broker.wipe_disk()
+    start_brokers(*cluster.brokers)
+    time.sleep(5)
+    for broker in destroyed:
+        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.wait_until_healthy()
+    retained_batches = topic.batches[len(expired_batches):]
+    for batch in retained_batches:
+        topic.store_batch(batch)
+    for batch in expired_batches:
+        topic.send_batch(batch)
+    topic.stop_load()
+    actual = sorted(Reader(topic).read_to_end().records)
+    expected = sorted(record for batch in retained_batches for record in batch.records)
+    assert actual == expected, f"{len(actual)} records are stored, expected {len(expected)}"
