@@ -56,6 +56,21 @@ def run_interrupted_handoffs(cluster, seed="1", broker_count="4", round_count="4
         end_faults(cluster, damaged)
 
 
+def run_forced_handoffs_beside_rolls(cluster):
+    """Forced handoffs complete although some background handoff of the topic is always running."""
+    cluster.broker_options += ["--set=coordinator.maintenance.rollAgeNanos=500ms", MANY_LEADERS,
+                               "--fsync-delay=150ms"]
+    cluster.add_brokers(6)
+    topic = NativeTopic(cluster, "native", 96)
+    topic.start_load(1000)
+    time.sleep(10)
+    for _ in range(8):
+        start_time = time.monotonic()
+        result = cluster.run_command("topic", "handoff", topic.name)
+        log_step(f"RESULT the command took {time.monotonic() - start_time:.1f} s")
+        assert result.returncode == 0, result.stderr
+
+
 def run_clock_steps(cluster, seed="1", broker_count="4"):
     """SEED BROKER_COUNT Wall clocks step past promised ends and back, by up to 3 hours."""
     generator = random.Random(int(seed))
