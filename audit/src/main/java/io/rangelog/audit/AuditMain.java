@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** The entry point of {@code bin/audit}. */
-public final class Main {
+public final class AuditMain {
   private static final String USAGE =
       """
       Usage: audit record DIRECTORY BOOTSTRAP TOPIC RECORDS_PER_SECOND SECONDS
@@ -19,7 +19,7 @@ public final class Main {
              audit check DIRECTORY
       AUDIT_HTTP_URLS=URL,... adds HTTP clients. AUDIT_SECURITY_DIRECTORY adds TLS and tokens.""";
 
-  private Main() {}
+  private AuditMain() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     // A history with a dead thread would look complete to the checker.
@@ -56,6 +56,7 @@ public final class Main {
             arguments[2],
             httpUrls.isEmpty() ? List.of() : List.of(httpUrls.split(",")),
             securityDirectory.isEmpty() ? null : Path.of(securityDirectory));
-    return new ClientLauncher(Path.of(arguments[1]), cluster, arguments[3], Main.class.getName());
+    return new ClientLauncher(
+        Path.of(arguments[1]), cluster, arguments[3], AuditMain.class.getName());
   }
 }
