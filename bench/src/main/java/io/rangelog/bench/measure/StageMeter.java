@@ -53,7 +53,8 @@ public final class StageMeter {
         brokerCount++;
       } else {
         failureListener.accept(
-            "the latency stages lack " + metricsUrls.get(i) + ": " + counts.exceptionNow());
+            "the stage latencies omit the broker at %s, which was not up for the whole peak (%s)"
+                .formatted(metricsUrls.get(i).getAuthority(), counts.exceptionNow().getMessage()));
       }
     }
     return new Sample(clientCounts.resultNow(), sum, brokerCount);
