@@ -223,7 +223,8 @@ const refreshKeySpace = startPolling(
 const refreshTopics = startPolling(getElement("topics-error", HTMLElement), 2000, updateTopics);
 const refreshGroups = startPolling(getElement("groups-error", HTMLElement), 2000, updateGroups);
 startPolling(getElement("cluster-error", HTMLElement), 1000, updateCluster);
-startPolling(getElement("health-error", HTMLElement), 2000, updateHealth);
+// A health report is slow while it waits for a failed broker, which must not postpone the next one.
+startPolling(getElement("health-error", HTMLElement), 2000, updateHealth, 2000);
 signOutButton.hidden = !hasToken();
 showView();
 

@@ -5,7 +5,7 @@ import { ApiError } from "./api.js";
 
 /** A slow report is requested less often, so a console takes at most a tenth of a coordinator's time. */
 const DELAY_PER_RESPONSE_TIME = 10;
-const MAX_DELAY_MILLIS = 10_000;
+const DEFAULT_MAX_DELAY_MILLIS = 10_000;
 const STALE_TIMEOUT_MILLIS = 3000;
 const REQUEST_TIMEOUT_MILLIS = 40_000;
 
@@ -28,8 +28,14 @@ export function formatError(error) {
  * @param {HTMLElement} errorElement
  * @param {number} minDelayMillis
  * @param {(signal: AbortSignal) => Promise<void>} update
+ * @param {number} maxDelayMillis bounds the longer delay that follows a slow response
  */
-export function startPolling(errorElement, minDelayMillis, update) {
+export function startPolling(
+  errorElement,
+  minDelayMillis,
+  update,
+  maxDelayMillis = DEFAULT_MAX_DELAY_MILLIS,
+) {
   let controller = new AbortController();
   let updateTime = "";
   /** @param {string} message */
@@ -52,7 +58,7 @@ export function startPolling(errorElement, minDelayMillis, update) {
         errorElement.textContent = "";
         updateTime = new Date().toLocaleTimeString("sv");
         delayMillis = Math.min(
-          MAX_DELAY_MILLIS,
+          maxDelayMillis,
           DELAY_PER_RESPONSE_TIME * (performance.now() - startMillis),
         );
       }
