@@ -49,7 +49,7 @@ bytes per row, half of which a lazily allocated array won back, and about 10 byt
 - Blocks after a loss in the middle of the history listed lost sequences as reported spans, which two heuristics did not always
   remove. Reported spans that could be taken for a block's own now go into a second summary of that producer. Old readers accept it.
 - Rebuilt rows counted as new producers, so a loss could fill a topic. Their IDs now have a fixed prefix, and a table counts
-  the larger of its two kinds of rows.
+  the rows of its largest scope. Counting all scopes together failed in 3 of 31,948 runs, which had several losses.
 
 ## What is left
 

@@ -198,4 +198,8 @@ retention deleted that stream, and the two other disks were damaged one after th
 
 An Open that is 5 s old now shows in health, with the sources that are down. Its leader scans the tables of all live brokers.
 Once every source has replied or is declared lost, it covers the positions that retention has deleted, and logs a warning. The timeout
-only widens the search. A retry of such an expired record is stored again, since nothing is left to recognize it by.
+only widens the search. The send time floor then refuses old retries of automatic producers. A named producer's retry of such an
+expired record is stored again, since nothing is left to recognize it by.
+
+The first version stored records twice in 8 of 31,948 simulated runs: it sorted runs by their end only, and took a retained run for deleted.
+A review (model-reviewed) also found that it searched while only followers lacked the state, and took a new disk's reply for the old one's.
