@@ -203,6 +203,25 @@ class RecoveryTest {
   }
 
   @Test
+  void healthHasAFindingUntilARestoredDiskHasItsClosedCopiesAgain() {
+    leader.restartProcess();
+    cluster.waitUntilReplaced(stream, 1);
+    cluster.runForSeconds(10);
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance());
+
+    firstFollower.copies.remove(stream.getStreamId());
+    firstFollower.restart();
+
+    for (int i = 0; i < 100 && firstFollower.getCopy(stream) == null; i++) {
+      assertThat(cluster.executeRequest(request).getHealth().getFindingsList()).isNotEmpty();
+      cluster.runForSeconds(0.05);
+    }
+    cluster.runForSeconds(5);
+    assertThat(cluster.executeRequest(request).getHealth().getFindingsList()).isEmpty();
+  }
+
+  @Test
   void runningLeaderAloneProvesTheEnd() {
     firstFollower.restartWithEmptyDisk();
     secondFollower.restartWithEmptyDisk();

@@ -5,6 +5,7 @@ import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -305,17 +306,23 @@ final class HealthScan {
             && stream.replicaListVersion() == 0
             && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
     List<ReplicaId> counted = isCompleting ? running : complete;
+    // A restored disk keeps its marks until its new lineage has been checked.
+    List<ReplicaId> checked =
+        counted.stream()
+            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
+            .toList();
     Finding.Kind kind = null;
     // A majority held the end at the closure, so any majority includes a whole copy.
     if (complete.isEmpty() && 2 * counted.size() <= brokerIds.size()) {
       kind = Finding.Kind.HISTORY_UNAVAILABLE;
-    } else if (counted.size() < cluster.getReplicationFactor()) {
+    } else if (checked.size() < cluster.getReplicationFactor()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
+    List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? counted : checked;
     return new Verdict(
         isSelected(brokerIds) ? kind : null,
         stream.replicas().stream()
-            .filter(replica -> !counted.contains(replica))
+            .filter(replica -> !present.contains(replica))
             .map(ReplicaId::brokerId)
             .toList(),
         brokerIds.stream().anyMatch(stoppedIds::contains));

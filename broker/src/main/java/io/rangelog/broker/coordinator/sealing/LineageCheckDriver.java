@@ -66,10 +66,7 @@ public final class LineageCheckDriver {
                         brokers.getIncarnation(entry.getKey().brokerId())));
     checksByReplica.forEach(this::continueCheck);
     Map<ReplicaId, Check> started = createDueChecks();
-    if (!starting
-        && !started.isEmpty()
-        && services.metadata().getTopics().stream()
-            .anyMatch(topic -> !topic.getClosedStreams().isEmpty())) {
+    if (!starting && !started.isEmpty() && !services.metadata().getTopics().isEmpty()) {
       starting = true;
       // The last marks of the previous lineage may not have applied yet.
       services
