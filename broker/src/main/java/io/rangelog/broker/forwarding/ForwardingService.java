@@ -22,6 +22,12 @@ public final class ForwardingService {
   /** There are no ticks without links. */
   static final long TICK_NANOS = 25_000_000;
 
+  /**
+   * Clients that change their groups close their channels and reopen them with their next records.
+   * The client count decays by this factor per tick, so that this dip does not undo the change.
+   */
+  private static final double CLIENT_COUNT_DECAY = 0.985;
+
   private final EventLoop loop;
   private final Network network;
   private final Hello peerHello;
@@ -37,7 +43,7 @@ public final class ForwardingService {
 
   private Map<String, Integer> brokerIdsByAddress = Map.of();
   private boolean tickScheduled;
-  private int clientCount;
+  private double clientCount;
   private long forwardedFrameCount;
   private long forwardedBytes;
 
@@ -110,9 +116,9 @@ public final class ForwardingService {
     return peerPacer;
   }
 
-  /** Returns the channels that ended at this broker at the last tick, which is one per client. */
+  /** Returns the channels that have recently ended at this broker, which is one per client. */
   int getClientCount() {
-    return clientCount;
+    return (int) clientCount;
   }
 
   int getBrokerId() {
@@ -179,11 +185,12 @@ public final class ForwardingService {
     List.copyOf(peerLinks).forEach(PeerLink::onTick);
     List.copyOf(clientLinks).forEach(link -> link.onTick(hasPeerBacklog));
     // A forwarded channel is on both a client link and a peer link.
-    clientCount =
+    int channelCount =
         peerLinks.stream().mapToInt(Link::getChannelCount).sum()
             + clientLinks.stream()
                 .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
                 .sum();
+    clientCount = Math.max(channelCount, clientCount * CLIENT_COUNT_DECAY);
     tickScheduled = false;
     scheduleTick();
   }
