@@ -42,7 +42,13 @@ def run_overload(cluster, seed="1", broker_count="3"):
         restart_brokers(generator.choice(brokers))
         time.sleep(3)
     assert busy.count_codes()["BUFFER_FULL"], "the load did not exceed the disks' bandwidth"
-    end_faults(cluster)
+    try:
+        end_faults(cluster)
+    finally:
+        # A follower that cannot catch up must not hide a violation in the histories.
+        while cluster.topics:
+            cluster.topics.pop().check_history()
+        cluster.wait_until_healthy()
 
 
 def run_full_disks(cluster, seed="1", broker_count="3", round_count="8"):
