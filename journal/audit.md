@@ -246,6 +246,73 @@ In 6 of the first 25 random runs that passed, the health was not `ok` 30 s after
 
 ### Separate machines
 
-[docs/audit.md](../docs/audit.md#results) has the six runs of `0424534`. Three clusters ran side by side. One power loss of
+Six runs of `0424534` had 3, 9 and 12 brokers, with power losses, old disks, kills, pauses and partitions. The control without fsync lost 77,152 records. One power loss of
 all 12 brokers kept their `/dev/shm` files, and none of them reported lost writes, so the sync counter was not ahead of the disk. The five runs
 with fsync had 10,264,911 acknowledged records, and F4 was their only violation. They were not repeated after the fixes of F3 and F4.
+
+## Promised ends, refusals, membership changes and error correction
+
+The data path, the handoff protocol and Raft's membership changes had all changed since `8afe86f`. The schedules could not
+see much of that: their only producers were HTTP requests with distinct keys, no disk was ever full, and no clock moved. All hosts also
+shared one state directory, in which the registry watermark is now kept. The new schedules add pipelined automatic producers, a small tmpfs per
+broker, a preloaded wall clock, and dropped responses. They shorten rolls and member replacement with tuning values, so that faults hit them.
+
+### Runs of the schedules
+
+The 32 cores were shared, at a load average of 2 to 170.
+
+| Commit | Schedules | Passed | Failed by the product | Failed by the harness |
+|---|---|---|---|---|
+| `1c99650` | The existing ones | 27 | | |
+| `1c99650` | New | 11 | 2: G1, G2 | |
+| `85f4234` | New | 13 | | 3 |
+| `85f4234` | `workload_in_rack_cuts` on two cores | | 1: G3, G5 | |
+| `f320da1` | New, and `random` | 12 | 1: G3 | |
+| `602d9bd` | New | 6 | | |
+| `602d9bd` | `workload_in_rack_cuts` on two cores | | 1: G5 | |
+| `6e04e20` | All, then `overload` and `health_after_restore` | 46 | 4: G2 twice, G4 twice | |
+| `6e04e20` with the fix of G4 | Those with disk faults | 2 | | |
+
+| | Schedule | Result | Outcome |
+|---|---|---|---|
+| G1 | `correctable_damage 1 2` | A corrected byte was not written back. A second one in the same entry, 40 s later, made two brokers mark all their streams as damaged, so the keys waited for `--accept-data-loss`. | Fixed in `85f4234` |
+| G2 | `overload 1 3` | A follower that caught up flooded its write-ahead log, and reported its disk as hung for up to 68 s. | The flood is fixed in `222ff64`. **Open:** the follower does not catch up while the overload lasts. Before that commit, two of three runs met the limit of 150 s. |
+| G3 | `forced_handoffs_beside_rolls` | A forced handoff waited for a moment without any other handoff of its topic, and timed out. | Fixed in `602d9bd`. The command takes 3.0 to 3.4 s there. |
+| G4 | `successive_disk_faults restore`, once in two runs; `health_after_restore` | The health was `ok` 0.3 s after a broker had started on a backup, because it trusted the marks of the earlier lineage. The schedule went on to restore the other disks, and **22 closed streams lost every copy.** | Fixed: `HealthScan` counts a copy only once its lineage has been checked. The health is then `ok` after 2.8 to 4.4 s. |
+| G5 | Nine brokers and all clients on two busy cores | Work waited up to 1.5 s for a core, which exceeds the failure timeouts. The topic's shard had a new coordinator about every 6 s, records were up to 51 s late, and four calls timed out. | **Open.** The history that was checked had no other violation. |
+
+G4 was a race that the same schedule had passed at earlier commits. It destroyed the last copy only if three restarts in a row were fast enough.
+`health_after_restore` reads the disk at the first `ok` instead, and failed at once. A schedule should check the claim itself, and not wait for its consequence.
+
+The harness's failures were a checker from before the flag `full-disks` (the same history then had no violation), a wait for
+decommissioned brokers to become ready, and a paused producer whose IDs did not expire because nothing kept its topic near the limit. With a
+second client, 216 of its records got `STALE_SEQUENCE`; 39 of them had been stored, and none twice.
+
+`backup_before_growth` is strict again, and passes: the registry watermark has removed the fork of F1.
+
+### The earlier `STALLED` reports
+
+The cause is now measured. Each long poll with `untilEnd` determines a new end, which took 16 to 20 ms at `85f4234`, whatever its size. A series therefore
+reads at most about 55 times `maxRecords` per second. `long_poll_end` ran these series one after another, under 4,500 records/s:
+
+| `maxRecords` | Polls in 10 s | Records | Polls at the end |
+|---|---|---|---|
+| 20 | 503 | 10,060 | 0 |
+| 100 | 618 | 61,800 | 0; it was still reading the backlog |
+| 500 | 506 | 64,304 | 459 |
+| 5,000 | 596 | 45,058 | 596 |
+
+The old recorder kept one `maxRecords` of 100 or more for a whole series, with TLS on a machine at a load average of 100. A series that is slower than the load
+never arrives, although every poll returns records, and that is what those histories showed. The old runs cannot be replayed, so
+this is a sufficient cause and not a proof. No run of this section reported `STALLED`.
+
+### The timed-out forced handoffs
+
+The old conditions, nine brokers on two cores with a rack cut, reproduced the same message twice at `85f4234`. One request spanned seven elections of its
+coordinator (G5). The other had a stable coordinator, and waited behind the handoffs that healed the cut (G3). The old run had both a cut and many elections,
+and its logs do not remain. At `6e04e20`, without starvation, all 756 forced requests of `workload_in_rack_cuts` completed, each within 1.7 s.
+
+### Separate machines
+
+[docs/audit.md](../docs/audit.md#on-separate-machines) has the four runs of `6e04e20`, which ran side by side. The three with fsync had 7,044,215 acknowledged
+records, 3,614 splits, 3,468 merges, 3,697 handoffs and 1,426 recoveries, and no violation. They were not repeated after the fix of G4.

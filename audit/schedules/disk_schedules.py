@@ -230,3 +230,26 @@ def run_correctable_damage(cluster, seed="1", round_count="2"):
         cluster.wait_until_healthy()
         for damaged_topic in cluster.topics:
             damaged_topic.add_reader().read_to_end()
+
+
+def run_health_after_restore(cluster):
+    """When the health is first `ok` after a restore, that disk must hold every record again."""
+    cluster.broker_options.append("--set=coordinator.maintenance.rollAgeNanos=2s")
+    brokers = cluster.add_brokers(3)
+    topic = Topic(cluster, "parcels")
+    for broker in brokers:
+        broker.copy_disk()
+    for _ in range(4):
+        topic.produce_records(100)
+        time.sleep(4)
+    values = [value.encode() for batch in topic.batches for _, value in batch.records]
+    for broker in brokers * 2:
+        broker.restore_disk()
+        start_brokers(broker)
+        cluster.wait_until_healthy()
+        broker.pause_process()
+        data = b"".join(path.read_bytes() for path in broker.data_directory.iterdir()
+                        if path.name.startswith(("stream-", "wal-")))
+        broker.resume_process()
+        missing_count = sum(value not in data for value in values)
+        assert not missing_count, f"health is ok, but {broker.id} lacks {missing_count} records"
