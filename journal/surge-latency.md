@@ -122,3 +122,19 @@ The full scenario ran alternately, old first, on a 32-core machine with a noisy 
 
 The medians overstate the gain, because the old runs had more host wait. At similar waits, the p99 fell from
 17.0 to 14.1 ms and from 26.0 to 18.7 ms. The maximum did not improve: the new runs all peak 7 to 9 s after the join.
+
+## After sealing before the end marker
+
+The target for the maximum is now 100 ms, and **it is missed**. Each row is three full runs on one 32-core machine. The rows ran on different
+machines, an hour apart and with other changes between them, so they are no paired comparison.
+
+| Minimum pause between deliveries | p50 | p99 | Maximum | Maximum from 113 to 120 s | Host wait, s |
+|---|---|---|---|---|---|
+| Counts sockets (`8c36658`) | 3.7, 3.3, 3.4 | 17.4, 17.0, 13.5 | 156, 287, 142 | 117, 139, 142 | 115, 5, 7 |
+| Counts sessions again (`a7d06c5`) | 6.4, 6.5, 8.2 | 14.1, 13.6, 17.2 | 311, 209, 174 | 76, 93, 174 | 5, 12, 554 |
+
+In the first row, 21 to 28 seconds of each run had a delay above 45 ms, mostly at the highest rates and with fast acknowledgements. The guess
+was that a flush after nearly every block saturates the consumers' threads. Counting sessions cut those seconds to 7 to 14, but not the
+maximum, so the guess explains only a part. On a quiet host the handoffs now stay under 100 ms. The remaining delays affect only
+deliveries, last one to three seconds, and come at different times in each run. They were not profiled. The next suspects are the generator's
+garbage collections and the connections that consumers share, which `e2cdc25` did not have.
