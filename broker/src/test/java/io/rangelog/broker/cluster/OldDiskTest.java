@@ -269,13 +269,15 @@ class OldDiskTest {
   @Test
   void removedMemberLeadsOnceAllVotersAreAcceptedAsLost() {
     cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
-    TestBroker removed = findBroker(OldDiskTest::hasShardMember);
+    TestBroker removed =
+        findBroker(broker -> broker.getBrokerId() % 3 == 0 && hasShardMember(broker));
     cluster.writeName(removed, "acknowledged");
     cluster.runFor(1_000);
     removed.crash();
     cluster.runFor(OUTAGE_MILLIS);
     removed.startProcess();
     cluster.runFor(10_000);
+    assertThat(removed.node.getMemberStatus().raftStatusesByGroup().get(0).removed()).isTrue();
     List<TestBroker> voters =
         cluster.brokers.stream().filter(each -> !each.equals(removed)).toList();
     voters.forEach(TestBroker::losePower);
@@ -285,6 +287,26 @@ class OldDiskTest {
 
     cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 10_000);
     assertThat(cluster.readNames(removed)).containsExactly("acknowledged");
+  }
+
+  @Test
+  void ballotAfterAnAcceptedLossWaitsForBrokersOutsideThePlacement() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    TestBroker nonMember = findBroker(broker -> !hasShardMember(broker));
+    List<TestBroker> voters = cluster.brokers.stream().filter(OldDiskTest::hasShardMember).toList();
+    TestBroker survivor = voters.getFirst();
+    cluster.writeName(survivor, "acknowledged");
+    cluster.runFor(1_000);
+    nonMember.losePower();
+    voters.subList(1, 3).forEach(TestBroker::losePower);
+    cluster.runFor(10_000);
+
+    voters.subList(1, 3).forEach(voter -> cluster.declareLost(survivor, voter.getBrokerId(), true));
+
+    assertNoCoordinatorStarts();
+    nonMember.startProcess();
+    cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 5_000);
+    assertThat(cluster.readNames(survivor)).containsExactly("acknowledged");
   }
 
   @Test

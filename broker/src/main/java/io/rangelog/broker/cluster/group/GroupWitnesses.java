@@ -30,20 +30,26 @@ final class GroupWitnesses {
     Lineage lineage = local.getStorage().getLineage();
     List<MemberId> witnesses = new ArrayList<>();
     Set<Integer> brokerIds = new TreeSet<>(view.getPlacement(group));
+    // The ballot after an accepted loss may make any broker a voter, and a restore can hide that.
     if (membership.voters().stream().anyMatch(voter -> losses.isLossAccepted(voter.diskId()))) {
-      brokerIds.addAll(environment.directory().getAliveBrokerIds());
+      brokerIds.addAll(listRegisteredIds(view));
     }
     RegistryWatermark watermark = environment.store().getWatermark();
     if ((lineage.isRolledBack() || watermark.isNewerThan(view))
         && !membership.contains(local.getMemberId())) {
-      view.getBrokers().stream()
-          .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)
-          .forEach(broker -> brokerIds.add(broker.getEndpoint().getBrokerId()));
+      brokerIds.addAll(listRegisteredIds(view));
       if (watermark.hasMoreDisksThan(view) && !losses.isDamageAccepted(lineage.getIncarnation())) {
         witnesses.add(new MemberId(local.getBrokerId(), DiskRegistry.UNKNOWN_DISK_ID));
       }
     }
     brokerIds.forEach(brokerId -> witnesses.add(new MemberId(brokerId, view.getDiskId(brokerId))));
     return witnesses;
+  }
+
+  private static List<Integer> listRegisteredIds(ClusterView view) {
+    return view.getBrokers().stream()
+        .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)
+        .map(broker -> broker.getEndpoint().getBrokerId())
+        .toList();
   }
 }
