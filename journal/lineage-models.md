@@ -30,7 +30,7 @@ Each exemption hid a defect of the code.
 | Of four voters, two commit the removal of the fourth and further entries, and are then lost. The other two see no lost majority, and continue without an accepted loss. | A change needs a majority of the previous voters too. |
 | A learner holds the only copy, the leader is lost, and the follower that knew the learner is restored. | A learner is added only after a majority of the voters has stored the placement, which their watermarks protect. |
 | A member that was removed holds the only copy. | The property counts only the logs of members. |
-| A group that was shrunk to two healthy voters loses one, and a former member becomes the second voter. The other is restored. | An error of the model: a placement has at least three brokers. |
+| A group that was shrunk to two healthy voters loses one, and a former member becomes the second voter. The other is restored. | Taken for an error of the model, since a placement has at least three brokers. That was wrong: the simulator later [found such a voter](widened-simulation.md) after an accepted loss. |
 
 The second round took the recovery model from 2.8 M to 21 M states. Checking a seal without storing it left 16 M. Ending the
 search where no block can commit any more, with only one replica that may be unnamed, left 5.5 M.

@@ -88,8 +88,7 @@ Twenty machines ran 36,155 new seeds at c1abeb4. Fifteen failed, none with a los
 ## The two large campaigns
 
 At `8afe86f`, 28 of 90,400 new seeds failed. One stored a record out of send order after a refusal for disk space, and
-[is fixed](send-order.md). With that fix, 24 of 61,033 further seeds failed. The kinds of failure and their seeds are in
-[the manual](../docs/simulation.md#open-failures).
+[is fixed](send-order.md). With that fix, 24 of 61,033 further seeds failed. Their causes follow below.
 
 Seed 9315304 comes first, because two members applied different commands at index 164 of shard 0 without an accepted loss.
 Broker 1 led the shard at 16.79 s, and got an empty disk at 16.83 s. At 31.84 s it was restored to a backup of its earlier
@@ -153,6 +152,8 @@ went from 30 to 80 instead. About a third had been errors of the harness, or con
 | d3b04e01 | 31,948 | 14 |
 | 38be091b | 50,860 | 7 |
 | 85f4234b with the next four fixes | 39,695 | 3 |
+| 72b9b4e2 | 33,789 | 1 |
+| 33a35803 | 55,063 | 3, and 1 among uncounted seeds |
 
 | Seeds | Cause | Test that failed before the fix |
 |---|---|---|
@@ -164,6 +165,9 @@ went from 30 to 80 instead. About a third had been errors of the harness, or con
 | 11490237, 11390291, 11820546 | In a one-way partition, heartbeats kept producers and consumers on a broker that received nothing. | Two in `PartitionTest` |
 | 11770854 | A range moved back and forth for a merge, and those handoffs starved repair. | `SchedulerProgressTest` |
 | 11410454 and 6 more | After several accepted losses, a producer counted once per scope, and new ones were refused. | See [accepted data loss](accepted-data-loss.md) |
+| 12415771 | All voters of the root group were destroyed. A removed member held the whole log, but stayed idle. | `removedMemberLeadsOnceAllVotersAreAcceptedAsLost` |
+| 13246010, 13190956 | Metadata forked. A ballot after an accepted loss asked only the brokers that were alive, and made one a voter. The survivor lost that entry, saw nobody alive at its start, and won again. Spin had shown a voter outside the placement, which was wrongly dismissed as an error of the model. | `ballotAfterAnAcceptedLossWaitsForBrokersOutsideThePlacement`, which tests the rule and not the whole schedule |
+| 13300203 | Harness. A loss counted as repaired, although a stream that was committed later named the earlier process. | |
 | 11845005, 12080662 | Harness. The repair stage started before a new machine served, and the operator's random draws kept missing one of six awaited brokers. | |
 
 Seed 12005229 was stopped unfinished after three minutes. It was repairing 4,400 tiny streams at 1.4 a second, because a repair
