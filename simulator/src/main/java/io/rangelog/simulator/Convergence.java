@@ -13,7 +13,7 @@ import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.workload.Workload;
 import java.util.List;
@@ -31,7 +31,7 @@ record Convergence(
     Redundancy redundancy,
     LossBudget lossBudget,
     LossOperator lossOperator,
-    Scenario scenario) {
+    SimulationScenario scenario) {
   /** Bounds each stage. It exceeds the longest send timeout and the longest consumer lag. */
   private static final long STAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
 

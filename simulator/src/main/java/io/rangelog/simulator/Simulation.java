@@ -20,7 +20,7 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.observation.StepDetector;
 import io.rangelog.simulator.scenario.Draws;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.trace.TraceHash;
 import io.rangelog.simulator.trace.Tracer;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: formation, a workload under faults, convergence, and the final checks. */
 public final class Simulation {
-  private final Scenario scenario;
+  private final SimulationScenario scenario;
   private final Scheduler scheduler;
   private final History history = new History();
   private final ClusterModel model;
@@ -54,7 +54,7 @@ public final class Simulation {
   private final Map<ProtocolStep, Long> stepCounts = new EnumMap<>(ProtocolStep.class);
 
   /** Prepares a run, which prints its trace to {@code traceOutput} unless that is null. */
-  public Simulation(Scenario scenario, @Nullable PrintWriter traceOutput) {
+  public Simulation(SimulationScenario scenario, @Nullable PrintWriter traceOutput) {
     this.scenario = scenario;
     scheduler = new Scheduler(scenario.seed());
     SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
@@ -86,7 +86,7 @@ public final class Simulation {
   }
 
   public static RunResult runSeed(long seed) {
-    return new Simulation(Scenario.draw(seed), null).run();
+    return new Simulation(SimulationScenario.draw(seed), null).run();
   }
 
   /** Runs once. A violation or an exception in a broker or client becomes the result's failure. */

@@ -19,7 +19,7 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.FaultPlan;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.workload.Workload;
@@ -36,16 +36,16 @@ class RepairRegressionTest {
 
   private static final int BROKER_COUNT = 5;
 
-  private final Scenario scenario = createScenario();
+  private final SimulationScenario scenario = createScenario();
   private final Scheduler scheduler = new Scheduler(scenario.seed());
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
   private final ClusterModel model = new ClusterModel(new History(), scheduler::getNowNanos);
   private final SimulatedCluster cluster =
       new SimulatedCluster(scheduler, network, model, scenario);
 
-  private static Scenario createScenario() {
+  private static SimulationScenario createScenario() {
     HistoryTopic topic = new HistoryTopic("topic", TimeUnit.DAYS.toNanos(7));
-    return new Scenario(
+    return new SimulationScenario(
         /* seed= */ 1,
         BROKER_COUNT,
         BROKER_COUNT,

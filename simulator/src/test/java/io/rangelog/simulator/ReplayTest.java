@@ -2,7 +2,7 @@ package io.rangelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,7 +18,7 @@ class ReplayTest {
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     RunResult first = Simulation.runSeed(SEED);
     RunResult traced =
-        new Simulation(Scenario.draw(SEED), new PrintWriter(Writer.nullWriter())).run();
+        new Simulation(SimulationScenario.draw(SEED), new PrintWriter(Writer.nullWriter())).run();
     assertThat(traced).isEqualTo(first);
     assertThat(Simulation.runSeed(SEED + 1).traceHash()).isNotEqualTo(first.traceHash());
   }

@@ -16,7 +16,7 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.util.ArrayList;
@@ -29,14 +29,17 @@ public final class SimulatedCluster {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final ClusterModel model;
-  private final Scenario scenario;
+  private final SimulationScenario scenario;
   private final ShardObserver shardObserver;
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
   private long clusterId;
 
   public SimulatedCluster(
-      Scheduler scheduler, SimulatedNetwork network, ClusterModel model, Scenario scenario) {
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      ClusterModel model,
+      SimulationScenario scenario) {
     this.scheduler = scheduler;
     this.network = network;
     this.model = model;
@@ -63,7 +66,7 @@ public final class SimulatedCluster {
     return brokers.get(brokerId);
   }
 
-  public Scenario getScenario() {
+  public SimulationScenario getScenario() {
     return scenario;
   }
 

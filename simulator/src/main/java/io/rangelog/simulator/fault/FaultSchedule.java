@@ -11,7 +11,7 @@ import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.FaultPlan;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -47,7 +47,7 @@ public final class FaultSchedule {
   private final Faults faults;
   private final SimulatedCluster cluster;
   private final ClusterModel model;
-  private final Scenario scenario;
+  private final SimulationScenario scenario;
   private final FaultPlan plan;
   private final Listener listener;
   private final RandomGenerator random;
@@ -60,7 +60,7 @@ public final class FaultSchedule {
       Faults faults,
       SimulatedCluster cluster,
       ClusterModel model,
-      Scenario scenario,
+      SimulationScenario scenario,
       Listener listener) {
     this.scheduler = scheduler;
     this.faults = faults;

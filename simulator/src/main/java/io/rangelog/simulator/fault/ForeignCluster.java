@@ -17,7 +17,7 @@ import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.Hosts;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.workload.ClientHost;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class ForeignCluster {
       SimulatedCluster cluster,
       BrokerHost stopped,
       int brokerId) {
-    Scenario scenario = cluster.getScenario();
+    SimulationScenario scenario = cluster.getScenario();
     List<String> seeds = List.of(Hosts.formatBrokerAddress(stopped.getBrokerId()));
     otherCluster = cluster;
     process = scheduler.createProcess(stopped.getHost());

@@ -11,7 +11,7 @@ import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.scenario.Draws;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -34,7 +34,7 @@ public final class Workload {
 
   private final RandomGenerator random;
   private final History history;
-  private final Scenario scenario;
+  private final SimulationScenario scenario;
   private final ClientHost probeHost;
   private final List<ClientHost> clientHosts = new ArrayList<>();
   private final List<Operator> operators = new ArrayList<>();
@@ -46,7 +46,7 @@ public final class Workload {
   private final List<SentRecord> finalRecords = new ArrayList<>();
 
   public Workload(
-      Scheduler scheduler, SimulatedNetwork network, History history, Scenario scenario) {
+      Scheduler scheduler, SimulatedNetwork network, History history, SimulationScenario scenario) {
     this.random = scheduler.splitRandom();
     this.history = history;
     this.scenario = scenario;
@@ -263,7 +263,8 @@ public final class Workload {
     return reader;
   }
 
-  private static ClientConfig.Builder drawConfig(RandomGenerator random, Scenario scenario) {
+  private static ClientConfig.Builder drawConfig(
+      RandomGenerator random, SimulationScenario scenario) {
     return ClientConfig.createBuilder(scenario.getSeedAddresses())
         .setRack(random.nextBoolean() ? "" : scenario.getRack(random.nextInt(3)))
         .setSendBufferBytes(Draws.drawLogUniform(random, 16 << 10, 16 << 20))

@@ -9,7 +9,7 @@ import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.workload.Workload;
 import java.util.List;
@@ -26,9 +26,9 @@ class LossDemandCheckerTest {
   @Test
   void demandIsJustifiedOnlyByTheSecondLostDiskOfThree() {
     LogCapture.setSink(null);
-    Scenario scenario =
+    SimulationScenario scenario =
         LongStream.iterate(1, seed -> seed + 1)
-            .mapToObj(Scenario::draw)
+            .mapToObj(SimulationScenario::draw)
             .filter(each -> each.brokerCount() == 3)
             .findFirst()
             .orElseThrow();

@@ -22,7 +22,7 @@ import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.Tile;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,7 +134,8 @@ class DestroyedCopiesTest {
   }
 
   private void startCluster(long seed) {
-    Scenario scenario = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
+    SimulationScenario scenario =
+        new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);
     SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
     model = new ClusterModel(new History(), scheduler::getNowNanos);

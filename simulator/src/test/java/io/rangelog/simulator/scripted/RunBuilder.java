@@ -11,7 +11,7 @@ import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.simulated.NetworkConfig;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.scenario.FaultPlan;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.storage.StorageConfig;
 import java.time.Duration;
@@ -115,10 +115,10 @@ final class RunBuilder {
     return new ScriptedRun(createScenario());
   }
 
-  Scenario createScenario() {
+  SimulationScenario createScenario() {
     ClusterTimeouts timeouts = ClusterTimeouts.createDefault();
     HistoryTopic topic = new HistoryTopic("topic", retention.toNanos());
-    return new Scenario(
+    return new SimulationScenario(
         seed,
         /* founderCount= */ brokerCount,
         brokerCount,

@@ -27,7 +27,7 @@ import io.rangelog.simulator.observation.StepDetector;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.Tile;
 import io.rangelog.simulator.observation.TopicView;
-import io.rangelog.simulator.scenario.Scenario;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.trace.Tracer;
 import io.rangelog.simulator.workload.ClientHost;
@@ -49,7 +49,7 @@ final class ScriptedRun {
   /** Exceeds the default repair delay and the client's send timeout. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(90);
 
-  private final Scenario scenario;
+  private final SimulationScenario scenario;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final ClusterModel model;
@@ -64,7 +64,7 @@ final class ScriptedRun {
   private int clientCount;
   private int coordinatorId;
 
-  ScriptedRun(Scenario scenario) {
+  ScriptedRun(SimulationScenario scenario) {
     this.scenario = scenario;
     scheduler = new Scheduler(scenario.seed());
     network = new SimulatedNetwork(scheduler, scenario.network());

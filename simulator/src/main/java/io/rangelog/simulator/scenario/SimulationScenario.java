@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * @param maxPassDelayNanos upper bound of the scheduling delay of broker loops
  * @param durationNanos how long the workload and the faults last
  */
-public record Scenario(
+public record SimulationScenario(
     long seed,
     int founderCount,
     int brokerCount,
@@ -52,7 +52,7 @@ public record Scenario(
   /** Exceeds the two minutes after which an idle automatic producer ID may expire. */
   private static final long EXPIRY_DURATION_NANOS = TimeUnit.SECONDS.toNanos(200);
 
-  public static Scenario draw(long seed) {
+  public static SimulationScenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int brokerCount =
         Draws.drawElement(random, List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9, 12));
@@ -62,7 +62,7 @@ public record Scenario(
     boolean expiresProducerIds = Draws.drawChance(new SplittableRandom(~seed), 0.02);
     FaultPlan faults = FaultPlan.draw(random, brokerCount);
 
-    return new Scenario(
+    return new SimulationScenario(
         seed,
         joins ? random.nextInt(3, brokerCount) : brokerCount,
         brokerCount,
