@@ -13,8 +13,9 @@ that this was wrong: direct connections reach a p99 of 123 ms at best, and one h
 | Direct, paced | fc71ca8, removed by 641b4e2 | Each connection waits 0 to 80 ms between requests, by the queueing delay of its acknowledgements |
 | Ingress groups | 73899db, 2b5054d | One link per group, with channels to the group's leaders |
 
-The direct design was not run on the cluster, so the choice rests on the packet model and on the groups'
-measured p99, which is below the model's best for direct connections.
+The choice first rested on the packet model. One later run of `fast-surge.json` at fc71ca8 confirmed it: p50 / p99 was
+110 / 442 ms at the peak, with 0.22 client writes per record. On the same machines, 02c387f had 156 to 196 / 461 to 522 ms with about 0.5 writes.
+Pacing thus lowers the median, but hardly the tail. That commit also lacks the later work on the producer table.
 
 All runs below are `surge-one-topic.json` at its peak (220 B, five readers per record, 2 ms fsync), on 90
 virtual machines of 2 cores. Each row is one run, and gives the median second.

@@ -73,3 +73,17 @@ prefetching rows for the leader's duplicate check (8%), rarer checkpoints (7%), 
 - The run of `surge-many-topics.json` was stopped after its drain, before it wrote a report. It was probably deleting its 304 topics one
   at a time, which the benchmark now does in parallel.
 - One exploratory run recovered 45 ranges without a fault, 2 s after the load had started on cold JVMs.
+
+## The second series
+
+[cpu-quota.md](cpu-quota.md) has the tuning. Before it, the complete runs had peak p99s of 90, 127 and 102 ms, against 750 ms
+for 02c387f and 46 ms for the packet model. The 86 and 98 ms afterwards are from other machines, on which 02c387f and the model were
+faster too. The complete runs therefore do not show the gain that the phases within a run showed.
+
+- **Kafka had been handicapped.** With an explicit, even assignment of replicas, its p99 fell from 508 and 623 ms to 274 ms.
+- **The first rack cut** ran on an experimental build near 06341987, with 40 generators and without a read-back. The longest delay was 5.1 s, the p99 on two racks
+  283 ms, and the longest delay after the return 2.1 s. Recoveries took 0.9 to 2.1 s on a coordinator that, by calculation, received up to 6,600 route lookups
+  per second. Brokers now combine repeated lookups. In the next cut, sampled recoveries took 0.2 to 0.5 s. That run had other changes too.
+- **The second cut came 18 s late**, so its figures are from the report's windows, not from its named periods.
+- **Sharing the network was a mistake.** Other tests added and removed machines meanwhile. One removal coincided with the loss of
+  links that spoiled the second headline run. The budget then ended before the runs with TLS, many topics and one consumer per client.
