@@ -80,3 +80,67 @@ A *fork* is a set of restored brokers that continued as a separate cluster.
 
 One older gap was traced but not reproduced. `Follower.onSnapshotChunk` does not detect divergence. A fork's leader with a
 higher term, whose log is compacted beyond the end of a healthy follower's, can replace that follower's committed metadata.
+
+## Third review: the changes from 0c1cc4e to 6e04e20 (model-reviewed)
+
+A third model that wrote none of the code read the changed and removed lines of existing tests, checkers, fault generators
+and audit schedules. It skipped the two commits of renames, and read only the start of long hunks. All verdicts come from reading.
+
+### The weaknesses listed above
+
+| Weakness | Now |
+|---|---|
+| `ProducerStateChecker` ended a run at an expired retry | Gone. Every record that is stored twice fails the run, and the final checks always run. |
+| `FormationTest#crashesDuringFormationLeaveOneCluster` had an operator | Narrowed to a wipe together with a wiped or rebooted majority, according to its author. Two variants have no operator. |
+| The backup from before a growth was restored only within one boot | Gone. The test runs with and without a reboot, for one founder and for three, and reads through every broker. |
+| `regression-seeds.csv` replayed nothing | The file is deleted, and 80 fixed seeds run instead of 30. `widened-simulation.md` maps its causes to scripted tests; that map was not checked. |
+| Any later demand for `--accept-data-loss` passed | Gone for demands after the faults. `LossDemandChecker` judges each by the topic or shard that it names. |
+| No second cluster started beside a broker without a cluster ID | Gone. |
+| `Follower.onSnapshotChunk` did not detect divergence | Gone. It compares the term jumps through the lower of the commit index and the snapshot's index. |
+| `AvailabilityChecker` excuses a reboot per broker, and `OldDiskIT` declares no loss during a start | Unchanged. |
+
+### Checks that now allow more
+
+| Change | Verdict |
+|---|---|
+| `AnswerChecker` allows `STALE_SEQUENCE` for an unresolved record | Justified. It needs an accepted loss and a record that may have expired, so every run that 02c387f could have is judged as before. |
+| `SealChecker` allows a sealed tile to be divided | Justified. It needs an accepted loss, the cut is at the stream's end, and the outer bounds stay. |
+| `LossDemandChecker` allows some demands with one damaged disk | Justified by I8, because a rebooted copy proves nothing. It matches by topic, so one affected stream excuses a demand for another stream of that topic. |
+| An eager `LossOperator` accepts losses during the faults | These demands are not judged, and the run then has the exemptions of an accepted loss. Before, it accepted nothing until the faults had ended. This adds schedules, but in the 30% of runs with an eager operator, a needless temporary demand can weaken the checks. |
+| `ForwardingIT` hands a range to each broker that leads none | The assertions are the same, but the test no longer shows that forwarding starts without help. The false recoveries on two cores remain a weakness of the product. |
+| `LargeClusterPlacementTest` no longer demands at most 6 handoffs after slow ones | That limit was part of a deleted mechanism. The limit of 12 now holds for 6 s instead of 1.5 s, and new tests demand at most 3 on a busy cluster. |
+| Three roll tests of the broker's `HealingTest` became one | They tested the deleted minimum age, size factor and steps. The new test has no lower bound on the time of a roll. |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| Bursts replace single bit flips in storage tests, `Rollback`, `DiskFailureTest` and the audit | One bit is now corrected, so only a burst reaches the same assertions. |
+| `CrashConsistencyTest`, `WriteThroughTest` | A salvaged stream may have a gap, but must equal an earlier state once only its unreadable blocks are overwritten. |
+| `ObservedDelivery` | A frame is split only if the subscribed streams tile it and its records ascend. The same checkers judge each part. |
+| `AvailabilityChecker` | It now also judges link faults that all end at one broker. Before, any link fault excused a delay. |
+| `LossBudget`, `Scenario`, `Faults`, `CopyAudit` | They admit more faults, and the audit's condition is the same. |
+| `ReplicationFailureTest#stalledMetadataAcknowledgesOnlyReadableRecords` | The stall moved to the step that now precedes the seal, so it reaches the same state. |
+| `FormationTest#foundersWithDifferentSeedListsFormNoSecondCluster` | It demanded the fault. It now forbids the join for 20 s, and demands it within 5 s of setting the cluster ID. |
+| `DeduplicationTest#openCompletesOnlyWithDurableCoverageOnAMajority` | Renamed, because the completion waits for durable state and the marker no longer does. |
+| `DeduplicationTest#importsStopAtFourTimesTheIdLimit`, `PendingSequencesTest`, `SequenceBitmapTest`, `FlushPolicyTest`, `ScenarioTest`, `HttpServerTest` | They follow a changed scan order, interface, formula or message, with expectations as exact. |
+| The audit's backups from before a growth | `TOPIC_NOT_FOUND` during the partition is no longer excused. |
+
+### The production code
+
+No loss, duplicate, wrong answer or halt was found in promised ends, joint consensus, the registry watermark, `FenceRound`,
+`RecoveryRule`, `CoverageRepair`, the send clock, sequence watermarks, the admission queue, the refusal order, replay across
+handoffs, term jumps or the end of an event stream. Shard metadata, producer state, Raft records, blocks and entry files have
+raised format versions. **Not read:** error correction, the rest of storage, gossip, placement, and the coordinator's drivers.
+
+The registry watermark is weaker than the data directory. A background thread syncs it, and a broker whose state directory is
+not writable only logs a warning. A container that does not keep that directory loses the watermark at each restart.
+
+This restructuring remains:
+
+- `LeaderOperations.Progress` holds four kinds of operation in one class, and `AWAITING_END` has two meanings. Each kind should be a type.
+- `StreamLeader` has six boolean flags, and both admits records and commits blocks. `findRefusal` and its helpers are a class of their own.
+- `ProduceConnection` keeps rejections, refusals and send time corrections in three structures over one attempt counter. One class should own them.
+- `SealChanges` applies handoffs and recoveries, which share almost nothing.
+- `LeaderOperations.applyOperation` and `AdmissionQueue.addRequest` throw directly instead of calling `checkInvariant`.
+- Stream, topic and operation IDs are still bare `long`s in the coordinator.
