@@ -271,14 +271,14 @@ The 32 cores were shared, at a load average of 2 to 170.
 | `602d9bd` | New | 6 | | |
 | `602d9bd` | `workload_in_rack_cuts` on two cores | | 1: G5 | |
 | `6e04e20` | All, then `overload` and `health_after_restore` | 46 | 4: G2 twice, G4 twice | |
-| `6e04e20` with the fix of G4 | Those with disk faults | 2 | | |
+| `3df618f` | Most of those with disk faults; time ran out before nine more | 25 | | |
 
 | | Schedule | Result | Outcome |
 |---|---|---|---|
 | G1 | `correctable_damage 1 2` | A corrected byte was not written back. A second one in the same entry, 40 s later, made two brokers mark all their streams as damaged, so the keys waited for `--accept-data-loss`. | Fixed in `85f4234` |
 | G2 | `overload 1 3` | A follower that caught up flooded its write-ahead log, and reported its disk as hung for up to 68 s. | The flood is fixed in `222ff64`. **Open:** the follower does not catch up while the overload lasts. Before that commit, two of three runs met the limit of 150 s. |
 | G3 | `forced_handoffs_beside_rolls` | A forced handoff waited for a moment without any other handoff of its topic, and timed out. | Fixed in `602d9bd`. The command takes 3.0 to 3.4 s there. |
-| G4 | `successive_disk_faults restore`, once in two runs; `health_after_restore` | The health was `ok` 0.3 s after a broker had started on a backup, because it trusted the marks of the earlier lineage. The schedule went on to restore the other disks, and **22 closed streams lost every copy.** | Fixed: `HealthScan` counts a copy only once its lineage has been checked. The health is then `ok` after 2.8 to 4.4 s. |
+| G4 | `successive_disk_faults restore`, once in two runs; `health_after_restore` | The health was `ok` 0.3 s after a broker had started on a backup, because it trusted the marks of the earlier lineage. The schedule went on to restore the other disks, and **22 closed streams lost every copy.** | Fixed in `3df618f`: `HealthScan` counts a copy only once its lineage has been checked. The health is then `ok` after 2.8 to 4.4 s. |
 | G5 | Nine brokers and all clients on two busy cores | Work waited up to 1.5 s for a core, which exceeds the failure timeouts. The topic's shard had a new coordinator about every 6 s, records were up to 51 s late, and four calls timed out. | **Open.** The history that was checked had no other violation. |
 
 G4 was a race that the same schedule had passed at earlier commits. It destroyed the last copy only if three restarts in a row were fast enough.
@@ -315,4 +315,5 @@ and its logs do not remain. At `6e04e20`, without starvation, all 756 forced req
 ### Separate machines
 
 [docs/audit.md](../docs/audit.md#on-separate-machines) has the four runs of `6e04e20`, which ran side by side. The three with fsync had 7,044,215 acknowledged
-records, 3,614 splits, 3,468 merges, 3,697 handoffs and 1,426 recoveries, and no violation. They were not repeated after the fix of G4.
+records, 3,614 splits, 3,468 merges, 3,697 handoffs and 1,426 recoveries, and no violation. They were not repeated after the fix of G4. No run covers `c752e59` (ingress groups) or
+`48a3fd5` (ballots after an accepted loss).
