@@ -83,9 +83,10 @@ final class TlsFrameSocket implements AutoCloseable {
     while (true) {
       int length = input.readInt();
       FrameType type = FrameType.fromCode(input.readByte());
+      byte[] payload = input.readNBytes(length);
       if (type != FrameType.HEARTBEAT) {
         assertThat(type).isEqualTo(expectedType);
-        return input.readNBytes(length);
+        return payload;
       }
     }
   }
