@@ -25,6 +25,16 @@ the generator, 216 B records, no injected fsync delay.
 At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `surge.json` had a p99 of
 68 ms with false recoveries, and throughput ended near 930,000 records/s.
 
+## Still far from the roofline
+
+| Path | Distance | Cause, and what has not been tried |
+|---|---|---|
+| The p99 on 90 brokers | 2.3 to 2.6 times the packet model's | [Bursts against a CPU quota](cpu-quota.md); producer checkpoints are not spread evenly. |
+| Many topics | 2.2 times the CPU of one topic | The [cost per block](cost-per-block.md); replication per replica set is not built. |
+| Records per core | Half of Kafka's with one core per broker | See the same entry. |
+| Fan-out | 4.7 of 8.3 M deliveries/s per core | [Socket writes](fan-out.md) |
+| Replay | A third of the disk's rate | [Slices read whole blocks](replay.md). |
+
 ## Decisions
 
 | Area | Entries |
@@ -35,7 +45,7 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 | Storage | [storage](storage.md), [write-once](write-once.md), [scattered-damage](scattered-damage.md), [shared-and-unsynced-files](shared-and-unsynced-files.md) |
 | Resource budgets | [disk-budget](disk-budget.md), [topic-budgets](topic-budgets.md), [closed-stream-memory](closed-stream-memory.md), [socket-budget](socket-budget.md) |
 | Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [forwarding](forwarding.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-uring](io-uring.md), [compression](compression.md) |
-| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md), [fan-out](fan-out.md), [ninety-brokers](ninety-brokers.md), [cpu-quota](cpu-quota.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
+| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [scale-costs](scale-costs.md), [fan-out](fan-out.md), [cost-per-block](cost-per-block.md), [ninety-brokers](ninety-brokers.md), [cpu-quota](cpu-quota.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
 | Services | [consumer-groups](consumer-groups.md), [group-polls](group-polls.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
 | Evidence | [simulation](simulation.md), [widened-simulation](widened-simulation.md), [simulated-cpu](simulated-cpu.md), [lineage-models](lineage-models.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [test-reviews-lineages](test-reviews-lineages.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [command-line](command-line.md), [client-artifact](client-artifact.md), [delay-diagnosis](delay-diagnosis.md), [runbook-rehearsal](runbook-rehearsal.md) |
