@@ -171,7 +171,8 @@ public final class LossBudget {
         .anyMatch(
             stream ->
                 stream.isOpenWithDamagedCopy(brokerId)
-                    || (stream.getIncarnation(brokerId) > 0
+                    || (!stream.isClosed()
+                        && stream.getIncarnation(brokerId) > 0
                         && !model.isInCurrentLineage(brokerId, stream.getIncarnation(brokerId)))
                     || cluster.getBroker(brokerId).hasUnverifiedCopy(stream));
   }
