@@ -272,6 +272,7 @@ The 32 cores were shared, at a load average of 2 to 170.
 | `602d9bd` | `workload_in_rack_cuts` on two cores | | 1: G5 | |
 | `6e04e20` | All, then `overload` and `health_after_restore` | 46 | 4: G2 twice, G4 twice | |
 | `3df618f` | Most of those with disk faults; time ran out before nine more | 25 | | |
+| `58722e4` | `health_after_restore`, `old_disk restore 0`, `stale_survivor` and `retries_after_losses 1 2`, run by the model that wrote the last fixes | 4 | | |
 
 | | Schedule | Result | Outcome |
 |---|---|---|---|

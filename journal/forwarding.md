@@ -109,3 +109,9 @@ had no violation: 12 brokers with 598,000 appended records, and 9 brokers with T
 broker forwarded. The first also found that a socket option on an already closed connection halted a resumed broker.
 
 A campaign of 71 random seeds, changed to draw only 9 to 12 brokers, passed at 2b5054d. 70 of them forwarded.
+
+## Groups that changed back
+
+`ManyClientsTest` showed that all 151 clients chose one group per rack, and then returned to the smaller groups. Regrouping closes a
+client's channels until its next record, so the count that had caused the change fell. The count now decays with a half-life of about
+1 s (`c752e590`). The run with 2,000 clients predates this, and whether it oscillated was not checked.
