@@ -306,10 +306,14 @@ final class HealthScan {
             && stream.replicaListVersion() == 0
             && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
     List<ReplicaId> counted = isCompleting ? running : complete;
-    // A restored disk keeps its marks until its new lineage has been checked.
+    // A restored disk keeps its marks until its new lineage has been checked. The first check of a
+    // disk follows within two intervals of the shard's first topic, and is not awaited.
     List<ReplicaId> checked =
         counted.stream()
-            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
+            .filter(
+                replica ->
+                    services.metadata().getCheckedIncarnation(replica.diskId()) == 0
+                        || LineageCheckDriver.areMarksCurrent(services, replica))
             .toList();
     Finding.Kind kind = null;
     // A majority held the end at the closure, so any majority includes a whole copy.

@@ -66,7 +66,7 @@ public final class LineageCheckDriver {
                         brokers.getIncarnation(entry.getKey().brokerId())));
     checksByReplica.forEach(this::continueCheck);
     Map<ReplicaId, Check> started = createDueChecks();
-    if (!starting && !started.isEmpty()) {
+    if (!starting && !started.isEmpty() && !services.metadata().getTopics().isEmpty()) {
       starting = true;
       // The last marks of the previous lineage may not have applied yet.
       services
@@ -105,7 +105,6 @@ public final class LineageCheckDriver {
       }
     }
     checksByReplica.putAll(started);
-    started.forEach(this::continueCheck);
   }
 
   private void continueCheck(ReplicaId replica, Check check) {
