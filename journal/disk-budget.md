@@ -40,3 +40,10 @@ and the roll age at 10 s:
 
 `FullDiskIT` repeats the filling, a foreign writer and a restart on tmpfs. It is skipped where user
 namespaces are forbidden.
+
+## A refused send during repair
+
+At `702cdaf6`, seed 2 of `DiskSpaceTest#repairAfterRackLossLeavesSpaceForRecords` had one send refused while a lost rack was
+being repaired, on disks of 4 MiB. One case of `OverloadTest` reached 89.3% goodput instead of 90%. Both appeared when `58722e4d` made shards
+check lineages earlier, and vanished when `7434f5ee` reverted that; 30 seeds of the first test then passed. That change has no evident
+connection to either, so it probably only shifted the schedules. Neither failure is diagnosed.
