@@ -215,11 +215,16 @@ class ConsumerTest {
   }
 
   @Test
-  void earliestResolvesAgainWhileNothingWasDelivered() {
+  void earliestConsumerExpiresBeforeItsFirstRecord() {
     appendRecords(10);
     Consumer consumer = simulation.createConsumer(StartPosition.earliest());
+    Cursor startCursor = consumer.getCursor();
     simulation.topic.floorPosition = simulation.topic.log.get(7).getPosition();
-    assertThat(simulation.pollValues(consumer, 2)).containsExactlyInAnyOrder("v8", "v9");
+    simulation.runForMillis(1000);
+    assertPollFailure(consumer, ErrorCode.CURSOR_EXPIRED);
+    assertThat(consumer.getCursor()).isEqualTo(startCursor);
+    assertThat(simulation.pollValues(simulation.createConsumer(StartPosition.earliest()), 2))
+        .containsExactlyInAnyOrder("v8", "v9");
   }
 
   @Test

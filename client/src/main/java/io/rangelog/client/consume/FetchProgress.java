@@ -17,8 +17,6 @@ final class FetchProgress {
   /** The keys that have not reached their end. */
   private IntervalSet unfinishedIntervals;
 
-  private boolean hasFetchedRecords;
-
   FetchProgress(ResolvedStart start, PrefetchQueue queue) {
     this.queue = queue;
     this.positions = new IntervalMap<>(start.cursor().positions());
@@ -44,10 +42,6 @@ final class FetchProgress {
     return unfinishedIntervals;
   }
 
-  boolean hasFetchedRecords() {
-    return hasFetchedRecords;
-  }
-
   IntervalMap<Long> getPositions(IntervalSet intervals) {
     IntervalMap<Long> selected = new IntervalMap<>();
     for (HashInterval interval : intervals) {
@@ -63,7 +57,6 @@ final class FetchProgress {
     if (delivery.getRecordCount() == 0) {
       advanceIntervals(intervals, delivery.getThroughPosition());
     } else if (endLine == null || !unfinishedIntervals.intersect(intervals).isEmpty()) {
-      hasFetchedRecords = true;
       CursorHistory.raisePositions(positions, intervals, delivery.getThroughPosition());
       boolean reachesEnd = removeFinishedIntervals(intervals, delivery.getThroughPosition());
       queue.addRecords(delivery, payloadBytes, reachesEnd);

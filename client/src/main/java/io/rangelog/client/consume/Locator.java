@@ -47,9 +47,6 @@ final class Locator {
   /** The position for which each interval was last located. */
   private final IntervalMap<Long> locatedPositions = new IntervalMap<>();
 
-  /** The intervals that expired before an earliest consumer fetched its first record. */
-  private IntervalSet restartedIntervals = IntervalSet.EMPTY;
-
   private boolean locating;
   private long locateStartNanos;
   private boolean stopped;
@@ -118,10 +115,6 @@ final class Locator {
     }
     IntervalMap<Long> requested = progress.getPositions(intervals);
     requested.getEntries().forEach(entry -> locatedPositions.put(entry.interval(), entry.value()));
-    if (!progress.hasFetchedRecords()) {
-      requested.put(restartedIntervals.intersect(intervals), EARLIEST_POSITION);
-    }
-    restartedIntervals = IntervalSet.EMPTY;
     control.sendRequest(
         createRequest(start.cursor().topicId(), requested),
         response -> {
@@ -151,8 +144,6 @@ final class Locator {
         } else {
           intervalsByStreamIndex.merge(location.getStreamIndex(), intervals, IntervalSet::union);
         }
-      } else if (start.earliest() && !progress.hasFetchedRecords()) {
-        restartedIntervals = restartedIntervals.union(intervals);
       } else {
         listener.onFailure(
             new RangelogException(
@@ -174,8 +165,7 @@ final class Locator {
   private boolean isCurrent(IntervalMap<Long> requested, IntervalSet intervals) {
     for (IntervalMap.Entry<Long> current : progress.getPositions(intervals).getEntries()) {
       for (IntervalMap.Entry<Long> entry : requested.getEntries(current.interval())) {
-        boolean isRestart = entry.value() == EARLIEST_POSITION && !progress.hasFetchedRecords();
-        if (!isRestart && !entry.value().equals(current.value())) {
+        if (!entry.value().equals(current.value())) {
           return false;
         }
       }

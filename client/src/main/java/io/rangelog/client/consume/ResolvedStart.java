@@ -9,10 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The fixed bounds of a consumer.
  *
  * @param endLine null to read forever; otherwise at or above the cursor, over the same keys
- * @param earliest whether the cursor stands for the oldest retained records
  */
 public record ResolvedStart(
-    String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine, boolean earliest) {
+    String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine) {
   public @Nullable Cursor getEndCursor() {
     return endLine == null ? null : CursorHistory.toCursor(cursor.withPositions(endLine));
   }

@@ -74,10 +74,7 @@ public final class StartResolver {
           line ->
               onResolved.accept(
                   new ResolvedStart(
-                      topicName,
-                      createCursor(routes, line),
-                      options.hasEnd() ? line : null,
-                      false)),
+                      topicName, createCursor(routes, line), options.hasEnd() ? line : null)),
           onFailure);
     } else {
       control.sendRequest(
@@ -120,9 +117,8 @@ public final class StartResolver {
   }
 
   private void resolveEnd(Routes routes, TopicCursor cursor) {
-    boolean earliest = start instanceof StartPosition.Earliest;
     if (!options.hasEnd()) {
-      onResolved.accept(new ResolvedStart(topicName, cursor, null, earliest));
+      onResolved.accept(new ResolvedStart(topicName, cursor, null));
       return;
     }
     TopicCursor end = options.end() == null ? null : CursorCodec.decode(options.end().toBytes());
@@ -147,7 +143,7 @@ public final class StartResolver {
             capLine(cappedLine, end.positions());
           }
           IntervalMap<Long> endLine = cursor.merge(cursor.withPositions(cappedLine)).positions();
-          onResolved.accept(new ResolvedStart(topicName, cursor, endLine, earliest));
+          onResolved.accept(new ResolvedStart(topicName, cursor, endLine));
         },
         onFailure);
   }

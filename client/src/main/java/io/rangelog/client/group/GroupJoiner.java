@@ -115,8 +115,7 @@ public final class GroupJoiner {
         new ResolvedStart(
             group.topic(),
             group.toTopicCursor(line),
-            endLine == null ? null : PositionLines.raiseLine(line, endLine),
-            /* earliest= */ false);
+            endLine == null ? null : PositionLines.raiseLine(line, endLine));
     return context.consumerFactory().apply(start, options.consumerOptions());
   }
 }

@@ -53,8 +53,7 @@ final class LagProbe {
                     new ResolvedStart(
                         group.topic(),
                         group.toTopicCursor(startLine),
-                        PositionLines.raiseLine(startLine, endLine),
-                        /* earliest= */ false),
+                        PositionLines.raiseLine(startLine, endLine)),
                     OPTIONS);
     this.consumer = consumerFactory.apply(line);
   }

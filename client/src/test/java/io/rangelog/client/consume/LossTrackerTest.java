@@ -46,8 +46,7 @@ class LossTrackerTest {
 
   private void startTracker(IntervalMap<Long> endLine) {
     ResolvedStart start =
-        new ResolvedStart(
-            "parcels", new TopicCursor(1, 1, createLine(0)), endLine, /* earliest= */ false);
+        new ResolvedStart("parcels", new TopicCursor(1, 1, createLine(0)), endLine);
     EventLoop loop = new Scheduler(1).createProcess("client").createLoop("io");
     progress = new FetchProgress(start, new PrefetchQueue(loop, 1));
     tracker = new LossTracker(start, progress);
