@@ -94,6 +94,7 @@ class BrokerFuzzTest {
         connections.put(key, connection);
       }
       switch (data.consumeInt(0, 15)) {
+        case 9, 10 -> connection.sendFrame(type, generator.generatePayloadWithUnknownFields(type));
         case 11 -> connection.sendFrame(type, generator.generateBytes());
         case 12 ->
             connection.sendFrame(data.pickValue(FrameType.values()), generator.generateBytes());

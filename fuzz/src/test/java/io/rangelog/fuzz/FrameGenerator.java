@@ -4,6 +4,7 @@ import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import io.rangelog.fuzz.FuzzedCluster.TestTopic;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProduceRequest;
@@ -22,10 +23,18 @@ import io.rangelog.simulated.SimulatedProcess;
  */
 final class FrameGenerator {
   private static final int MAX_REPEATED_COUNT = 3;
+  private static final int UNKNOWN_FIELD_NUMBER = 1000;
+
+  /** The total depths of unknown fields. The larger ones are the limits of parsers. */
+  private static final int[] UNKNOWN_FIELD_DEPTHS = {0, 10, 100, 128};
 
   private final FuzzedDataProvider data;
   private final TestTopic topic;
   private final long[] longValues;
+  private boolean addsUnknownFields;
+
+  /** The level of the message that is being filled. That of a payload is 0. */
+  private int messageDepth;
 
   FrameGenerator(FuzzedDataProvider data, TestTopic topic) {
     this.data = data;
@@ -61,6 +70,27 @@ final class FrameGenerator {
       case CREDIT -> fillMessage(Credit.newBuilder().setSizeBytes(1 << 20)).toByteArray();
       default -> generateBytes();
     };
+  }
+
+  /** Like {@link #generatePayload}, but each message may also have a nested unknown field. */
+  byte[] generatePayloadWithUnknownFields(FrameType type) {
+    addsUnknownFields = true;
+    byte[] payload = generatePayload(type);
+    addsUnknownFields = false;
+    return payload;
+  }
+
+  /** Returns an unknown field that is a group of {@code depth} levels. */
+  static UnknownFieldSet createNestedGroup(int depth) {
+    UnknownFieldSet fields = UnknownFieldSet.getDefaultInstance();
+    for (int i = 0; i < depth; i++) {
+      fields =
+          UnknownFieldSet.newBuilder()
+              .addField(
+                  UNKNOWN_FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addGroup(fields).build())
+              .build();
+    }
+    return fields;
   }
 
   byte[] generateBytes() {
@@ -115,7 +145,18 @@ final class FrameGenerator {
         message.setField(field, generateValue(message, field));
       }
     }
+    if (addsUnknownFields) {
+      message.setUnknownFields(
+          createNestedGroup(data.pickValue(UNKNOWN_FIELD_DEPTHS) - messageDepth));
+    }
     return message.build();
+  }
+
+  private Message fillNestedMessage(Message.Builder message) {
+    messageDepth++;
+    Message filled = fillMessage(message);
+    messageDepth--;
+    return filled;
   }
 
   private Object generateValue(Message.Builder message, FieldDescriptor field) {
@@ -128,7 +169,7 @@ final class FrameGenerator {
       case STRING -> data.consumeBoolean() ? data.consumeString(8) : topic.name();
       case BYTE_STRING -> ByteString.copyFrom(generateBytes());
       case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) generateLong());
-      case MESSAGE -> fillMessage(message.newBuilderForField(field));
+      case MESSAGE -> fillNestedMessage(message.newBuilderForField(field));
     };
   }
 }

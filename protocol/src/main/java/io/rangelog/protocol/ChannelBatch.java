@@ -1,5 +1,6 @@
 package io.rangelog.protocol;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.Arrays;
 
@@ -122,7 +123,7 @@ public final class ChannelBatch {
     return Arrays.copyOfRange(getArray(), offset, offset + length);
   }
 
-  public <T> T parsePayload(Parser<T> parser) {
+  public <T extends Message> T parsePayload(Parser<T> parser) {
     return Messages.parse(parser, getArray(), offset, length);
   }
 }

@@ -1,7 +1,7 @@
 package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
@@ -74,7 +74,7 @@ final class Mutations {
         MUTATION_TYPE, ByteBuffer.wrap(mutation.toByteArray()), prepareEffect(mutation));
   }
 
-  static <T extends MessageLite> T parseBody(Parser<T> parser, ByteBuffer body) {
+  static <T extends Message> T parseBody(Parser<T> parser, ByteBuffer body) {
     return Messages.parse(parser, body.array(), body.arrayOffset(), body.remaining());
   }
 

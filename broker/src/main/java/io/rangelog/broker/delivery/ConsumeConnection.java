@@ -79,7 +79,9 @@ final class ConsumeConnection implements ConnectionHandler {
   public void onFrame(FrameType type, byte[] payload) {
     requestCount += type == FrameType.HEARTBEAT ? 0 : 1;
     switch (type) {
-      case SUBSCRIBE -> onSubscribe(Messages.parse(Subscribe.parser(), payload));
+      case SUBSCRIBE ->
+          onSubscribe(
+              Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload));
       case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a consumer");

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Change;
@@ -77,6 +78,27 @@ class TopicShardTest {
     cluster.runForSeconds(0.1);
 
     assertThat(follower.createSnapshot()).isEqualTo(laterSnapshot);
+  }
+
+  /** Format version 2 committed a client's unknown fields, one level deeper than in its request. */
+  @Test
+  void storedCommandWithNestedUnknownFieldsAppliesItsKnownFields() {
+    UnknownFieldSet fields = UnknownFieldSet.getDefaultInstance();
+    for (int depth = 0; depth < 98; depth++) {
+      UnknownFieldSet.Field group = UnknownFieldSet.Field.newBuilder().addGroup(fields).build();
+      fields = UnknownFieldSet.newBuilder().addField(1000, group).build();
+    }
+    Command.Builder command = createRetentionChange(1000).toBuilder();
+    command
+        .getChangesBuilder(0)
+        .getAlterTopicBuilder()
+        .getSettingsBuilder()
+        .setUnknownFields(fields);
+
+    follower.apply(command.build().toByteArray());
+
+    assertThat(follower.getMetadata().findTopic(FakeCluster.TOPIC_NAME).getSettings())
+        .isEqualTo(cluster.getTopic().getSettings().toBuilder().setRetentionMillis(1000).build());
   }
 
   private int countRestoredRanges() {

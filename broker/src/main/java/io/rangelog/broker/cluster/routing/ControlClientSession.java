@@ -40,7 +40,8 @@ public final class ControlClientSession implements ConnectionHandler {
     if (type != FrameType.CONTROL_REQUEST) {
       throw new MalformedDataException("frame type " + type + " on a CLIENT_CONTROL connection");
     }
-    ControlRequest request = Messages.parse(ControlRequest.parser(), payload);
+    ControlRequest request =
+        Messages.parseRequest(ControlRequest.parser(), ControlRequest.getDescriptor(), payload);
     long requestId = request.getRequestId();
     if (++inFlightCount == MAX_IN_FLIGHT_REQUESTS) {
       connection.setReadEnabled(false);
