@@ -17,6 +17,15 @@ public interface ShardStateMachine<R> {
    */
   default void onEntriesLost(long term) {}
 
+  /**
+   * Applied in log order, and before {@link #onEntriesLost}: the group has continued without a
+   * verified majority, as after every restore. Clients and disks may remember another continuation
+   * of the earlier commands.
+   *
+   * @param epochId random, positive, and different in each such continuation
+   */
+  default void onEpochStarted(long epochId) {}
+
   byte[] createSnapshot();
 
   /** Replaces the whole state. Never called while a coordinator runs. */

@@ -73,6 +73,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   @Override
+  public void onEpochStarted(long epochId) {
+    topics.onEpochStarted(epochId);
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     GroupSnapshot snapshot = table.toSnapshot();

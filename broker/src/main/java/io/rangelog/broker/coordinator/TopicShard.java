@@ -74,6 +74,11 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
+  public void onEpochStarted(long epochId) {
+    getMetadata().startEpoch(epochId);
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     getMetadata().applyLossOfEntries(RaftNode.countElections(term));
   }

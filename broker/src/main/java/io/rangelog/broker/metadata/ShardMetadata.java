@@ -41,6 +41,7 @@ public final class ShardMetadata {
   long lossFloor;
 
   boolean reconciling;
+  long epochId;
 
   public ShardMetadata(int shard) {
     this.shard = shard;
@@ -83,6 +84,19 @@ public final class ShardMetadata {
       }
     }
     return editor.getEffects();
+  }
+
+  /** Applies the start of an epoch, after which nothing of another history is reused. */
+  public void startEpoch(long newEpochId) {
+    epochId = newEpochId;
+  }
+
+  /**
+   * Returns the random ID of the present epoch, or 0 in the first. Every restore changes it, and so
+   * does a reboot of a majority of the shard's members. Epoch IDs have no order.
+   */
+  public long getEpochId() {
+    return epochId;
   }
 
   /** Applies the loss of commands that were committed before election {@code electionNumber}. */

@@ -51,6 +51,7 @@ public final class SnapshotDecoder {
     snapshot
         .getPendingDeletionsList()
         .forEach(deletion -> metadata.pendingDeletionsByName.put(deletion.getName(), deletion));
+    metadata.epochId = snapshot.getEpochId();
     metadata.lossFloor = snapshot.getLossFloor();
     metadata.reconciling = snapshot.getReconciling();
   }

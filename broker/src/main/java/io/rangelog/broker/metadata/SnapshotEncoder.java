@@ -40,6 +40,7 @@ public final class SnapshotEncoder {
             .setLastOperationId(metadata.lastOperationId)
             .addAllDeletedTopics(metadata.deletedTopics)
             .addAllPendingDeletions(metadata.getPendingDeletions())
+            .setEpochId(metadata.epochId)
             .setLossFloor(metadata.lossFloor)
             .setReconciling(metadata.reconciling)
             .build());

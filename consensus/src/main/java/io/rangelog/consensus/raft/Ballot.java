@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ final class Ballot {
   }
 
   /** Returns the winner's first entry, without its term. */
-  LogEntry.Builder createFirstEntry() {
+  LogEntry.Builder createFirstEntry(RandomGenerator random) {
     if (hasMajority()) {
       return LogEntry.newBuilder();
     }
@@ -115,6 +116,7 @@ final class Ballot {
             .toList();
     return LogEntry.newBuilder()
         .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
+        .setEpochId(random.nextLong(1, Long.MAX_VALUE))
         .setEntriesLost(
             listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent()
                 || isGroupRewound());

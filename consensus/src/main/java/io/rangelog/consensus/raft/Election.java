@@ -159,7 +159,7 @@ final class Election {
 
   /** Returns the first entry of the term that this member has won. */
   LogEntry.Builder createFirstEntry() {
-    return Objects.requireNonNull(voteBallot).createFirstEntry();
+    return Objects.requireNonNull(voteBallot).createFirstEntry(random);
   }
 
   void onPreVoteRequest(MemberId candidate, long term, VoteRequest request, boolean leaderAlive) {

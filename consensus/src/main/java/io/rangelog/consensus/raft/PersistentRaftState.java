@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * at a time, and carries everything that has changed since the previous one.
  */
 final class PersistentRaftState {
-  /** Format 1 differs only in that its members have no lineage. */
-  private static final int FORMAT_VERSION = 2;
+  /** Entries of format 2 have no epoch ID, and members of format 1 also have no lineage. */
+  private static final int FORMAT_VERSION = 3;
 
   private final RaftConfig config;
   private final PauseTolerantClock clock;

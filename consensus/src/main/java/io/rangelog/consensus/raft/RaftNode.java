@@ -373,6 +373,9 @@ public final class RaftNode<R> {
     }
     while (appliedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getEntry(++appliedIndex);
+      if (entry.getEpochId() != 0) {
+        stateMachine.onEpochStarted(entry.getEpochId());
+      }
       if (entry.getEntriesLost()) {
         LOGGER.warn(
             "{}: entries before index {} may be lost, as accepted", groupName, appliedIndex);

@@ -15,6 +15,15 @@ public interface RaftStateMachine<R> {
    */
   void onEntriesLost(long term);
 
+  /**
+   * Applied in log order, and before {@link #onEntriesLost}: the group has continued without a
+   * verified majority, as after every restore. Clients and disks may remember another continuation
+   * of the earlier commands.
+   *
+   * @param epochId random, positive, and different in each such continuation
+   */
+  default void onEpochStarted(long epochId) {}
+
   /** Serializes the whole state into a new array. */
   byte[] createSnapshot();
 

@@ -86,6 +86,12 @@ public final class ShardObserver {
     }
 
     @Override
+    public void onEpochStarted(long epochId) {
+      delegate.onEpochStarted(epochId);
+      recordCommand(new WireWriter().writeLong(epochId).toByteArray());
+    }
+
+    @Override
     public void onEntriesLost(long term) {
       delegate.onEntriesLost(term);
       recordCommand(new WireWriter().writeLong(term).toByteArray());

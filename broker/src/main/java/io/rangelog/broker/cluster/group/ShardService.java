@@ -44,6 +44,11 @@ final class ShardService<R> implements GroupService<R> {
   }
 
   @Override
+  public void onEpochStarted(long epochId) {
+    stateMachine.onEpochStarted(epochId);
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     stateMachine.onEntriesLost(term);
   }
