@@ -167,7 +167,7 @@ class RaftReplicationTest {
   void rejectsUnknownStoreFormat() {
     SimulatedMember member = RaftCluster.createWithLeader(1).getMember(0);
     member.store.durableEntries.add(
-        StoredRecord.newBuilder().setFormatVersion(3).build().toByteArray());
-    assertThatThrownBy(member::restart).hasMessageContaining("format version 3, expected 1");
+        StoredRecord.newBuilder().setFormatVersion(4).build().toByteArray());
+    assertThatThrownBy(member::restart).hasMessageContaining("format version 4, expected 1");
   }
 }
