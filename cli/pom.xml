@@ -90,7 +90,7 @@
           <!-- One test class at a time per 8 cores. -->
           <forkCount>0.125C</forkCount>
           <environmentVariables>
-            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
+            <XDG_STATE_HOME>${project.build.directory}/state-${surefire.forkNumber}</XDG_STATE_HOME>
           </environmentVariables>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
         </configuration>

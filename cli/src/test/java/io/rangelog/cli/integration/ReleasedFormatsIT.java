@@ -1,5 +1,9 @@
 package io.rangelog.cli.integration;
 
+import java.nio.file.DirectoryStream;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
@@ -32,24 +36,56 @@ class ReleasedFormatsIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @TempDir Path directory;
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "ab1abc30"})
+  void opensEverythingThatAReleaseStored(String release) throws Throwable {
+    runOnRelease(
+        release,
+        () -> {
+          cluster.startCluster(directory, 3);
+          assertReleasedState();
+
+          // The second start reads whatever the first one has converted.
+          cluster.killBrokers();
+          cluster.startMissingBrokers(3);
+          assertThat(produceRecords(2200)).isEqualTo(formatSummary(100, 2100, 0));
+          assertExactRecords(consumeRecords(""), 0, 2200);
+          assertExactRecords(consumeRecords(" --group billing"), 2000, 2200);
+        });
+  }
+
   @Test
-  void opensEverythingThatTheFirstReleaseStored() throws Exception {
-    extractArchive("/released/0.1.0.tar.gz");
+  void growsTheFirstReleaseAtItsFirstStart() throws Throwable {
+    runOnRelease(
+        "0.1.0",
+        () -> {
+          cluster.startCluster(directory, 4);
+          assertReleasedState();
+        });
+  }
+
+  private void runOnRelease(String release, Executable test) throws Throwable {
+    deleteWatermarks();
+    extractArchive("/released/" + release + ".tar.gz");
     try (FileChannel lockFile =
         FileChannel.open(PORT_LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lockFile.lock();
       try {
-        cluster.startCluster(directory, 3);
-        assertReleasedState();
-
-        // The second start reads whatever the first one has converted.
-        cluster.killBrokers();
-        cluster.startMissingBrokers(3);
-        assertThat(produceRecords(2200)).isEqualTo(formatSummary(100, 2100, 0));
-        assertExactRecords(consumeRecords(""), 0, 2200);
-        assertExactRecords(consumeRecords(" --group billing"), 2000, 2200);
+        test.execute();
       } finally {
         cluster.killBrokers();
+      }
+    }
+  }
+
+  /** An earlier test's watermarks would reveal the archive as an old backup of its cluster. */
+  private static void deleteWatermarks() throws IOException {
+    Path stateDirectory = Path.of(System.getenv("XDG_STATE_HOME"), "rangelog");
+    assertThat(stateDirectory).as("state directory of this test JVM").startsWithRaw(Path.of("target").toAbsolutePath());
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Files.createDirectories(stateDirectory))) {
+      for (Path file : files) {
+        Files.delete(file);
       }
     }
   }

@@ -23,10 +23,15 @@ public final class ExampleFixture implements AutoCloseable {
 
   public ExampleFixture(Path directory) throws IOException {
     this.directory = directory;
+    Path clusterDirectory = directory.resolve("cluster");
+    LocalClusterSettings settings =
+        LocalCluster.containsCluster(clusterDirectory)
+            ? LocalCluster.open(clusterDirectory).getSettings()
+            : LocalClusterSettings.createDefault();
     this.cluster =
         LocalCluster.open(
-            directory.resolve("cluster"),
-            LocalClusterSettings.createDefault()
+            clusterDirectory,
+            settings
                 .withJvmOptions(List.of(FAST_START_OPTION))
                 .withBrokerProperties(Map.of("warm-up", "0s")));
   }

@@ -1,0 +1,55 @@
+package io.rangelog.examples.billing;
+
+import static io.rangelog.examples.billing.PostgresServer.executeStatement;
+import static io.rangelog.examples.billing.PostgresServer.queryColumn;
+import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.examples.testing.ExampleFixture;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Continues from the cluster and the tables that {@code bin/record-billing-fixture} recorded with a
+ * released version. Two killed workers had billed 1,000 of its 1,500 charges.
+ */
+@Timeout(180)
+class ReleasedTablesIT {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+
+  private static final String SELECT_TOTALS =
+      "SELECT concat_ws(' ', sum(charge_count), sum(total_cents)) FROM account_totals";
+
+  @Test
+  void billsExactlyTheChargesAfterTheReleasedCheckpoints(@TempDir Path directory) throws Exception {
+    Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
+    Path archive = Path.of(getClass().getResource("/released/ab1abc30.tar.gz").toURI());
+    Process tar =
+        new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", clusterDirectory.toString())
+            .start();
+    assertThat(tar.waitFor()).as("exit code of tar").isZero();
+    String jdbcUrl = POSTGRES.createSchema();
+    executeStatement(jdbcUrl, Files.readString(clusterDirectory.resolve("tables.sql")));
+    assertThat(queryColumn(jdbcUrl, SELECT_TOTALS)).containsExactly("1000 500500");
+
+    try (ExampleFixture fixture = new ExampleFixture(directory)) {
+      fixture.getCluster().startBrokers(3);
+      fixture.getCluster().waitUntilReady();
+      String bootstrap = fixture.getCluster().getBootstrap();
+      fixture.startProcess(BillingWorker.class, bootstrap, jdbcUrl);
+      try (RangelogClient client = RangelogClient.connect(bootstrap)) {
+        GroupAdmin admin = client.getGroupAdmin();
+        waitUntil(
+            "the group has no lag",
+            () -> admin.describeGroup("charges", "billing").lag().duration().isZero());
+      }
+      assertThat(queryColumn(jdbcUrl, SELECT_TOTALS)).containsExactly("1500 1125750");
+    }
+  }
+}
