@@ -25,7 +25,7 @@ public record ProducerId(long high, long low) {
 
   public static ProducerId fromName(String name) {
     HashValue128 hash =
-        Hashing.xxh3_128().hashBytesTo128Bits(name.getBytes(StandardCharsets.UTF_8));
+        Hashing.xxh3_128().hashBytesTo128Bits(Utf8Names.encodeName("producerId", name));
     ProducerId id = new ProducerId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     return id.isAutomatic() ? new ProducerId(~id.high, id.low) : id;
   }

@@ -11,6 +11,13 @@ import java.util.concurrent.TimeoutException;
  * from it, throws {@link IllegalStateException} instead of deadlocking.
  */
 public final class GuardedFuture<T> extends CompletableFuture<T> {
+  private volatile boolean waitAbandoned;
+
+  /** Returns whether the latest blocking wait ended by an interrupt or a timeout. */
+  public boolean isWaitAbandoned() {
+    return waitAbandoned;
+  }
+
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     return new GuardedFuture<>();
@@ -19,19 +26,32 @@ public final class GuardedFuture<T> extends CompletableFuture<T> {
   @Override
   public T join() {
     Futures.checkMayBlock(this);
+    waitAbandoned = false;
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
     Futures.checkMayBlock(this);
-    return super.get();
+    waitAbandoned = false;
+    try {
+      return super.get();
+    } catch (InterruptedException e) {
+      waitAbandoned = true;
+      throw e;
+    }
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     Futures.checkMayBlock(this);
-    return super.get(timeout, unit);
+    waitAbandoned = false;
+    try {
+      return super.get(timeout, unit);
+    } catch (InterruptedException | TimeoutException e) {
+      waitAbandoned = true;
+      throw e;
+    }
   }
 }

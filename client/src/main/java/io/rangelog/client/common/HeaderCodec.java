@@ -1,5 +1,6 @@
 package io.rangelog.client.common;
 
+import io.rangelog.protocol.Utf8Names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.client.Header;
@@ -26,7 +27,7 @@ public final class HeaderCodec {
     }
     WireWriter writer = new WireWriter().writeByte(VERSION);
     for (Header header : headers) {
-      byte[] name = header.getName().getBytes(UTF_8);
+      byte[] name = Utf8Names.encodeName("header name", header.getName());
       byte[] value = header.getValue();
       writer.writeVarint(name.length).writeBytes(name).writeVarint(value.length).writeBytes(value);
     }

@@ -26,6 +26,11 @@ public final class PendingCalls {
   /** Runs {@code operation} on the loop, and returns the future that it has to complete. */
   public <T> CompletableFuture<T> submitCall(Consumer<CompletableFuture<T>> operation) {
     CompletableFuture<T> future = new GuardedFuture<>();
+    return submitCall(future, () -> operation.accept(future));
+  }
+
+  /** Runs {@code operation}, which has to complete {@code future}, on the loop. */
+  public <T> CompletableFuture<T> submitCall(CompletableFuture<T> future, Runnable operation) {
     long callId;
     synchronized (this) {
       if (closeReason != null) {
@@ -38,7 +43,7 @@ public final class PendingCalls {
     loop.execute(
         () -> {
           if (!future.isDone()) {
-            operation.accept(future);
+            operation.run();
           }
         });
     return future;

@@ -44,11 +44,14 @@ abstract class ProducerHandle {
     closed = true;
     try {
       flush();
-    } catch (RangelogException e) {
+    } catch (SendException e) {
       // The future of each failed send has reported its failure.
+    } catch (RangelogException e) {
       if (e.getCode() == ErrorCode.INTERRUPTED) {
         throw e;
       }
+      // A closing client refuses the flush, but still completes the sends.
+      sender.awaitClose();
     }
   }
 
@@ -93,14 +96,14 @@ abstract class ProducerHandle {
     }
     // A caller of trySend handles a full buffer as backpressure, so a flush does not report it.
     if (mayBlock || failure.getCode() != ErrorCode.BUFFER_FULL) {
-      state.recordFailure(failure);
+      state.flushes.recordRefusal(failure);
     }
     return CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<SendResult> refuseRecord(ErrorCode code, String detail) {
     SendException failure = new SendException(code, SendException.Outcome.NOT_STORED, detail);
-    state.recordFailure(failure);
+    state.flushes.recordRefusal(failure);
     return CompletableFuture.failedFuture(failure);
   }
 

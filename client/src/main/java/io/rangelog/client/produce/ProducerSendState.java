@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.SendException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -21,13 +22,13 @@ final class ProducerSendState {
    */
   private static final int RECORDS_PER_REPORTED_SPAN = 4;
 
-  private record Flush(long endSendIndex, CompletableFuture<Void> future) {}
-
   final TopicSender topic;
   final boolean automatic;
 
-  /** The creation order among the client's producers. */
+  /** Sorts records in {@link DispatchOrder}. States with one producer ID have one number. */
   final long number;
+
+  final FlushTracker flushes = new FlushTracker();
 
   private final ProducerId id;
   private final ProducerSequences sequences = new ProducerSequences();
@@ -35,8 +36,6 @@ final class ProducerSendState {
   private long recordsSinceReport;
 
   private long lossEpoch;
-  private @Nullable ArrayDeque<Flush> flushes;
-  private @Nullable SendException unreportedFailure;
 
   ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic) {
     this.topic = topic;
@@ -94,29 +93,16 @@ final class ProducerSendState {
   }
 
   /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */
-  void addFlush(long endSendIndex, CompletableFuture<Void> future) {
-    if (flushes == null) {
-      flushes = new ArrayDeque<>(1);
-    }
-    flushes.add(new Flush(endSendIndex, future));
+  void addFlush(long endSendIndex, GuardedFuture<Void> future) {
+    flushes.addFlush(endSendIndex, future);
     completeFlushes();
   }
 
   void completeFlushes() {
     PendingRecord oldest = sequences.getOldestRecord();
-    while (flushes != null
-        && (oldest == null || oldest.sendIndex >= flushes.getFirst().endSendIndex())) {
-      CompletableFuture<Void> future = flushes.removeFirst().future();
-      if (flushes.isEmpty()) {
-        flushes = null;
-      }
+    while (flushes.canCompleteFlush(oldest == null ? Long.MAX_VALUE : oldest.sendIndex)) {
       reportSpans();
-      SendException failure = takeFailure();
-      if (failure == null) {
-        future.complete(null);
-      } else {
-        future.completeExceptionally(failure);
-      }
+      flushes.completeFirstFlush();
     }
   }
 
@@ -129,18 +115,5 @@ final class ProducerSendState {
       recordsSinceReport = 0;
       topic.sendReport(new ProducerSummary(id, 0, collectSpans(false)));
     }
-  }
-
-  /** Keeps the first failure for the next flush. Thread-safe. */
-  synchronized void recordFailure(SendException failure) {
-    if (unreportedFailure == null) {
-      unreportedFailure = failure;
-    }
-  }
-
-  private synchronized @Nullable SendException takeFailure() {
-    SendException failure = unreportedFailure;
-    unreportedFailure = null;
-    return failure;
   }
 }

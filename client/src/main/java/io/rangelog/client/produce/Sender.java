@@ -1,5 +1,7 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.client.Futures;
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendException;
@@ -46,6 +48,7 @@ public final class Sender implements Ticker.Listener {
   private final TopicRegistry topics;
   private final BarrierRequester barriers;
   private final RecordShedder shedder;
+  private final CompletableFuture<Void> closeFuture = new GuardedFuture<>();
   private List<PendingRecord> spareRecordList = new ArrayList<>();
 
   private long producerCount;
@@ -91,7 +94,7 @@ public final class Sender implements Ticker.Listener {
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
-                this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ false)));
+                this, new ProducerSendState(topic, id, id.low(), /* automatic= */ false)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */
@@ -116,12 +119,21 @@ public final class Sender implements Ticker.Listener {
   /** Fails the unresolved records, and closes the connections. */
   public void close(ErrorCode code, String detail) {
     buffer.close();
-    SendFailure failure = SendFailure.create(code, detail);
-    topics.getTopics().forEach(topic -> topic.terminate(failure));
-    dispatchBufferedRecords();
-    barriers.close();
-    connections.close();
-    context.ticker().removeListener(this);
+    try {
+      SendFailure failure = SendFailure.create(code, detail);
+      topics.getTopics().forEach(topic -> topic.terminate(failure));
+      dispatchBufferedRecords();
+      barriers.close();
+      connections.close();
+      context.ticker().removeListener(this);
+    } finally {
+      closeFuture.complete(null);
+    }
+  }
+
+  /** Blocks until {@link #close} has resolved every record. Thread-safe. */
+  void awaitClose() {
+    Futures.awaitResult(closeFuture);
   }
 
   /** Starts the timeouts. */
@@ -144,8 +156,10 @@ public final class Sender implements Ticker.Listener {
   }
 
   CompletableFuture<Void> submitFlush(ProducerSendState producer) {
+    GuardedFuture<Void> future = new GuardedFuture<>();
     return calls.submitCall(
-        future -> {
+        future,
+        () -> {
           dispatchBufferedRecords();
           producer.addFlush(unresolvedRecords.getNextSendIndex(), future);
         });

@@ -128,7 +128,7 @@ final class UnresolvedRecords {
 
   private void failRecord(PendingRecord record, SendException failure) {
     removeRecord(record, /* acknowledged= */ false);
-    record.producer.recordFailure(failure);
+    record.producer.flushes.recordFailure(record.sendIndex, failure);
     record.future.completeExceptionally(failure);
     record.producer.completeFlushes();
   }
