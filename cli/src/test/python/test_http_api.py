@@ -1,6 +1,7 @@
 """Uses a cluster through HTTP only. RANGELOG_HTTP_URLS holds the URLs of at least two brokers."""
 
 import base64
+import http.client
 import json
 import os
 import unittest
@@ -81,6 +82,14 @@ class ProduceTest(TopicTestCase):
             with self.subTest(expected), self.assertRaisesRegex(ApiError, expected):
                 FIRST_BROKER.produce_records(self.topic, lines, **query)
         self.assert_stored([])
+
+    def test_request_without_a_length_is_refused(self) -> None:
+        connection = http.client.HTTPConnection(FIRST_BROKER.base_url.removeprefix("http://"))
+        self.addCleanup(connection.close)
+        connection.putrequest("POST", f"{self.path}/records")
+        connection.endheaders()
+        response = connection.getresponse()
+        self.assertEqual((response.status, json.load(response)["code"]), (411, "LENGTH_REQUIRED"))
 
     def test_failed_record_has_its_own_outcome(self) -> None:
         first, last = create_records(0, 2)

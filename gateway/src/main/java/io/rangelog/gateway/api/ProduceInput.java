@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
@@ -41,6 +42,14 @@ final class ProduceInput {
     long firstSequence = request.getLong("firstSequence", -1, 0, RecordParser.MAX_SEQUENCE);
     if (producerId == null && firstSequence >= 0) {
       throw new IllegalArgumentException("parameter firstSequence requires producerId");
+    }
+    // HTTP gives such a request no body, so its sender would get 200 for records that nobody read.
+    if (request.findHeader(HttpHeaderNames.CONTENT_LENGTH) == null
+        && request.findHeader(HttpHeaderNames.TRANSFER_ENCODING) == null) {
+      throw new HttpException(
+          HttpResponseStatus.LENGTH_REQUIRED,
+          "LENGTH_REQUIRED",
+          "a request with records needs the header Content-Length or Transfer-Encoding");
     }
     boolean linesHaveSequences = producerId != null && firstSequence < 0;
     InputStream body = request.openBody();
