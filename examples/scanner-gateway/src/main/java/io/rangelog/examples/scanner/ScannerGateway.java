@@ -46,7 +46,10 @@ public final class ScannerGateway {
       Thread inputThread = new Thread(input, "scanner-input");
       inputThread.setDaemon(true);
       inputThread.start();
-      while (!forwardScans(outbox, client, input)) {
+      while (waitForScans(outbox, input) && !forwardScans(outbox, client, input)) {
+        if (input.isDone()) {
+          input.get(); // Reports a failure of the input without waiting for the cluster.
+        }
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
       input.get();
@@ -68,24 +71,33 @@ public final class ScannerGateway {
     }
   }
 
+  /** Returns true once the outbox has scans, or false if it is empty and the input has ended. */
+  private static boolean waitForScans(Outbox outbox, Future<?> input)
+      throws SQLException, InterruptedException {
+    while (true) {
+      boolean hasInputEnded = input.isDone();
+      if (!outbox.readNextScans().isEmpty()) {
+        return true;
+      }
+      if (hasInputEnded) {
+        return false;
+      }
+      Thread.sleep(IDLE_DELAY_MILLIS);
+    }
+  }
+
   /** Returns true once the input has ended and the outbox is empty, or false after a failure. */
   private static boolean forwardScans(Outbox outbox, RangelogClient client, Future<?> input)
       throws SQLException, InterruptedException {
     try (SequencedProducer producer = client.createProducer("parcels", outbox.readProducerId())) {
-      while (true) {
-        boolean hasInputEnded = input.isDone();
+      while (waitForScans(outbox, input)) {
         List<Outbox.Scan> scans = outbox.readNextScans();
-        if (!scans.isEmpty()) {
-          sendScans(producer, scans);
-          // After a kill at this point, the next process sends the scans again, under the same ID
-          // and sequences. The brokers answer DUPLICATE and store nothing.
-          outbox.deleteScans(scans);
-        } else if (hasInputEnded) {
-          return true;
-        } else {
-          Thread.sleep(IDLE_DELAY_MILLIS);
-        }
+        sendScans(producer, scans);
+        // After a kill at this point, the next process sends the scans again, under the same ID
+        // and sequences. The brokers answer DUPLICATE and store nothing.
+        outbox.deleteScans(scans);
       }
+      return true;
     } catch (RangelogException e) {
       LOG.warn("The scans stay in the outbox until a retry succeeds: {}", e.getMessage());
       return false;

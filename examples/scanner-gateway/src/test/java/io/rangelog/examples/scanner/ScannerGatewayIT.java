@@ -76,6 +76,14 @@ class ScannerGatewayIT {
     assertThat(groupByParcel(storedScans)).isEqualTo(groupByParcel(expectedScans));
   }
 
+  @Test
+  void exitsWithoutAClusterIfTheInputAndTheOutboxAreEmpty() throws Exception {
+    fixture.getCluster().getBroker(0).kill();
+    ExampleProcess gateway = startGateway("outbox.db");
+    gateway.process().getOutputStream().close();
+    assertThat(gateway.process().waitFor()).isZero();
+  }
+
   private void killWhileTheClusterIsUnreachable() throws Exception {
     LocalBrokerProcess broker = fixture.getCluster().getBroker(0);
     broker.pause();
