@@ -23,6 +23,12 @@ public final class ErrorReporter
     this.error = error;
   }
 
+  /** Returns the exit code. */
+  int reportInvalidArgument(String message) {
+    error.println("INVALID_ARGUMENT: " + message);
+    return ExitCode.USAGE;
+  }
+
   @Override
   public int handleParseException(ParameterException exception, String[] arguments) {
     String message =
@@ -31,7 +37,7 @@ public final class ErrorReporter
                 && exception.getArgSpec() instanceof CommandLine.Model.OptionSpec option
             ? option.longestName() + ": " + cause.getMessage()
             : exception.getMessage();
-    error.println("INVALID_ARGUMENT: " + message);
+    int exitCode = reportInvalidArgument(message);
     CommandLine command = exception.getCommandLine();
     if (!UnmatchedArgumentException.printSuggestions(exception, error)) {
       if (command.getSubcommands().isEmpty()) {
@@ -40,7 +46,7 @@ public final class ErrorReporter
         command.usage(error);
       }
     }
-    return ExitCode.USAGE;
+    return exitCode;
   }
 
   @Override

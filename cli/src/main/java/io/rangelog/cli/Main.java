@@ -39,6 +39,15 @@ public final class Main {
   /** Runs one command and returns its exit code. */
   public static int executeCommand(StandardStreams streams, String... arguments) {
     ErrorReporter errorReporter = new ErrorReporter(streams.error());
+    for (String argument : arguments) {
+      // The JVM decodes all invalid bytes to U+FFFD, so different IDs or files would become one.
+      if (argument.indexOf('\uFFFD') >= 0) {
+        return errorReporter.reportInvalidArgument(
+            "'%s' has bytes that could not be decoded as %s; set a matching locale, such as"
+                    .formatted(argument, System.getProperty("native.encoding"))
+                + " LC_ALL=C.UTF-8, or pass a binary key with --key-base64");
+      }
+    }
     return new CommandLine(new Main())
         .addSubcommand(new DemoCommand(streams))
         .addSubcommand(new ClusterCommand(streams))

@@ -1,5 +1,6 @@
 package io.rangelog.cli;
 
+import java.util.List;
 import static io.rangelog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,9 @@ class MainTest {
         "produce t --first-sequence 1; --producer-id",
         "produce t --producer-id p --first-sequence -1; at least 0",
         "consume t --from 2026-01-31T12:00:00; zone offset",
+        "produce t --producer-id depot-\ufffd --first-sequence 0; could not be decoded",
+        "consume t --cursor-file \ufffd.cursor; could not be decoded",
+        "topic handoff t --key \ufffd; could not be decoded",
         "consume t --max-records -1; at least 0",
         "broker run; --data-dir",
         "broker run --listen 0.0.0.0:7400; --advertise",
@@ -68,6 +72,19 @@ class MainTest {
       runCommand(
               "cluster", "up", "--dir", directory.toString(), "--brokers", "1", "--base-port", port)
           .requireFailure("CLUSTER_NOT_READY", "cannot listen on 127.0.0.1:" + port);
+    }
+  }
+
+  @Test
+  void clusterDownStopsABrokerWithALongCommandLine() throws Exception {
+    LocalClusterSettings settings =
+        LocalClusterSettings.createDefault()
+            .withJvmOptions(List.of("-Dpadding=" + "x".repeat(70_000)));
+    try (LocalCluster cluster = LocalCluster.open(directory, settings)) {
+      cluster.startBrokers(1);
+      cluster.waitUntilReady();
+      runCommand("cluster", "down", "--dir", directory.toString()).requireSuccess();
+      assertThat(cluster.getBroker(0).isRunning()).isFalse();
     }
   }
 

@@ -60,7 +60,6 @@ public final class BrokerLauncher {
     command.addAll(arguments);
 
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
-    // ProcessHandle reports no arguments for a command line that is long enough to hold this.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     return builder;
   }
@@ -81,7 +80,11 @@ public final class BrokerLauncher {
     properties.setProperty("listen", cluster.addresses().get(brokerId));
     properties.setProperty("advertise", advertisedAddresses.get(brokerId));
     // After the formation, a broker with an empty disk finds the cluster through any other broker.
-    int seedCount = cluster.isFormed() ? advertisedAddresses.size() : cluster.seedCount();
+    // Without the cluster's ID, it would refuse seeds that are not members yet.
+    int seedCount =
+        cluster.isFormed() && cluster.clusterId() != null
+            ? advertisedAddresses.size()
+            : cluster.seedCount();
     properties.setProperty("seeds", String.join(",", advertisedAddresses.subList(0, seedCount)));
     if (cluster.clusterId() != null) {
       properties.setProperty("cluster-id", cluster.clusterId());

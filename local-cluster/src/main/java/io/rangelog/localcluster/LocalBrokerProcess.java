@@ -182,9 +182,10 @@ public final class LocalBrokerProcess {
     return ProcessHandle.of(pid).filter(this::isBrokerProcess);
   }
 
+  /** For a long command line, the JDK reports no arguments, but the start of the line. */
   private boolean isBrokerProcess(ProcessHandle process) {
-    List<String> arguments = process.info().arguments().map(Arrays::asList).orElse(List.of());
-    return arguments.contains(BrokerLauncher.getMarkerArgument(directory));
+    String commandLine = process.info().commandLine().orElse("");
+    return commandLine.contains(" " + BrokerLauncher.getMarkerArgument(directory) + " ");
   }
 
   private void sendSignal(String signalName) throws IOException, InterruptedException {

@@ -23,6 +23,7 @@ final class ConsumeLoop {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
   private boolean dataLost;
+  private boolean saveFailed;
 
   ConsumeLoop(RecordSource source, StandardStreams streams, boolean includeAppendTime) {
     this.source = source;
@@ -34,11 +35,12 @@ final class ConsumeLoop {
   void printRecords(long maxRecordCount) throws IOException {
     try (source) {
       // Fixes the meaning of "latest", and detects an unwritable file before anything is printed.
-      source.saveProgress();
+      saveProgress();
+      streams.terminatePartialLine();
       try {
         printBatches(maxRecordCount);
       } finally {
-        source.saveProgress();
+        saveProgress();
       }
     } finally {
       finished.countDown();
@@ -55,12 +57,24 @@ final class ConsumeLoop {
     stopRequested = true;
     try {
       if (!finished.await(SIGNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        source.saveProgress();
+        saveProgress();
       }
     } catch (IOException e) {
       streams.error().println("IO_ERROR: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * A failure is final. Linux reports a write-back error once and drops the unsynced bytes, so the
+   * next sync would succeed, and the cursor would pass records that the output lacks.
+   */
+  private synchronized void saveProgress() throws IOException {
+    if (!saveFailed) {
+      saveFailed = true;
+      source.saveProgress();
+      saveFailed = false;
     }
   }
 
@@ -76,7 +90,7 @@ final class ConsumeLoop {
         dataLost = true;
       }
       if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL.toNanos()) {
-        source.saveProgress();
+        saveProgress();
         lastSaveNanos = System.nanoTime();
       }
     }

@@ -31,8 +31,7 @@ final class CursorFiles {
 
   /** After a crash at any point, the file holds either its previous cursor or the new one. */
   static void writeCursor(Path file, Cursor cursor) throws IOException {
-    // Renaming onto a symbolic link would replace the link instead of its target.
-    Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+    Path target = resolveLinks(file);
     Path temporaryFile =
         target.resolveSibling(target.getFileName() + "." + ProcessHandle.current().pid() + ".tmp");
     try {
@@ -48,5 +47,15 @@ final class CursorFiles {
       Files.deleteIfExists(temporaryFile);
       throw new IOException("cannot write cursor file " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Renaming onto a symbolic link would replace the link instead of its target. */
+  private static Path resolveLinks(Path file) throws IOException {
+    if (!Files.notExists(file)) {
+      return file.toRealPath();
+    }
+    return Files.isSymbolicLink(file)
+        ? resolveLinks(file.resolveSibling(Files.readSymbolicLink(file)))
+        : file.toAbsolutePath();
   }
 }

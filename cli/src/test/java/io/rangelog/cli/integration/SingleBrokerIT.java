@@ -264,6 +264,29 @@ class SingleBrokerIT {
   }
 
   @Test
+  void consumeEndsAPartialLineOfItsOutputFileBeforeItAppends() throws Exception {
+    createTopicWithRecords("partial", 3);
+    String records = CLUSTER.runCommand("consume partial --until-end").output();
+    Path file = Files.writeString(directory.resolve("output.jsonl"), "{\"key\":\"par");
+    ProcessBuilder builder =
+        CLUSTER
+            .createProcessBuilder("consume partial --until-end")
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()));
+    assertThat(builder.start().waitFor()).isZero();
+    assertThat(builder.start().waitFor()).isZero();
+    assertThat(Files.readString(file)).isEqualTo("{\"key\":\"par\n" + records + records);
+  }
+
+  @Test
+  void cursorGoesToTheMissingTargetOfASymbolicLink() throws Exception {
+    createTopicWithRecords("link", 3);
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("target"));
+    CLUSTER.runCommand("consume link --until-end --cursor-file " + link);
+    assertThat(link).isSymbolicLink();
+    assertThat(directory.resolve("target")).isNotEmptyFile();
+  }
+
+  @Test
   void closedPipeDoesNotAdvanceTheCursor() throws Exception {
     createTopicWithRecords("pipe", 1000);
     String command = "consume pipe --cursor-file " + directory.resolve("cursor");

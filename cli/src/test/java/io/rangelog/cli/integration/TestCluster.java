@@ -71,13 +71,17 @@ final class TestCluster implements AfterEachCallback {
 
   /** Starts a client command in its own JVM, for tests of signals and pipes. */
   Process startProcess(String commandLine) throws IOException {
+    return createProcessBuilder(commandLine).start();
+  }
+
+  ProcessBuilder createProcessBuilder(String commandLine) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(FAST_START_OPTION);
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(createArguments(commandLine));
-    return new ProcessBuilder(command).start();
+    return new ProcessBuilder(command);
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
