@@ -2,7 +2,6 @@ package io.rangelog.protocol;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.charset.StandardCharsets;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,9 +1,5 @@
 package io.rangelog.cli.integration;
 
-import java.nio.file.DirectoryStream;
-import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
@@ -11,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,7 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -81,7 +81,9 @@ class ReleasedFormatsIT {
   /** An earlier test's watermarks would reveal the archive as an old backup of its cluster. */
   private static void deleteWatermarks() throws IOException {
     Path stateDirectory = Path.of(System.getenv("XDG_STATE_HOME"), "rangelog");
-    assertThat(stateDirectory).as("state directory of this test JVM").startsWithRaw(Path.of("target").toAbsolutePath());
+    assertThat(stateDirectory)
+        .as("state directory of this test JVM")
+        .startsWithRaw(Path.of("target").toAbsolutePath());
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(Files.createDirectories(stateDirectory))) {
       for (Path file : files) {

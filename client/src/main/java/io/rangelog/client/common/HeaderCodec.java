@@ -1,10 +1,10 @@
 package io.rangelog.client.common;
 
-import io.rangelog.protocol.Utf8Names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.client.Header;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Utf8Names;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;

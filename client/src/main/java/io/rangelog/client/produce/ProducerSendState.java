@@ -1,16 +1,12 @@
 package io.rangelog.client.produce;
 
 import io.rangelog.client.common.GuardedFuture;
-import io.rangelog.client.SendException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
 final class ProducerSendState {

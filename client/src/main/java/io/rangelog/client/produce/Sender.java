@@ -1,11 +1,11 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.client.Futures;
-import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Futures;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendException;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.common.Ticker;
