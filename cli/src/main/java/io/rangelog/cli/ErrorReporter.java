@@ -37,7 +37,7 @@ public final class ErrorReporter
                 && exception.getArgSpec() instanceof CommandLine.Model.OptionSpec option
             ? option.longestName() + ": " + cause.getMessage()
             : exception.getMessage();
-    int exitCode = reportInvalidArgument(message);
+    int exitCode = reportInvalidArgument(String.valueOf(message));
     CommandLine command = exception.getCommandLine();
     if (!UnmatchedArgumentException.printSuggestions(exception, error)) {
       if (command.getSubcommands().isEmpty()) {
