@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Complete copies, of which a broker keeps only the catalog entry in memory. */
 class UnloadedReplicaTest extends DataPlaneFixture {
   private static final long CHECKPOINT_MILLIS = 35_000;
+  private static final long OPEN_MARKER_BLOCK_BYTES = 60;
 
   @Test
   void unloadedCopyIsReportedReadCopiedAndDeleted() {
@@ -24,7 +25,7 @@ class UnloadedReplicaTest extends DataPlaneFixture {
     assertThat(stream.getStatuses(a, State.COMPLETE))
         .hasSizeGreaterThan(2)
         .extracting(ReplicaStatus::getSizeBytes)
-        .containsOnly(dataBytes);
+        .containsOnly(dataBytes - OPEN_MARKER_BLOCK_BYTES);
     TestClient consumer = TestClient.createConsumer(this, a, stream, ALL, 0);
     waitUntil(() -> consumer.position == endPosition);
     assertThat(consumer.values).containsExactly(0L);

@@ -64,6 +64,7 @@ final class LogReplay {
         streams.salvageStream(
             entry.toBuilder()
                 .clearSizeBytes()
+                .clearMarkerSizeBytes()
                 .clearLastPosition()
                 .clearLastRecordPosition()
                 .build());

@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
  * @param lastPosition of the last intact block, or 0
  * @param lastRecordPosition as in the header of that block, or 0
  * @param sizeBytes of the blocks through that one
+ * @param markerSizeBytes the part of {@code sizeBytes} that is known to be in blocks without
+ *     records
  * @param damaged whether blocks that were once durable may be missing
  */
 public record RecoveredStream(
@@ -17,4 +19,5 @@ public record RecoveredStream(
     long lastPosition,
     long lastRecordPosition,
     long sizeBytes,
+    long markerSizeBytes,
     boolean damaged) {}

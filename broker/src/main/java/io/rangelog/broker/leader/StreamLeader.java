@@ -61,7 +61,8 @@ public final class StreamLeader implements ReplicaRole {
   private CommitActions nextBlockActions = new CommitActions();
   private long nextBlockStartNanos;
   private long retentionMillis;
-  private long sizeBytes;
+  private long recordSizeBytes;
+  private long markerSizeBytes;
   private long uncommittedBytes;
   private long nanosSinceCommit;
   private boolean attached;
@@ -319,6 +320,9 @@ public final class StreamLeader implements ReplicaRole {
       addUncommittedBytes(-committed.block().getSizeBytes());
       if (committed.block().getRecordCount() > 0) {
         pendingSequences.releaseBlock();
+        recordSizeBytes += committed.block().getSizeBytes();
+      } else {
+        markerSizeBytes += committed.block().getSizeBytes();
       }
       committed.actions().run();
     }
@@ -420,7 +424,6 @@ public final class StreamLeader implements ReplicaRole {
     Block block = uncommitted.block();
     endSchedule.checkBlock(block);
     uncommittedBlocks.add(uncommitted);
-    sizeBytes += block.getSizeBytes();
     addUncommittedBytes(block.getSizeBytes());
     replica.append(block);
     for (FollowerProgress follower : followers) {
@@ -476,7 +479,8 @@ public final class StreamLeader implements ReplicaRole {
             .setStreamId(replica.getStreamId())
             .setAssignmentVersion(operations.getVersion())
             .addAllCompletions(operations.getCompletions())
-            .setSizeBytes(sizeBytes)
+            .setSizeBytes(recordSizeBytes)
+            .setMarkerSizeBytes(markerSizeBytes)
             .setLastRecordPosition(replica.getLastRecordPosition())
             .setRefusesProducerIds(refusesProducerIds)
             .setLacksProducerState(scopeRebuilder.lacksProducerState())

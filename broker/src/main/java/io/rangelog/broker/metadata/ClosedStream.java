@@ -9,7 +9,9 @@ import java.util.List;
  *     that a new coordinator need not contact the whole history.
  * @param replicaListVersion counts the changes of {@code replicas}
  * @param lossEpoch the topic's loss epoch when the end and the runs were decided
- * @param sizeBytes of one copy, or 0 until a complete replica has reported it
+ * @param sizeBytes of the record blocks of one copy, or 0 until a replica has reported it
+ * @param openElapsedNanos 0 if an earlier release stored the stream in a snapshot
+ * @param idleNanos a lower bound of the time from the last record to the closing
  */
 public record ClosedStream(
     long streamId,
@@ -23,9 +25,16 @@ public record ClosedStream(
     long closeElapsedNanos,
     long closeWallClockNanos,
     long lossEpoch,
-    long sizeBytes) {
+    long sizeBytes,
+    long openElapsedNanos,
+    long idleNanos) {
   public boolean isComplete() {
     return completeReplicas.size() == replicas.size();
+  }
+
+  /** Returns a position at or above each record, also a lost one, or 0 if there is none. */
+  long computeLastRecordPosition() {
+    return runs.stream().mapToLong(Run::lastRecordPosition).max().orElse(0);
   }
 
   /** Returns a copy with {@code newReplicas}, of which those in {@code complete} are complete. */
@@ -44,10 +53,12 @@ public record ClosedStream(
         closeElapsedNanos,
         closeWallClockNanos,
         lossEpoch,
-        sizeBytes);
+        sizeBytes,
+        openElapsedNanos,
+        idleNanos);
   }
 
-  ClosedStream withSizeBytes(long newSizeBytes) {
+  ClosedStream withSize(long newSizeBytes, long newIdleNanos) {
     return new ClosedStream(
         streamId,
         topicId,
@@ -60,7 +71,9 @@ public record ClosedStream(
         closeElapsedNanos,
         closeWallClockNanos,
         lossEpoch,
-        newSizeBytes);
+        newSizeBytes,
+        openElapsedNanos,
+        newIdleNanos);
   }
 
   /** Returns a copy with a closure that no replica has confirmed, and that overrides theirs. */
@@ -78,6 +91,8 @@ public record ClosedStream(
         closeElapsedNanos,
         closeWallClockNanos,
         newLossEpoch,
-        /* sizeBytes= */ 0);
+        /* sizeBytes= */ 0,
+        openElapsedNanos,
+        /* idleNanos= */ 0);
   }
 }

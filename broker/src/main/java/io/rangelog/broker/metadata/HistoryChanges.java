@@ -50,9 +50,14 @@ final class HistoryChanges {
     }
     Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
     // Checked here too, because the retention may have been raised since the proposal.
-    if (!Retention.isExpired(topic, stream, metadata.elapsedNanos, wallClockNanos)
-        && !Retention.isSizeRetained(
-            topic, topic.getClosedSizeBytes() + change.getOpenSizeBytes() - stream.sizeBytes())) {
+    long newerSizeBytes =
+        change.hasNewerSizeBytes()
+            ? change.getNewerSizeBytes()
+            : topic.getClosedSizeBytes() + change.getOpenSizeBytes() - stream.sizeBytes();
+    if (Retention.isExpired(topic, stream, metadata.elapsedNanos, wallClockNanos)
+        || Retention.isSizeRetained(topic, newerSizeBytes)) {
+      topic.getSealLog().trimBefore(stream.endPosition());
+    } else if (!change.hasNewerSizeBytes() || !Retention.isDisposable(topic, stream)) {
       return;
     }
     for (Run run : stream.runs()) {
@@ -63,7 +68,6 @@ final class HistoryChanges {
         topic.floors.update(run.interval(), 0L, previous -> Math.max(previous, floor));
       }
     }
-    topic.getSealLog().trimBefore(stream.endPosition());
     editor.deleteStream(topic, stream.streamId(), stream.replicas());
     topic.removeClosedStream(stream);
   }
@@ -71,7 +75,11 @@ final class HistoryChanges {
   void setStreamSize(Change.SetStreamSize change) {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null) {
-      editor.updateStream(stream.withSizeBytes(change.getSizeBytes()));
+      // Lost records may be younger than the last one that a copy holds.
+      boolean isAgeKnown =
+          stream.computeLastRecordPosition() > 0 && stream.runs().stream().noneMatch(Run::lost);
+      editor.updateStream(
+          stream.withSize(change.getSizeBytes(), isAgeKnown ? change.getIdleNanos() : 0));
     }
   }
 }

@@ -156,7 +156,9 @@ public final class SnapshotDecoder {
             encoded.getCloseElapsedNanos(),
             encoded.getCloseWallClockNanos(),
             encoded.getLossEpoch(),
-            encoded.getSizeBytes()));
+            encoded.getSizeBytes(),
+            encoded.getOpenElapsedNanos(),
+            encoded.getIdleNanos()));
     metadata.topicsByStreamId.put(encoded.getStreamId(), topic);
   }
 

@@ -113,6 +113,9 @@ public final class SnapshotEncoder {
         Snapshot.ClosedStream.REPLICA_LIST_VERSION_FIELD_NUMBER, stream.replicaListVersion());
     writer.writeInt64(Snapshot.ClosedStream.LOSS_EPOCH_FIELD_NUMBER, stream.lossEpoch());
     writer.writeInt64(Snapshot.ClosedStream.SIZE_BYTES_FIELD_NUMBER, stream.sizeBytes());
+    writer.writeInt64(
+        Snapshot.ClosedStream.OPEN_ELAPSED_NANOS_FIELD_NUMBER, stream.openElapsedNanos());
+    writer.writeInt64(Snapshot.ClosedStream.IDLE_NANOS_FIELD_NUMBER, stream.idleNanos());
     writer.endMessage(offset);
   }
 

@@ -169,7 +169,9 @@ final class StreamEditor {
             metadata.elapsedNanos,
             wallClockNanos,
             topic.lossEpoch,
-            /* sizeBytes= */ 0));
+            /* sizeBytes= */ 0,
+            stream.getOpenElapsedNanos(),
+            /* idleNanos= */ 0));
     effects.closedStreamIds().add(stream.getStreamId());
     markChanged(topic);
   }

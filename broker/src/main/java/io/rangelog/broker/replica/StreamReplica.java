@@ -45,7 +45,10 @@ public final class StreamReplica {
   private long lastRecordPosition;
   private long durablePosition;
   private long durableRecordPosition;
-  private long sizeBytes;
+  private long recordSizeBytes;
+
+  /** A monotonic time at or after the append of the last record. */
+  private long lastRecordNanos;
 
   // The coordinator is told of a fence or closure only once the writes before it are durable.
   private int stateNumber;
@@ -58,6 +61,7 @@ public final class StreamReplica {
     this.context = services.context();
     this.metadata = metadata;
     this.streamId = metadata.getStream().getStreamId();
+    this.lastRecordNanos = context.loop().getMonotonicNanos();
     this.fetcher = new BlockFetcher(this, services);
     this.producerState = services.producerStates().openTopic(getTopicId()).getState();
   }
@@ -81,6 +85,7 @@ public final class StreamReplica {
             stream.lastPosition(),
             stream.lastRecordPosition(),
             stream.sizeBytes(),
+            stream.markerSizeBytes(),
             /* damaged= */ true));
   }
 
@@ -109,7 +114,7 @@ public final class StreamReplica {
     replica.durablePosition = stream.lastPosition();
     replica.lastRecordPosition = stream.lastRecordPosition();
     replica.durableRecordPosition = stream.lastRecordPosition();
-    replica.sizeBytes = stream.sizeBytes();
+    replica.recordSizeBytes = stream.sizeBytes() - stream.markerSizeBytes();
     return replica;
   }
 
@@ -160,7 +165,10 @@ public final class StreamReplica {
     context.storage().append(block);
     lastPosition = block.getLastPosition();
     lastRecordPosition = block.getLastRecordPosition();
-    sizeBytes += block.getSizeBytes();
+    if (block.getRecordCount() > 0) {
+      recordSizeBytes += block.getSizeBytes();
+      lastRecordNanos = context.loop().getMonotonicNanos();
+    }
     if (state instanceof Active active) {
       active.committed().addUncommitted(block);
     }
@@ -270,7 +278,10 @@ public final class StreamReplica {
           .setRolledBack(context.storage().getLineage().isRolledBack())
           .setLineageId(context.storage().getLineage().getId());
     } else {
-      status.setLastPosition(position).setSizeBytes(sizeBytes);
+      status
+          .setLastPosition(position)
+          .setSizeBytes(lastRecordPosition > getEndPosition() ? 0 : recordSizeBytes)
+          .setIdleNanos(context.loop().getMonotonicNanos() - lastRecordNanos);
     }
     nanosSinceReport = 0;
     services.reportSender().send(status.build());

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
   private final MetadataFixture fixture = new MetadataFixture(1);
   private final long firstId = fixture.getTopic().getOwner(0).getStreamId();
+  private long openSizeBytes;
 
   @Test
   void floorIsLastDeletedRecordSoCaughtUpCursorSurvives() {
@@ -74,10 +75,7 @@ class RetentionTest {
     long thirdId = roll(80, 70);
     roll(90, 85);
     for (long streamId : List.of(firstId, secondId, thirdId)) {
-      fixture.apply(
-          Change.newBuilder()
-              .setSetStreamSize(
-                  Change.SetStreamSize.newBuilder().setStreamId(streamId).setSizeBytes(100)));
+      setSize(streamId, 100);
     }
     assertThat(findExpiredStreams()).isEmpty();
     setRetentionBytes(101);
@@ -94,6 +92,62 @@ class RetentionTest {
     assertThat(fixture.getTopic().getClosedSizeBytes()).isEqualTo(200);
   }
 
+  @Test
+  void sizeLimitKeepsAStreamBesideWhichTheOtherRecordsWereAppended() {
+    HashInterval lower = HashInterval.ALL.getLowerHalf();
+    HashInterval upper = HashInterval.ALL.getUpperHalf();
+    fixture.startSplit(HashInterval.ALL);
+    fixture.completeAll(fixture.getTopic().getOwner(0), 2, 0);
+    long upperId = rollInterval(upper, 10, 0);
+    rollInterval(lower, 100, 99);
+    rollInterval(upper, 110, 20);
+    setSize(firstId, 100);
+    setSize(upperId, 100);
+    setRetentionBytes(50);
+    assertThat(findExpiredStreams()).isEmpty();
+
+    // The upper half's successor opened after the first stream had closed, but not vice versa.
+    openSizeBytes = 25;
+    assertThat(findExpiredStreams()).extracting(ClosedStream::streamId).containsExactly(firstId);
+    openSizeBytes = 50;
+    assertThat(findExpiredStreams())
+        .extracting(ClosedStream::streamId)
+        .containsExactly(firstId, upperId);
+  }
+
+  @Test
+  void limitThatIsRaisedAfterTheProposalCountsOnlyNewerRecords() {
+    long secondId = roll(50, 40);
+    roll(80, 70);
+    setSize(secondId, 1_000);
+    setRetentionBytes(101);
+    fixture.apply(
+        Change.newBuilder()
+            .setExpireStream(
+                Change.ExpireStream.newBuilder().setStreamId(firstId).setNewerSizeBytes(100)));
+
+    assertThat(fixture.metadata.findClosedStream(firstId)).isNotNull();
+  }
+
+  private void setSize(long streamId, long sizeBytes) {
+    fixture.apply(
+        Change.newBuilder()
+            .setSetStreamSize(
+                Change.SetStreamSize.newBuilder().setStreamId(streamId).setSizeBytes(sizeBytes)));
+  }
+
+  /** As in a cluster, the target is opened some time before its source is closed. */
+  private long rollInterval(HashInterval interval, long position, long lastRecordPosition) {
+    OpenStream source = fixture.getTopic().getOwner(interval.first());
+    fixture.advanceClocks(1);
+    OpenStream target = fixture.startHandoff(interval, 0, 1, 2);
+    fixture.completeAll(target, 0, 0);
+    fixture.advanceClocks(1);
+    fixture.completeAll(source, position, lastRecordPosition);
+    fixture.completeAll(target, position + 1, 0);
+    return target.getStreamId();
+  }
+
   private void setRetentionBytes(long sizeBytes) {
     fixture.apply(
         Change.newBuilder()
@@ -108,7 +162,7 @@ class RetentionTest {
         fixture.getTopic(),
         fixture.elapsedNanos,
         fixture.wallClockNanos,
-        /* openSizeBytes= */ 0,
+        /* openSizes= */ _ -> openSizeBytes,
         10);
   }
 

@@ -11,6 +11,7 @@ public final class CompactStream {
   private final long streamId;
   private final long fileNumber;
   private final long sizeBytes;
+  private final long markerSizeBytes;
   private final long lastPosition;
   private final long lastRecordPosition;
   private final boolean damaged;
@@ -24,6 +25,7 @@ public final class CompactStream {
     this.streamId = entry.getStreamId();
     this.fileNumber = entry.getFileNumber();
     this.sizeBytes = entry.getSizeBytes();
+    this.markerSizeBytes = entry.getMarkerSizeBytes();
     this.lastPosition = entry.getLastPosition();
     this.lastRecordPosition = entry.getLastRecordPosition();
     this.damaged = entry.getDamaged();
@@ -42,6 +44,7 @@ public final class CompactStream {
         .setMetadata(joinMetadata())
         .setSharedMetadataBytes(sharedMetadata.size())
         .setSizeBytes(sizeBytes)
+        .setMarkerSizeBytes(markerSizeBytes)
         .setLastPosition(lastPosition)
         .setLastRecordPosition(lastRecordPosition)
         .setDamaged(damaged)
@@ -50,7 +53,13 @@ public final class CompactStream {
 
   RecoveredStream describeStream() {
     return new RecoveredStream(
-        streamId, joinMetadata(), lastPosition, lastRecordPosition, sizeBytes, damaged);
+        streamId,
+        joinMetadata(),
+        lastPosition,
+        lastRecordPosition,
+        sizeBytes,
+        markerSizeBytes,
+        damaged);
   }
 
   public String getDataFileName() {

@@ -24,7 +24,8 @@ public final class StoredStream {
   private static final int DURABLE_BYTES = 7;
   private static final int DURABLE_RECORD_POSITION = 8;
   private static final int DURABLE_POSITION = 9;
-  private static final int DURABLE_END_LENGTH = 17;
+  private static final int DURABLE_MARKER_BYTES = 10;
+  private static final int DURABLE_END_LENGTH = 18;
 
   private final long streamId;
   private final long fileNumber;
@@ -33,6 +34,7 @@ public final class StoredStream {
   // Appended. The data loop writes these.
   volatile CachedBlocks cachedBlocks;
   long appendedBytes;
+  long appendedMarkerBytes;
   long appendedRecordPosition;
   private ByteString appendedMetadata;
   private long metadataVersion;
@@ -77,6 +79,8 @@ public final class StoredStream {
     this.appendedRecordPosition = entry.getLastRecordPosition();
     this.sharedMetadataBytes = entry.getSharedMetadataBytes();
     this.appendedBytes = entry.getSizeBytes();
+    this.appendedMarkerBytes = entry.getMarkerSizeBytes();
+    durableEnd.setRelease(DURABLE_MARKER_BYTES, entry.getMarkerSizeBytes());
     setDurableEnd(entry.getSizeBytes(), entry.getLastRecordPosition(), entry.getLastPosition());
     this.checkpointed = entry.getSizeBytes() > 0;
     this.writtenBytes = entry.getSizeBytes();
@@ -182,6 +186,7 @@ public final class StoredStream {
         getLastPosition(),
         appendedRecordPosition,
         appendedBytes,
+        appendedMarkerBytes,
         damaged);
   }
 
@@ -193,6 +198,7 @@ public final class StoredStream {
         .setMetadata(metadata)
         .setSharedMetadataBytes(sharedMetadataBytes)
         .setSizeBytes(durableEnd.get(DURABLE_BYTES))
+        .setMarkerSizeBytes(durableEnd.get(DURABLE_MARKER_BYTES))
         .setLastPosition(getDurablePosition())
         .setLastRecordPosition(durableEnd.get(DURABLE_RECORD_POSITION))
         .setDamaged(damaged)
@@ -221,6 +227,9 @@ public final class StoredStream {
   }
 
   void addDurableBlock(Block block) {
+    if (block.getRecordCount() == 0) {
+      durableEnd.addAndGet(DURABLE_MARKER_BYTES, block.getSizeBytes());
+    }
     setDurableEnd(
         durableEnd.get(DURABLE_BYTES) + block.getSizeBytes(),
         block.getLastRecordPosition(),

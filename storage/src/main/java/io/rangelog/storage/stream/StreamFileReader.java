@@ -147,6 +147,9 @@ final class StreamFileReader {
       while (scanner.getOffset() < file.getSizeBytes()) {
         Block block = scanner.readBlockAfter(entry.getLastPosition());
         entry.setSizeBytes(scanner.getOffset());
+        if (block.getRecordCount() == 0) {
+          entry.setMarkerSizeBytes(entry.getMarkerSizeBytes() + block.getSizeBytes());
+        }
         entry.setLastPosition(block.getLastPosition());
         entry.setLastRecordPosition(block.getLastRecordPosition());
       }

@@ -175,6 +175,9 @@ public final class StreamTable {
     }
     blocks.add(block.getLastPosition(), address, block.getSizeBytes());
     stream.appendedBytes += block.getSizeBytes();
+    if (block.getRecordCount() == 0) {
+      stream.appendedMarkerBytes += block.getSizeBytes();
+    }
     stream.appendedRecordPosition = block.getLastRecordPosition();
     addSizeBytes(block.getSizeBytes());
     return address;

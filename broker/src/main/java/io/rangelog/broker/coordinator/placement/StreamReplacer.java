@@ -31,6 +31,9 @@ public final class StreamReplacer {
   /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
   private static final int MIN_AGE_INTERVALS = 2;
 
+  /** A stream without records rolls only with this many bytes of barriers, so an idle one never. */
+  private static final long MIN_MARKER_ROLL_SIZE_BYTES = 64 << 10;
+
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
 
@@ -199,13 +202,16 @@ public final class StreamReplacer {
             config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
     long ageNanos = getAgeNanos(stream);
     LeaderStatus status = assignments.getStatus(stream);
+    boolean hasRecords = status.getLastRecordPosition() > 0;
+    // Rolling records because of barriers would free nothing, and multiply the closed streams.
+    long sizeBytes = hasRecords ? status.getSizeBytes() : status.getMarkerSizeBytes();
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
         || (ageNanos < maxAgeNanos
-            && status.getSizeBytes() < config.rollSizeBytes()
-            && status.getSizeBytes() < getRetentionRollSizeBytes(stream.getTopic()))) {
+            && status.getSizeBytes() + status.getMarkerSizeBytes() < config.rollSizeBytes()
+            && sizeBytes < getRetentionRollSizeBytes(stream.getTopic()))) {
       return Optional.empty();
     }
-    if (status.getLastRecordPosition() == 0) {
+    if (!hasRecords && sizeBytes < MIN_MARKER_ROLL_SIZE_BYTES) {
       // The only report of a short burst may have been lost.
       assignments.refreshStatus(stream, maxAgeNanos);
       return Optional.empty();

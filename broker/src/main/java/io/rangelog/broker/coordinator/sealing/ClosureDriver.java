@@ -38,7 +38,7 @@ public final class ClosureDriver {
   /** Committed once per interval, so that they do not delay the commands of seals. */
   private final Map<Copy, Boolean> uncommittedMarks = new LinkedHashMap<>();
 
-  private final Map<Long, Long> uncommittedSizesByStreamId = new LinkedHashMap<>();
+  private final Map<Long, Change.SetStreamSize> uncommittedSizesByStreamId = new LinkedHashMap<>();
   private final ArrayDeque<Deletion> deletions = new ArrayDeque<>();
 
   public ClosureDriver(Services services) {
@@ -67,18 +67,34 @@ public final class ClosureDriver {
 
   /** Takes a lower bound of the stream's size, from its last leader or a complete copy. */
   public void recordSize(ClosedStream stream, long sizeBytes) {
-    if (sizeBytes > stream.sizeBytes()) {
-      uncommittedSizesByStreamId.merge(stream.streamId(), sizeBytes, Math::max);
+    recordSize(stream, sizeBytes, /* idleNanos= */ 0);
+  }
+
+  /** Also takes a lower bound of the time from the stream's last record to its closing. */
+  private void recordSize(ClosedStream stream, long sizeBytes, long idleNanos) {
+    // Copies differ by milliseconds, which are worth no command.
+    if (sizeBytes > stream.sizeBytes()
+        || idleNanos > stream.idleNanos() + services.config().maintenance().intervalNanos()) {
+      Change.SetStreamSize known =
+          uncommittedSizesByStreamId.getOrDefault(
+              stream.streamId(), Change.SetStreamSize.getDefaultInstance());
+      uncommittedSizesByStreamId.put(
+          stream.streamId(),
+          Change.SetStreamSize.newBuilder()
+              .setStreamId(stream.streamId())
+              .setSizeBytes(Math.max(sizeBytes, Math.max(stream.sizeBytes(), known.getSizeBytes())))
+              .setIdleNanos(Math.max(idleNanos, Math.max(stream.idleNanos(), known.getIdleNanos())))
+              .build());
     }
   }
 
   /** Returns the known bytes of the topic's closed streams that the metadata does not count yet. */
   public long getUncommittedSizeBytes(Topic topic) {
     long sizeBytes = 0;
-    for (Map.Entry<Long, Long> entry : uncommittedSizesByStreamId.entrySet()) {
-      ClosedStream stream = services.metadata().findClosedStream(entry.getKey());
+    for (Change.SetStreamSize size : uncommittedSizesByStreamId.values()) {
+      ClosedStream stream = services.metadata().findClosedStream(size.getStreamId());
       if (stream != null && stream.topicId() == topic.getTopicId()) {
-        sizeBytes += entry.getValue() - stream.sizeBytes();
+        sizeBytes += size.getSizeBytes() - stream.sizeBytes();
       }
     }
     return sizeBytes;
@@ -118,7 +134,8 @@ public final class ClosureDriver {
         getIncompleteIds(sender.brokerId()).add(stream.streamId());
       }
       if (isComplete) {
-        recordSize(stream, status.getSizeBytes());
+        long closedNanos = services.getElapsedNanos() - stream.closeElapsedNanos();
+        recordSize(stream, status.getSizeBytes(), status.getIdleNanos() - closedNanos);
       }
       Copy copy = new Copy(stream.streamId(), sender);
       if (isComplete == stream.completeReplicas().contains(sender)) {
@@ -160,16 +177,12 @@ public final class ClosureDriver {
                                 .setComplete(isComplete))));
     uncommittedMarks.clear();
     uncommittedSizesByStreamId.forEach(
-        (streamId, sizeBytes) ->
+        (streamId, size) ->
             services
                 .proposer()
                 .propose(
-                    Change.newBuilder()
-                        .setSetStreamSize(
-                            Change.SetStreamSize.newBuilder()
-                                .setStreamId(streamId)
-                                .setSizeBytes(sizeBytes)),
-                    () -> uncommittedSizesByStreamId.remove(streamId, sizeBytes)));
+                    Change.newBuilder().setSetStreamSize(size),
+                    () -> uncommittedSizesByStreamId.remove(streamId, size)));
     incompleteIdsByBroker.forEach(this::resendCloses);
     sendDeletes();
   }

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Retention;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
@@ -24,9 +25,7 @@ public final class RetentionDriver {
 
   /** Returns the bytes of the topic's open streams, as their leaders last reported them. */
   public long getOpenSizeBytes(Topic topic) {
-    return topic.getOpenStreams().stream()
-        .mapToLong(stream -> assignments.getStatus(stream).getSizeBytes())
-        .sum();
+    return topic.getOpenStreams().stream().mapToLong(this::getSizeBytes).sum();
   }
 
   public void onInterval() {
@@ -39,21 +38,25 @@ public final class RetentionDriver {
     for (Topic topic : services.metadata().getTopics()) {
       commitIntervalNanos =
           Math.min(commitIntervalNanos, topic.getRetentionNanos() / CLOCK_COMMITS_PER_RETENTION);
-      long openSizeBytes = getOpenSizeBytes(topic);
       for (ClosedStream stream :
           Retention.findExpiredStreams(
-              topic, elapsedNanos, wallClockNanos, openSizeBytes, MAX_DELETIONS_PER_TOPIC)) {
+              topic, elapsedNanos, wallClockNanos, this::getSizeBytes, MAX_DELETIONS_PER_TOPIC)) {
         propose(
             Change.newBuilder()
                 .setExpireStream(
                     Change.ExpireStream.newBuilder()
                         .setStreamId(stream.streamId())
-                        .setOpenSizeBytes(openSizeBytes)));
+                        .setNewerSizeBytes(
+                            Retention.computeNewerSizeBytes(topic, stream, this::getSizeBytes))));
       }
     }
     if (elapsedNanos - services.metadata().getElapsedNanos() >= commitIntervalNanos) {
       propose(Change.newBuilder().setAdvanceClock(Change.AdvanceClock.getDefaultInstance()));
     }
+  }
+
+  private long getSizeBytes(OpenStream stream) {
+    return assignments.getStatus(stream).getSizeBytes();
   }
 
   private void propose(Change.Builder change) {
