@@ -23,6 +23,7 @@ import io.rangelog.broker.replica.CommitWatcher;
 import io.rangelog.broker.replica.LeaderConnection;
 import io.rangelog.broker.replica.ReplicaStore;
 import io.rangelog.broker.replica.StreamReplica;
+import io.rangelog.broker.replica.TransferScheduler;
 import io.rangelog.broker.replica.TransferServer;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TopicAccess;
@@ -42,6 +43,7 @@ final class DataNode {
   private final DataContext context;
   private final DeliveryService delivery;
   private final TransferClient transferClient;
+  private final TransferScheduler transferScheduler;
   private final ProducerStates producerStates;
   private final ReplicaStore replicas;
   private final LeaderServices leaderServices;
@@ -59,6 +61,7 @@ final class DataNode {
     ReportSender reportSender = new ReportSender(context);
     LeaderTotals totals = new LeaderTotals();
     transferClient = new TransferClient(context);
+    transferScheduler = new TransferScheduler(context.loop());
     producerStates = new ProducerStates(context, transferClient);
     replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender);
     leaderServices =
@@ -155,7 +158,7 @@ final class DataNode {
       case CLIENT_FORWARDING -> forwarding.acceptClient(hello, connection);
       case PEER_FORWARDING -> forwarding.acceptPeer(hello, connection);
       case PEER_REPLICATION -> new LeaderConnection(replicas, hello.getSender(), connection);
-      case PEER_TRANSFER -> new TransferServer(replicas, connection);
+      case PEER_TRANSFER -> new TransferServer(replicas, transferScheduler, connection);
       default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");
     };
   }

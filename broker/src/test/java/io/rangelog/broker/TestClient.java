@@ -28,6 +28,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.simulated.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +90,13 @@ final class TestClient implements ConnectionHandler {
 
   /** Sends one record, and returns its serial number. */
   long send(String key, long sequence) {
+    return send(key, sequence, Long.BYTES);
+  }
+
+  /** Pads the value to {@code valueBytes}. */
+  long send(String key, long sequence, int valueBytes) {
     WireWriter record = new WireWriter();
-    byte[] value = new WireWriter().writeLong(sequence).toByteArray();
+    byte[] value = Arrays.copyOf(new WireWriter().writeLong(sequence).toByteArray(), valueBytes);
     RecordView.write(record, key.getBytes(UTF_8), value, new byte[0]);
     WireWriter request = new WireWriter();
     ProduceRequest.writeHeader(request, DataPlaneFixture.TOPIC_ID, attempt);

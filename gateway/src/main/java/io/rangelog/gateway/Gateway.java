@@ -1,9 +1,11 @@
 package io.rangelog.gateway;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.Api;
 import io.rangelog.gateway.api.ApiLimits;
+import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP server of one broker process. Until its first request it has one thread, no client. */
@@ -73,6 +76,10 @@ public final class Gateway implements AutoCloseable {
                         .setSendTimeout(SEND_TIMEOUT)
                         .build()),
             apiLimits);
+    if (tls == null) {
+      // A client without TLS sends no token, so all callers share one.
+      api.setAuthenticator(_ -> "");
+    }
   }
 
   /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */
@@ -84,8 +91,23 @@ public final class Gateway implements AutoCloseable {
     closeIdleResources();
   }
 
-  /** Must follow each change of rights, because prefetched records are served without a check. */
-  public void discardPrefetchedRecords() {
+  /**
+   * Refuses each request whose bearer token fails {@code isKnownToken}. Must follow each change of
+   * rights, because prefetched records are served without a check.
+   */
+  public void replaceTokens(Predicate<String> isKnownToken) {
+    api.setAuthenticator(
+        token -> {
+          if (!isKnownToken.test(token)) {
+            throw new HttpException(
+                HttpResponseStatus.UNAUTHORIZED,
+                "UNAUTHENTICATED",
+                token.isEmpty()
+                    ? "the broker requires a token, but the client sent none"
+                    : "the token is not in the broker's tokens file");
+          }
+          return token;
+        });
     api.discardPrefetchedRecords();
   }
 

@@ -9,6 +9,7 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,11 @@ public final class TransferClient {
   private static final long SILENCE_THRESHOLD_NANOS = 300_000_000;
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
+  private record WindowKey(String address, boolean isRepair) {}
+
   private final DataContext context;
   private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
+  private final Map<WindowKey, TransferWindow> windows = new HashMap<>();
   private long nextRequestId = 1;
 
   public TransferClient(DataContext context) {
@@ -40,6 +44,11 @@ public final class TransferClient {
     }
     link.callbacks.put(nextRequestId, callback);
     link.connection.send(FrameType.TRANSFER_REQUEST, request.setRequestId(nextRequestId++).build());
+  }
+
+  /** Keys wait for a recovery, so its requests do not wait behind those of repairs. */
+  public TransferWindow getWindow(String address, boolean isRepair) {
+    return windows.computeIfAbsent(new WindowKey(address, isRepair), _ -> new TransferWindow());
   }
 
   /** Returns whether the broker sent {@code response}, even if it had nothing to return. */

@@ -171,11 +171,24 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     startRequest(request.getAttempt());
     service.getAdmissionQueue().admitRecords(request);
     nextSerial = request.computeEndSerial();
-    if (!request.isFinished()) {
+    if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
       queuedRequests.add(request);
       service.getAdmissionQueue().addRequest(request);
+    } else if (!request.isFinished()) {
+      dropRequest(request);
     }
     service.applyBackpressure(this, request.getTopicId());
+  }
+
+  /** The client resends the remaining records, so the backlog stays in its memory. */
+  private void dropRequest(PendingRequest request) {
+    IntervalMap<Long> minAttempts = minAttemptsByTopicId.get(request.getTopicId());
+    if (minAttempts == null
+        || !minAttempts
+            .findIntervals(minAttempt -> request.getAttempt() < minAttempt)
+            .equals(IntervalSet.ALL)) {
+      reject(request.getTopicId(), IntervalSet.ALL, "");
+    }
   }
 
   void setReadEnabled(boolean enabled) {

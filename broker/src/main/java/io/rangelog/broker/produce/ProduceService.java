@@ -5,6 +5,7 @@ import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.leader.LeaderListener;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceService {
   private static final long RESUME_CHECK_INTERVAL_NANOS = 1_000_000;
   private static final int CONNECTIONS_PER_TICK_TASK = 32;
+
+  /** What one connection has in flight when it is paused must not cause a rejection. */
+  private static final long MIN_QUEUE_LIMIT_BYTES = 2L * Limits.MAX_PRODUCE_REQUEST_BYTES;
 
   private final DataContext context;
   private final AdmissionBudget admissionBudget;
@@ -103,6 +107,16 @@ public final class ProduceService {
   /** Held records get a quarter of the budget, so that they never pause other intervals. */
   boolean hasRoomToHold() {
     return heldBytes < context.config().maxBufferedBytes() / 4;
+  }
+
+  /**
+   * Pausing a connection takes effect only after a request, and each connection may send one. The
+   * queue therefore has a hard limit too, which the topics that fill it reach first.
+   */
+  boolean canQueueRequest(long topicId) {
+    long maxBytes = Math.max(context.config().maxBufferedBytes(), MIN_QUEUE_LIMIT_BYTES);
+    return admissionQueue.getQueuedBytes()
+        < (admissionQueue.hasEqualShare(topicId) ? maxBytes : maxBytes + maxBytes / 2);
   }
 
   /**

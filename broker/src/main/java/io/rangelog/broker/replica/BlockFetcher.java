@@ -1,6 +1,7 @@
 package io.rangelog.broker.replica;
 
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.data.TransferWindow;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
@@ -22,6 +23,7 @@ final class BlockFetcher {
   private final StreamReplica replica;
   private final ReplicaServices services;
   private final Backoff backoff;
+  private final Runnable sendTask = this::sendRequest;
   private long targetPosition;
   private int sourceIndex;
   private boolean awaitingProgress;
@@ -75,6 +77,7 @@ final class BlockFetcher {
   private void sendRequest() {
     long afterPosition = replica.getLastPosition();
     if (awaitingProgress
+        || replica.isDeleted()
         || afterPosition >= targetPosition
         || replica.getDurablePosition() < afterPosition
         || (replica.isClosed() && !services.repairBudget().hasBytes())
@@ -85,12 +88,31 @@ final class BlockFetcher {
     if (sources.isEmpty()) {
       return;
     }
+    String address = sources.get(sourceIndex % sources.size());
+    TransferWindow window = services.transferClient().getWindow(address, replica.isClosed());
+    if (!window.tryAcquireSlot(sendTask)) {
+      if (services.transferClient().isSilent(address)) {
+        switchSource();
+      }
+      return;
+    }
     awaitingProgress = true;
     progressDeadline.restart();
     TransferRequest.Builder request =
         ReplicaSources.createFetchRequest(replica.getStreamId(), afterPosition, targetPosition);
-    String address = sources.get(sourceIndex % sources.size());
-    services.transferClient().send(address, request, response -> onResponse(response, sources));
+    services
+        .transferClient()
+        .send(
+            address,
+            request,
+            response -> {
+              onResponse(response, sources);
+              if (response.getBlocks().isEmpty()) {
+                window.releaseSlot();
+              } else {
+                services.context().storage().sync(window::releaseSlot);
+              }
+            });
   }
 
   private void onResponse(TransferResponse response, List<String> sources) {

@@ -18,9 +18,11 @@ import java.util.List;
 /** Answers another broker's requests for blocks and producer state. */
 public final class TransferServer implements ConnectionHandler {
   private final ReplicaStore store;
+  private final TransferScheduler scheduler;
   private final Connection connection;
 
-  public TransferServer(ReplicaStore store, Connection connection) {
+  public TransferServer(ReplicaStore store, TransferScheduler scheduler, Connection connection) {
+    this.scheduler = scheduler;
     this.store = store;
     this.connection = connection;
   }
@@ -34,20 +36,32 @@ public final class TransferServer implements ConnectionHandler {
     TransferResponse.Builder response =
         TransferResponse.newBuilder().setRequestId(request.getRequestId());
     switch (request.getKindCase()) {
-      case FETCH_BLOCKS -> sendBlocks(request.getFetchBlocks(), response);
-      case FETCH_PRODUCER_STATE -> sendProducerState(request.getFetchProducerState(), response);
+      case FETCH_BLOCKS ->
+          scheduler.submitTask(
+              connection, onSent -> sendBlocks(request.getFetchBlocks(), response, onSent));
+      case FETCH_PRODUCER_STATE ->
+          scheduler.submitTask(
+              connection,
+              onSent -> {
+                sendProducerState(request.getFetchProducerState(), response);
+                onSent.run();
+              });
       case AWAIT_COMMIT -> awaitCommit(request.getAwaitCommit(), response);
       case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
     }
   }
 
   @Override
-  public void onClose(Failure failure) {}
+  public void onClose(Failure failure) {
+    scheduler.removeConnection(connection);
+  }
 
-  private void sendBlocks(TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
+  private void sendBlocks(
+      TransferRequest.FetchBlocks request, TransferResponse.Builder response, Runnable onSent) {
     StreamReplica replica = store.find(request.getStreamId());
     if (replica == null || replica.getLastPosition() <= request.getAfterPosition()) {
       sendResponse(response);
+      onSent.run();
       return;
     }
     replica.fence();
@@ -64,15 +78,16 @@ public final class TransferServer implements ConnectionHandler {
               if (blocks.isEmpty()
                   && request.hasOffsetBytes()
                   && context.storage().findStream(request.getStreamId()) != null) {
-                sendUnverifiedBlock(request, response);
+                sendUnverifiedBlock(request, response, onSent);
               } else {
                 sendResponse(response.setBlocks(concatenate(blocks)));
+                onSent.run();
               }
             });
   }
 
   private void sendUnverifiedBlock(
-      TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
+      TransferRequest.FetchBlocks request, TransferResponse.Builder response, Runnable onSent) {
     store
         .getServices()
         .context()
@@ -80,8 +95,10 @@ public final class TransferServer implements ConnectionHandler {
         .readUnverifiedBlock(
             request.getStreamId(),
             request.getOffsetBytes(),
-            bytes ->
-                sendResponse(response.setUnverifiedBlock(UnsafeByteOperations.unsafeWrap(bytes))));
+            bytes -> {
+              sendResponse(response.setUnverifiedBlock(UnsafeByteOperations.unsafeWrap(bytes)));
+              onSent.run();
+            });
   }
 
   private void sendProducerState(

@@ -71,6 +71,10 @@ public final class TokenTable {
     return grantsByHash.size();
   }
 
+  public boolean containsToken(String token) {
+    return !token.isEmpty() && grantsByHash.containsKey(Tokens.hashToken(token));
+  }
+
   @Nullable Grant findGrant(String tokenHash) {
     return grantsByHash.get(tokenHash);
   }

@@ -75,11 +75,14 @@ final class RunCommand implements Callable<Integer> {
       HeapHeadroom.applySoftLimit();
       ThreadPriorities.startUpdating();
       DelayMonitor delayMonitor = DelayMonitor.startMonitoring(broker, config.cluster().brokerId());
+      if (gateway != null && tokens != null) {
+        gateway.replaceTokens(tokens::containsToken);
+      }
       security.startWatchingTokens(
           newTokens -> {
             broker.replaceTokens(newTokens);
             if (gateway != null) {
-              gateway.discardPrefetchedRecords();
+              gateway.replaceTokens(newTokens::containsToken);
             }
           });
       LoggerFactory.getLogger(RunCommand.class)

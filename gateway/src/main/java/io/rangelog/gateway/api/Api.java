@@ -1,11 +1,13 @@
 package io.rangelog.gateway.api;
 
 import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Route;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The routes of the API and the clients behind them. Thread-safe. */
 public final class Api implements AutoCloseable {
@@ -24,10 +26,18 @@ public final class Api implements AutoCloseable {
 
   public List<Route> createRoutes() {
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
-    routes.add(new ProduceEndpoint(limits).createRoute(clients));
+    routes.add(new ProduceEndpoint(limits, clients.getProducers()).createRoute(clients));
     routes.addAll(new ConsumeEndpoints(consumers).createRoutes(clients));
     routes.addAll(new GroupEndpoints(workers).createRoutes(clients));
     return routes;
+  }
+
+  /**
+   * {@code authenticator} maps a bearer token to that of its client, or throws {@link
+   * HttpException}. It runs before a client is opened, so an unknown token takes no slot.
+   */
+  public void setAuthenticator(UnaryOperator<String> authenticator) {
+    clients.setAuthenticator(authenticator);
   }
 
   public void discardPrefetchedRecords() {

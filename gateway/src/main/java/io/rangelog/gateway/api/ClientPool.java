@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -89,6 +90,8 @@ final class ClientPool implements AutoCloseable {
   private final int maxClientCount;
   private final LongSupplier clock;
   private final Map<String, Session> sessions = new HashMap<>();
+  private final ProducerCache producers = new ProducerCache();
+  private volatile UnaryOperator<String> authenticator = UnaryOperator.identity();
 
   ClientPool(
       Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
@@ -97,9 +100,19 @@ final class ClientPool implements AutoCloseable {
     this.clock = clock;
   }
 
+  /** See {@link Api#setAuthenticator}. */
+  void setAuthenticator(UnaryOperator<String> tokenAuthenticator) {
+    authenticator = tokenAuthenticator;
+  }
+
+  /** Returns the producers of the open clients. */
+  ProducerCache getProducers() {
+    return producers;
+  }
+
   Route.Handler wrapHandler(SessionHandler handler) {
     return request -> {
-      Session session = acquireSession(readToken(request));
+      Session session = acquireSession(authenticator.apply(readToken(request)));
       try {
         return handler.handleRequest(request, session);
       } catch (RangelogException e) {
@@ -150,6 +163,7 @@ final class ClientPool implements AutoCloseable {
 
   private void closeSession(Session session) {
     sessions.remove(session.token, session);
+    producers.removeSenders(session.client);
     // Closing waits for the client's thread.
     Thread.startVirtualThread(session.client::close);
   }

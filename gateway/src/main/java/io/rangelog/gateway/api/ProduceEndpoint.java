@@ -23,13 +23,14 @@ final class ProduceEndpoint {
   /** Longer than a cached producer takes to learn that its topic was deleted. */
   private static final Duration INPUT_RETENTION = Duration.ofSeconds(1);
 
-  private final ProducerCache producers = new ProducerCache();
+  private final ProducerCache producers;
   private final ApiLimits limits;
 
   /** Bounds the unacknowledged records of all tokens together. */
   private final Semaphore freeBytes;
 
-  ProduceEndpoint(ApiLimits limits) {
+  ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
+    this.producers = producers;
     this.limits = limits;
     this.freeBytes = new Semaphore(limits.maxUnacknowledgedBytes());
   }

@@ -45,7 +45,13 @@ final class ProducerCache {
     senders.remove(key);
   }
 
-  private synchronized RecordSender addSender(Key key, RecordSender created) {
+  /** A sender would keep its closed client in the heap. */
+  synchronized void removeSenders(RangelogClient client) {
+    senders.keySet().removeIf(key -> key.client().equals(client));
+  }
+
+  /** Returns {@code created}, unless the key has a sender already. */
+  synchronized RecordSender addSender(Key key, RecordSender created) {
     RecordSender sender = senders.computeIfAbsent(key, _ -> created);
     if (senders.size() > MAX_PRODUCER_COUNT) {
       senders.pollFirstEntry();

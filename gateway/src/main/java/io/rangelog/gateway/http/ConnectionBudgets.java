@@ -6,13 +6,18 @@ import java.util.Map;
 
 /** The resources that the connections of one server share. Used only on its event loop. */
 final class ConnectionBudgets {
+  /** The mean over all connections. One connection may use several times as much. */
+  private static final long HEAD_BYTES_PER_CONNECTION = 32 << 10;
+
   final EvictingBudget connections;
+  final EvictingBudget headBytes;
   final EvictingBudget requestBytes;
   final EvictingBudget responseBytes;
   private final Map<InetAddress, Integer> connectionCounts = new HashMap<>();
 
   ConnectionBudgets(HttpLimits limits) {
     connections = new EvictingBudget(limits.maxConnectionCount());
+    headBytes = new EvictingBudget(limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION);
     requestBytes = new EvictingBudget(limits.maxBufferedBytes());
     responseBytes = new EvictingBudget(limits.maxBufferedBytes());
   }

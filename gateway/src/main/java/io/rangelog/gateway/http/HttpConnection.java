@@ -42,12 +42,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpLimits limits;
   private final ConnectionBudgets budgets;
   private final EvictingBudget.Share connectionShare;
+  private final EvictingBudget.Share headShare;
   private final EvictingBudget.Share requestShare;
   private final EvictingBudget.Share responseShare;
 
   /** What was read during an exchange. Reading stops while it is not empty. */
   private final ArrayDeque<HttpObject> pipelinedParts = new ArrayDeque<>(0);
 
+  private final HeadMeter headMeter = new HeadMeter(this::reserveHeadBytes);
+  private long pipelinedBytes;
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private boolean isExchangeRunning;
@@ -62,6 +65,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.limits = limits;
     this.budgets = budgets;
     this.connectionShare = budgets.connections.createShare(this::closeChannel);
+    this.headShare = budgets.headBytes.createShare(this::closeChannel);
     this.requestShare = budgets.requestBytes.createShare(this::refuseUpload);
     this.responseShare = budgets.responseBytes.createShare(this::closeChannel);
   }
@@ -81,11 +85,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (isExchangeRunning) {
-      pipelinedParts.add((HttpObject) message);
+    HttpObject part = (HttpObject) message;
+    headMeter.countPart(part);
+    if (isExchangeRunning && !isRefused) {
+      pipelinedParts.add(part);
+      pipelinedBytes += HeadMeter.estimatePartBytes(part);
       channel.config().setAutoRead(false);
     } else {
-      readPart((HttpObject) message);
+      readPart(part);
     }
   }
 
@@ -105,10 +112,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     isInactive = true;
+    discardPipelinedParts();
     // A running exchange keeps the shares, so that abandoned requests are bounded too.
     if (!isExchangeRunning) {
       releaseResources();
     }
+  }
+
+  HeadMeter getHeadMeter() {
+    return headMeter;
   }
 
   boolean isConnected() {
@@ -155,12 +167,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // No response share is ever pinned, so the reservation succeeds.
     responseShare.tryReserve(sizeBytes);
     connectionShare.allowEviction();
+    headShare.allowEviction();
     channel
         .writeAndFlush(part)
         .addListener(
             write -> {
               responseShare.release();
               connectionShare.pin();
+              reserveHeadBytes();
               written.complete(write.isSuccess());
             });
   }
@@ -170,13 +184,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (isInactive) {
       releaseResources();
     } else if (!keepAlive) {
-      isRefused = true;
       closeChannel();
     } else {
       connectionShare.allowEviction();
       while (!isExchangeRunning && !pipelinedParts.isEmpty()) {
+        pipelinedBytes -= HeadMeter.estimatePartBytes(pipelinedParts.getFirst());
         readPart(pipelinedParts.remove());
       }
+      reserveHeadBytes();
       channel.config().setAutoRead(pipelinedParts.isEmpty());
     }
   }
@@ -263,6 +278,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Thread.startVirtualThread(exchange::answerRequest);
   }
 
+  /** Only a connection that waits for one request's handler, and for nothing else, is pinned. */
+  private void reserveHeadBytes() {
+    if (!channel.isActive()) {
+      return;
+    }
+    if (!headShare.tryReserve(headMeter.estimateHeadBytes() + pipelinedBytes)) {
+      closeChannel();
+    } else if (isExchangeRunning && pipelinedParts.isEmpty()) {
+      headShare.pin();
+    }
+  }
+
   private void refuseUpload() {
     refuseRequest(
         HttpException.createOverloaded(
@@ -285,13 +312,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void discardPipelinedParts() {
+    pipelinedParts.forEach(ReferenceCountUtil::release);
+    pipelinedParts.clear();
+    pipelinedBytes = 0;
+  }
+
+  /** Frees the memory at once, since other connections are read before this one is inactive. */
   private void closeChannel() {
+    discardPipelinedParts();
+    isRefused = true;
     var _ = channel.close();
   }
 
   private void releaseResources() {
-    pipelinedParts.forEach(ReferenceCountUtil::release);
-    pipelinedParts.clear();
+    headShare.release();
     connectionShare.release();
     requestShare.release();
     budgets.removeConnection(peerAddress);

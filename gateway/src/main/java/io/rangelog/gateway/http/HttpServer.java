@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
@@ -119,7 +120,12 @@ public final class HttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(MAX_HEAD_BYTES);
+            .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setHeadersFactory(
+                new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(
+                new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()));
+    HttpConnection connection = new HttpConnection(channel, router, limits, budgets);
     channel
         .pipeline()
         .addLast(
@@ -129,7 +135,8 @@ public final class HttpServer implements AutoCloseable {
                 0,
                 limits.idleTimeout().toNanos(),
                 TimeUnit.NANOSECONDS),
+            connection.getHeadMeter(),
             new HttpServerCodec(decoderConfig),
-            new HttpConnection(channel, router, limits, budgets));
+            connection);
   }
 }

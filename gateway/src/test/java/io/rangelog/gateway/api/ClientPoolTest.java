@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.ProducerCache.RecordSender;
 import io.rangelog.gateway.http.HttpException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,23 @@ class ClientPoolTest {
     }
     useToken("valid");
     assertThat(openedTokens).containsExactly("valid", "x", "y", "x");
+  }
+
+  @Test
+  void closingAClientRemovesItsProducers() {
+    RangelogClient client = RangelogClient.connect("broker.invalid:7400");
+    ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
+    RecordSender first = (_, _) -> new CompletableFuture<>();
+    RecordSender second = (_, _) -> new CompletableFuture<>();
+    try (ClientPool onePool = new ClientPool(_ -> client, 1, () -> nowNanos)) {
+      onePool.acquireSession("a").release();
+      onePool.getProducers().addSender(key, first);
+      assertThat(onePool.getProducers().addSender(key, second)).isSameAs(first);
+
+      onePool.acquireSession("b").release();
+
+      assertThat(onePool.getProducers().addSender(key, second)).isSameAs(second);
+    }
   }
 
   private void useToken(String token) {

@@ -211,6 +211,42 @@ class HttpServerTest {
     assertThat(readResponse(sendText(""))).contains("OVERLOADED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 200", "101, 400"})
+  void limitsTheCountOfHeaders(int headerCount, int status) throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket socket = sendText("POST /echo/a HTTP/1.1\r\n" + "a: b\r\n".repeat(headerCount) + "\r\n");
+    assertThat(readResponse(socket)).startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void incompleteHeadsLoseTheirMemoryToActiveRequests() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    String head = "POST /echo/a HTTP/1.1\r\na: " + "b".repeat(60_000);
+    List<Socket> stalled = List.of(sendText(head), sendText(head), sendText(head));
+
+    waitUntilAnyIsClosed(stalled);
+
+    assertThat(readResponse(sendText(head + "\r\n\r\n"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void pipelinedHeadsAreChargedToTheBudget() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket running = sendText("POST /block HTTP/1.1\r\n\r\n");
+    blockedHandlers.acquire();
+    String request = "POST /block HTTP/1.1\n" + "a:\n".repeat(100) + "\n";
+    List<Socket> pipelining = new ArrayList<>();
+    for (int i = 1; i < MAX_CONNECTION_COUNT; i++) {
+      pipelining.add(sendText(request.repeat(6)));
+    }
+
+    waitUntilAnyIsClosed(pipelining);
+
+    handlerRelease.countDown();
+    assertThat(readResponse(running)).startsWith("HTTP/1.1 200");
+  }
+
   @Test
   void oneAddressCannotTakeAllConnections() throws Exception {
     startServer(LONG_TIMEOUT, 1);
@@ -265,6 +301,22 @@ class HttpServerTest {
     sockets.add(socket);
     socket.getOutputStream().write(text.getBytes(UTF_8));
     return socket;
+  }
+
+  private static void waitUntilAnyIsClosed(List<Socket> candidates) throws InterruptedException {
+    CountDownLatch closed = new CountDownLatch(1);
+    for (Socket socket : candidates) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              socket.getInputStream().readAllBytes();
+            } catch (IOException e) {
+              // The server resets a connection that has unread bytes.
+            }
+            closed.countDown();
+          });
+    }
+    closed.await();
   }
 
   private static String readResponse(Socket socket) throws IOException {

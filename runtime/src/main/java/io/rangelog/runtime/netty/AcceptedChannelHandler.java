@@ -167,10 +167,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
         return;
       }
       ClientAccounts.Lease lease =
-          listener
-              .accounts()
-              .acquireLease(
-                  clientName, reason -> servingLoop.execute(() -> connection.evict(reason)));
+          listener.accounts().acquireLease(clientName, connection::submitEviction);
       if (lease == null) {
         sendRefusal(
             StatusCode.TOO_MANY_CONNECTIONS,

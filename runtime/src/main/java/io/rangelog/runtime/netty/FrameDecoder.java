@@ -26,7 +26,9 @@ final class FrameDecoder {
   private int headerByteCount;
   private @Nullable FrameType type;
   private int payloadLength;
-  private byte[] payload = EMPTY;
+  private volatile byte[] partialPayload = EMPTY;
+  private volatile boolean isAbandoned;
+  private byte[] completePayload = EMPTY;
   private int payloadByteCount;
 
   static ByteBuf writeHeader(ByteBuf output, FrameType type, int payloadLength) {
@@ -43,6 +45,13 @@ final class FrameDecoder {
     if (type == null && !(readMagic(input) && readHeader(input))) {
       return null;
     }
+    byte[] payload = partialPayload;
+    // This check follows the read above, so payload has all earlier bytes.
+    if (isAbandoned) {
+      partialPayload = EMPTY;
+      input.skipBytes(input.readableBytes());
+      return null;
+    }
     int copiedBytes = Math.min(input.readableBytes(), payloadLength - payloadByteCount);
     int receivedBytes = payloadByteCount + copiedBytes;
     if (receivedBytes > payload.length) {
@@ -51,7 +60,21 @@ final class FrameDecoder {
     }
     input.readBytes(payload, payloadByteCount, copiedBytes);
     payloadByteCount = receivedBytes;
-    return receivedBytes == payloadLength ? type : null;
+    if (receivedBytes < payloadLength) {
+      partialPayload = payload;
+      return null;
+    }
+    completePayload = payload;
+    if (receivedBytes > copiedBytes) {
+      partialPayload = EMPTY;
+    }
+    return type;
+  }
+
+  /** Frees the incomplete frame at once, and discards later input. Any thread may call this. */
+  void abandonInput() {
+    isAbandoned = true;
+    partialPayload = EMPTY;
   }
 
   /** Lowers the limit on frames after the handshake. */
@@ -62,17 +85,17 @@ final class FrameDecoder {
 
   /** Returns the memory that the incomplete frame occupies. */
   int getBufferedBytes() {
-    return payload.length;
+    return partialPayload.length;
   }
 
   byte[] takePayload() {
-    byte[] completedPayload = payload;
-    payload = EMPTY;
+    byte[] payload = completePayload;
+    completePayload = EMPTY;
     payloadByteCount = 0;
     type = null;
     // The first frame is the handshake.
     maxPayloadBytes = maxLaterPayloadBytes;
-    return completedPayload;
+    return payload;
   }
 
   private boolean readMagic(ByteBuf input) {

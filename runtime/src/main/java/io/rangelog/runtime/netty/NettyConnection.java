@@ -71,7 +71,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     decoder.setMaxPayloadBytes(ClientLimits.MAX_REQUEST_BYTES);
   }
 
-  void evict(String reason) {
+  /**
+   * Any thread may call this. The incomplete frame is freed before the connection closes, since the
+   * rest of a loop's pass may allocate a frame for each other connection.
+   */
+  void submitEviction(String reason) {
+    decoder.abandonInput();
+    loop.execute(() -> evict(reason));
+  }
+
+  private void evict(String reason) {
     log.logWarning("Closing the connection to " + peerAddress + ": " + reason);
     fail(reason);
   }

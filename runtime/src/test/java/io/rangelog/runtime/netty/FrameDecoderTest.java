@@ -40,6 +40,22 @@ class FrameDecoderTest {
   }
 
   @Test
+  void abandonedDecoderFreesItsFrameAndCompletesNoOther() {
+    ByteBuf stream = Unpooled.buffer().writeInt(Handshake.MAGIC);
+    FrameDecoder.writeHeader(stream, FrameType.PRODUCE, 1000).writeZero(500);
+    FrameDecoder decoder = new FrameDecoder();
+    assertThat(decoder.readFrame(stream)).isNull();
+    assertThat(decoder.getBufferedBytes()).isEqualTo(1000);
+
+    decoder.abandonInput();
+
+    assertThat(decoder.getBufferedBytes()).isZero();
+    FrameDecoder.writeHeader(stream.writeZero(500), FrameType.PRODUCE, 0);
+    assertThat(decoder.readFrame(stream)).isNull();
+    assertThat(stream.isReadable()).isFalse();
+  }
+
+  @Test
   void declaredLengthDoesNotAllocateThePayload() {
     ByteBuf stream = Unpooled.buffer().writeInt(Handshake.MAGIC);
     FrameDecoder.writeHeader(stream, FrameType.HELLO, 0);

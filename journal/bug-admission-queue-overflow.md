@@ -1,0 +1,19 @@
+# Many clients with one large record each filled the heap
+
+**Found by** an independent model tester: `stress/02`.
+
+**How it showed.** 600 clients that each sent a record of 1 MB halted the leader, and then its successor.
+
+**Cause.** Backpressure paused a connection only after its request was queued, so the bound was the count of connections times the size of a request.
+
+**Fix.** The admission queue has a hard limit: 48 MiB for the topics that fill it, and 72 MiB for all. Above it, the broker drops the rest of a
+request and rejects the attempt, and the client resends in order. The connection is also paused until its turn. Reserving bytes before reading a
+frame was considered, but a forwarded channel shares its socket with others and may overdraw its credit by a request, so only a rejection covers both paths.
+
+Lead L21 named a second way in, which reading confirmed. A connection that `ClientAccounts` evicted kept its incomplete frame until a later task, while the same
+pass of the loop allocated a frame for every other connection. Eviction now frees the frame at once (`FrameDecoder.abandonInput`).
+
+**Tests.** `MemoryLimitTest#requestsOfManyConnectionsAreRejectedAboveTheQueueLimit` and `FrameDecoderTest#abandonedDecoderFreesItsFrameAndCompletesNoOther`.
+
+**Cost.** Above the hard limit, records cross the network more than once. A client that is rejected for 3 s treats the keys as unavailable, so a full send buffer
+then fails sends with `KEY_UNAVAILABLE` instead of blocking them.
