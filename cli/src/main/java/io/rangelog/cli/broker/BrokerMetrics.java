@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.DiskSpaces;
@@ -180,6 +181,12 @@ final class BrokerMetrics {
         "coordinated_shards",
         "Shards that this broker coordinates, the registry included.",
         health.getShardsCount());
+    addGauge(
+        "registry_leader",
+        "1 if this broker leads the registry. The sum over all brokers is 0 during its outage.",
+        health.getShardsList().stream()
+            .filter(shard -> shard.getShard() == ClusterView.ROOT_GROUP)
+            .count());
     addShardSum(health, "topics", "Topics", Health.Shard::getTopicCount);
     addShardSum(health, "ranges", "Ranges", Health.Shard::getRangeCount);
     addShardSum(health, "open_streams", "Open streams", Health.Shard::getOpenStreamCount);
@@ -198,6 +205,7 @@ final class BrokerMetrics {
     addFindings(health, "unavailable", Finding.Kind.HISTORY_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.METADATA_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.DISK_FULL);
+    addFindings(health, "unavailable", Finding.Kind.DELETION_PENDING);
     addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);

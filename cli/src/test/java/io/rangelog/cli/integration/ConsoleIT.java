@@ -38,6 +38,9 @@ class ConsoleIT {
       browser.waitForText("#no-topics", "rangelog topic create");
       CLUSTER.runCommand("topic create deleted --ranges 2 --no-autoscale");
       browser.waitForText("#counters", "Ranges 2");
+      assertOldFiguresFadeWhenThePageReturns(browser);
+      assertKeyCannotReverseItsFigure(browser);
+      assertFailureIsNotShownAsAnEmptyList(browser);
       CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
       CLUSTER.tryCommand("produce parcels", createInput(0, 10)).requireSuccess();
       CLUSTER.runCommand(
@@ -80,5 +83,48 @@ class ConsoleIT {
       browser.waitForText("#cluster-error", "open the console of another broker");
       assertThat(browser.findElement("#racks").getCssValue("opacity")).isEqualTo("0.35");
     }
+  }
+
+  private static void assertOldFiguresFadeWhenThePageReturns(Browser browser) throws Exception {
+    TestCluster.waitUntil(
+        "the figures are current", () -> browser.findElement("#cluster-error").getText().isEmpty());
+    Object message =
+        browser.driver.executeScript(
+            """
+            const getTime = Date.now;
+            Date.now = () => getTime() + 60000;
+            document.dispatchEvent(new Event("visibilitychange"));
+            Date.now = getTime;
+            return document.getElementById("cluster-error").textContent;
+            """);
+    assertThat(message).asString().contains("last update at");
+  }
+
+  private static void assertKeyCannotReverseItsFigure(Browser browser) {
+    Object isLeftToRight =
+        browser.driver.executeScript(
+            """
+            return import(new URL("panels.js", document.scripts[0].src)).then(({ createHotKeys }) => {
+              const keys = [{ key: "a\\u2069\\u202eb", recordPercent: 12, leader: null }];
+              const [item] = createHotKeys({ keys });
+              document.getElementById("hot-keys").append(item);
+              const [first, second] = [2, 3].map((offset) => {
+                const range = document.createRange();
+                range.setStart(item.childNodes[1], offset);
+                range.setEnd(item.childNodes[1], offset + 1);
+                return range.getBoundingClientRect().left;
+              });
+              return first < second;
+            });
+            """);
+    assertThat(isLeftToRight).isEqualTo(true);
+  }
+
+  private static void assertFailureIsNotShownAsAnEmptyList(Browser browser) throws Exception {
+    browser.waitForText("#no-groups", "No topic whose groups this page may list has a group");
+    browser.driver.executeScript("window.fetch = () => Promise.reject(new Error('no network'))");
+    browser.waitForText("#groups-error", "does not answer");
+    assertThat(browser.findElement("#no-groups").isDisplayed()).isFalse();
+    browser.driver.navigate().refresh();
   }
 }

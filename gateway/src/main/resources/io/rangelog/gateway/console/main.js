@@ -117,9 +117,13 @@ async function updateHealth(signal) {
 /** @param {AbortSignal} signal */
 async function updateGroups(signal) {
   const topic = allTopicsCheckbox.checked ? "" : getView().topic;
-  const { groups } =
-    topic || allTopicsCheckbox.checked ? await fetchGroups(topic, signal) : { groups: [] };
-  getElement("no-groups", HTMLElement).hidden = groups.length > 0;
+  const hasScope = Boolean(topic) || allTopicsCheckbox.checked;
+  const { groups } = hasScope ? await fetchGroups(topic, signal) : { groups: [] };
+  const note = getElement("no-groups", HTMLElement);
+  note.hidden = !hasScope || groups.length > 0;
+  getElement("group-scope", HTMLElement).textContent = topic
+    ? `The topic ${topic} has no group.`
+    : "No topic whose groups this page may list has a group.";
   getElement("group-table", HTMLElement).hidden = groups.length === 0;
   getElement("groups", HTMLElement).replaceChildren(...createGroupRows(groups, !topic));
 }
@@ -210,6 +214,7 @@ function showView() {
     getElement("figure", HTMLElement).hidden = true;
     getElement("counters", HTMLElement).replaceChildren();
     getElement("group-table", HTMLElement).hidden = true;
+    getElement("no-groups", HTMLElement).hidden = true;
     refreshGroups();
   }
   refreshKeySpace();

@@ -38,11 +38,20 @@ export function startPolling(
 ) {
   let controller = new AbortController();
   let updateTime = "";
+  let updateMillis = Date.now();
   /** @param {string} message */
   function showError(message) {
     errorElement.textContent = updateTime ? `${message} (last update at ${updateTime})` : message;
   }
+  /** Covers the delay after a slow response, and the time for which the page was hidden. */
+  function markOldFigures() {
+    const ageMillis = Date.now() - updateMillis;
+    if (!errorElement.textContent && ageMillis > minDelayMillis + STALE_TIMEOUT_MILLIS) {
+      showError("These figures are not current");
+    }
+  }
   async function pollOnce() {
+    markOldFigures();
     controller.abort();
     controller = new AbortController();
     const { signal } = controller;
@@ -56,6 +65,7 @@ export function startPolling(
       if (!document.hidden) {
         await update(addRequestTimeout(signal));
         errorElement.textContent = "";
+        updateMillis = Date.now();
         updateTime = new Date().toLocaleTimeString("sv");
         delayMillis = Math.min(
           maxDelayMillis,
@@ -70,6 +80,7 @@ export function startPolling(
     clearTimeout(staleTimer);
     setTimeout(() => signal.aborted || pollOnce(), Math.max(minDelayMillis, delayMillis));
   }
+  setInterval(markOldFigures, 500);
   document.addEventListener("visibilitychange", pollOnce);
   void pollOnce();
   return () => void pollOnce();
