@@ -64,14 +64,13 @@ public final class LogStorage implements Storage {
     this.streams = result.streams();
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
-    List<ByteString> incarnations = result.stateEntriesByName().remove(INCARNATION_LOG_NAME);
+    List<byte[]> incarnations =
+        StateLogs.listEntries(result.stateLogsByName().remove(INCARNATION_LOG_NAME));
     this.persistentMemory = disk.openPersistentMemory(diskId);
     this.lineage =
         new Lineage(
             disk.openBootMemory(diskId),
-            incarnations == null
-                ? 0
-                : new WireReader(incarnations.getFirst().toByteArray()).readLong(),
+            incarnations.isEmpty() ? 0 : new WireReader(incarnations.getFirst()).readLong(),
             result.log().getLastGroupNumber(),
             result.salvaged(),
             dataLoop.getRandom());
@@ -87,11 +86,11 @@ public final class LogStorage implements Storage {
     this.log = checkpointer.getLog();
     this.batch = new LogBatch(log, dataLoop);
     this.stateLogs =
-        new StateLogs(config, disk, log, mutations, fileNames, result.stateEntriesByName());
+        new StateLogs(config, disk, log, mutations, fileNames, result.stateLogsByName());
     this.scrubber = new StreamScrubber(config, disk, dataLoop, streams);
     this.spaceMonitor = new SpaceMonitor(config, disk, reserve, streams, log);
     this.recoveredStateLogNames =
-        result.stateEntriesByName().keySet().stream()
+        result.stateLogsByName().keySet().stream()
             .filter(name -> !StateFiles.isSalvagedName(name))
             .toList();
     this.firstGapsByStreamId = result.firstGapsByStreamId();

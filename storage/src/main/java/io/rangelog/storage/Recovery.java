@@ -41,7 +41,7 @@ final class Recovery {
   private final DurableState state;
   private final LogReplay replay;
   private final List<String> existingNames;
-  private final Map<String, List<ByteString>> stateEntriesByName = new TreeMap<>();
+  private final Map<String, RecoveredStateLog> stateLogsByName = new TreeMap<>();
 
   /** Descriptions of the damage whose extent is unknown. */
   private final List<String> problems = new ArrayList<>();
@@ -56,7 +56,7 @@ final class Recovery {
       RecoveredLog log,
       StreamTable streams,
       DurableState state,
-      Map<String, List<ByteString>> stateEntriesByName) {}
+      Map<String, RecoveredStateLog> stateLogsByName) {}
 
   private Recovery(StorageConfig config, Disk disk, List<String> existingNames) {
     this.config = config;
@@ -127,7 +127,7 @@ final class Recovery {
                 LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
     return new Result(
-        manifest, salvaged, firstGapsByStreamId, log, streams, state, stateEntriesByName);
+        manifest, salvaged, firstGapsByStreamId, log, streams, state, stateLogsByName);
   }
 
   private Manifest readManifest() throws IOException {
@@ -176,17 +176,14 @@ final class Recovery {
   }
 
   private void readStateLogs() throws IOException {
-    state
-        .getStateFiles()
-        .readLogs(disk)
-        .forEach(
-            (name, contents) -> {
-              stateEntriesByName.put(name, contents.entries());
-              if (!contents.intact()) {
-                damagedStateLogNames.add(name);
-                problems.add("state log " + name + " is damaged");
-              }
-            });
+    stateLogsByName.putAll(state.getStateFiles().readLogs(disk));
+    stateLogsByName.forEach(
+        (name, log) -> {
+          if (!log.intact()) {
+            damagedStateLogNames.add(name);
+            problems.add("state log " + name + " is damaged");
+          }
+        });
   }
 
   /**
@@ -202,9 +199,9 @@ final class Recovery {
       LOGGER.error("Taking a new disk ID and dropping all state logs, because {}", problems);
     }
     for (String name : damagedStateLogNames) {
-      state
-          .getStateFiles()
-          .salvageEntries(name, Objects.requireNonNull(stateEntriesByName.get(name)));
+      List<ByteString> intactEntries = new ArrayList<>();
+      Objects.requireNonNull(stateLogsByName.get(name)).scanEntries(intactEntries::add);
+      state.getStateFiles().salvageEntries(name, intactEntries);
     }
     state.getFlusher().flushNow();
     // Their deletion is still queued, and would otherwise remove a file after its adoption.

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StateFiles {
   private static final String SALVAGED_PREFIX = "salvaged-";
 
+  /** The files of all logs that start-up keeps in the heap. The others are read a second time. */
+  static final long MAX_LOADED_BYTES = 16 << 20;
+
   private final FileNames fileNames;
   private final Map<String, DurableLog> logs = new TreeMap<>();
   private final List<String> obsoleteFileNames = new ArrayList<>();
@@ -120,18 +123,24 @@ final class StateFiles {
     return names;
   }
 
-  /** Reads the entries of every log, by log name. */
-  Map<String, EntryFile.Contents> readLogs(Disk disk) throws IOException {
-    Map<String, EntryFile.Contents> contentsByName = new TreeMap<>();
+  /** Verifies the entries of every log, and returns them by log name. */
+  Map<String, RecoveredStateLog> readLogs(Disk disk) throws IOException {
+    Map<String, RecoveredStateLog> logsByName = new TreeMap<>();
+    long loadedBytes = 0;
     for (Map.Entry<String, DurableLog> entry : logs.entrySet()) {
       FileExtent extent = entry.getValue().extent();
-      String fileName = FileNames.getStateFileName(entry.getKey(), extent.getFileNumber());
-      EntryFile.Contents written = EntryFile.read(disk, fileName, extent.getSizeBytes());
-      List<ByteString> entries = new ArrayList<>(written.entries());
-      entries.addAll(entry.getValue().unwrittenEntries());
-      contentsByName.put(entry.getKey(), new EntryFile.Contents(entries, written.intact()));
+      boolean load = loadedBytes + extent.getSizeBytes() <= MAX_LOADED_BYTES;
+      loadedBytes += load ? extent.getSizeBytes() : 0;
+      logsByName.put(
+          entry.getKey(),
+          RecoveredStateLog.verifyFile(
+              disk,
+              FileNames.getStateFileName(entry.getKey(), extent.getFileNumber()),
+              extent.getSizeBytes(),
+              load,
+              entry.getValue().unwrittenEntries()));
     }
-    return contentsByName;
+    return logsByName;
   }
 
   private void removeLog(String name) {

@@ -3,18 +3,22 @@ package io.rangelog.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Mutation;
 import io.rangelog.storage.wal.WriteAheadLog;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link StateLog} over the write-ahead log. A replacement that exceeds one write buffer
@@ -30,7 +34,7 @@ final class StateLogs {
   private final Mutations mutations;
   private final FileNames fileNames;
   private final DiskQueue replaceQueue;
-  private final Map<String, List<ByteString>> recoveredEntriesByName;
+  private final Map<String, RecoveredStateLog> recoveredLogsByName;
   private final Map<String, Long> sizeBytesByName = new HashMap<>();
 
   /** Has an entry for each log whose replacement file is being written. */
@@ -42,15 +46,23 @@ final class StateLogs {
       WriteAheadLog log,
       Mutations mutations,
       FileNames fileNames,
-      Map<String, List<ByteString>> recoveredEntriesByName) {
+      Map<String, RecoveredStateLog> recoveredLogsByName) {
     this.config = config;
     this.disk = disk;
     this.log = log;
     this.mutations = mutations;
     this.fileNames = fileNames;
     this.replaceQueue = disk.createQueue("replace");
-    this.recoveredEntriesByName = new HashMap<>(recoveredEntriesByName);
-    recoveredEntriesByName.forEach((name, entries) -> sizeBytesByName.put(name, sumSizes(entries)));
+    this.recoveredLogsByName = new HashMap<>(recoveredLogsByName);
+    recoveredLogsByName.forEach((name, entries) -> sizeBytesByName.put(name, entries.sizeBytes()));
+  }
+
+  static List<byte[]> listEntries(@Nullable RecoveredStateLog recoveredLog) {
+    List<byte[]> entries = new ArrayList<>();
+    if (recoveredLog != null) {
+      recoveredLog.readEntries(entries::add);
+    }
+    return entries;
   }
 
   StateLog open(String name, EventLoop loop) {
@@ -65,9 +77,8 @@ final class StateLogs {
     return entries.stream().mapToLong(ByteString::size).sum();
   }
 
-  private synchronized List<byte[]> takeEntries(String name) {
-    List<ByteString> entries = recoveredEntriesByName.remove(name);
-    return entries == null ? List.of() : entries.stream().map(ByteString::toByteArray).toList();
+  private synchronized @Nullable RecoveredStateLog takeRecoveredLog(String name) {
+    return recoveredLogsByName.remove(name);
   }
 
   private void runInOrder(String name, Runnable write) {
@@ -90,12 +101,18 @@ final class StateLogs {
 
     @Override
     public List<byte[]> takeRecoveredEntries() {
-      return takeEntries(name);
+      return listEntries(takeRecoveredLog(name));
+    }
+
+    @Override
+    public Entries takeRecoveredEntriesLazily() {
+      RecoveredStateLog recoveredLog = takeRecoveredLog(name);
+      return recoveredLog == null ? _ -> {} : recoveredLog;
     }
 
     @Override
     public List<byte[]> takeSalvagedEntries() {
-      return takeEntries(StateFiles.getSalvagedName(name));
+      return listEntries(takeRecoveredLog(StateFiles.getSalvagedName(name)));
     }
 
     @Override
@@ -112,16 +129,26 @@ final class StateLogs {
 
     @Override
     public void replace(List<byte[]> entries, Runnable onDurable) {
+      replaceEntries(entries, /* optional= */ false, onDurable);
+    }
+
+    @Override
+    public void compact(List<byte[]> entries, Runnable onFinished) {
+      replaceEntries(entries, /* optional= */ true, onFinished);
+    }
+
+    private void replaceEntries(List<byte[]> entries, boolean optional, Runnable onDurable) {
       List<ByteString> wrapped = new ArrayList<>();
       entries.forEach(entry -> wrapped.add(UnsafeByteOperations.unsafeWrap(entry)));
       long sizeBytes = sumSizes(wrapped);
       synchronized (StateLogs.this) {
+        long freedBytes = getSizeBytes() - sizeBytes;
         sizeBytesByName.put(name, sizeBytes);
         if (sizeBytes <= config.writeBufferBytes()) {
           runInOrder(
               name, () -> commitReplacement(FileExtent.getDefaultInstance(), wrapped, onDurable));
         } else {
-          runInOrder(name, () -> writeReplacementFile(wrapped, onDurable));
+          runInOrder(name, () -> writeReplacementFile(wrapped, optional, freedBytes, onDurable));
         }
       }
     }
@@ -137,12 +164,13 @@ final class StateLogs {
     public void delete() {
       synchronized (StateLogs.this) {
         sizeBytesByName.remove(name);
-        recoveredEntriesByName.remove(name);
+        recoveredLogsByName.remove(name);
         runInOrder(name, () -> commit(Mutation.newBuilder().setDeleteState(name), () -> {}));
       }
     }
 
-    private void writeReplacementFile(List<ByteString> entries, Runnable onDurable) {
+    private void writeReplacementFile(
+        List<ByteString> entries, boolean optional, long freedBytes, Runnable onDurable) {
       heldWritesByName.put(name, new ArrayDeque<>());
       long fileNumber = fileNames.allocateNumber();
       EntryFile.Append append =
@@ -152,20 +180,39 @@ final class StateLogs {
               .setFileNumber(fileNumber)
               .setSizeBytes(append.getEndOffset())
               .build();
+      AtomicBoolean written = new AtomicBoolean();
       replaceQueue.submit(
+          () -> written.set(writeFile(append, optional)),
           () -> {
-            append.writeAndSync(disk);
-            disk.syncDirectory();
-          },
-          () -> finishReplacementFile(extent, onDurable));
+            synchronized (StateLogs.this) {
+              if (written.get()) {
+                commitReplacement(extent, List.of(), onDurable);
+              } else {
+                sizeBytesByName.computeIfPresent(name, (_, sizeBytes) -> sizeBytes + freedBytes);
+                log.sync(loop, onDurable);
+              }
+              for (Runnable write : Objects.requireNonNull(heldWritesByName.remove(name))) {
+                runInOrder(name, write);
+              }
+            }
+          });
     }
 
-    private void finishReplacementFile(FileExtent extent, Runnable onDurable) {
-      synchronized (StateLogs.this) {
-        commitReplacement(extent, List.of(), onDurable);
-        for (Runnable write : Objects.requireNonNull(heldWritesByName.remove(name))) {
-          runInOrder(name, write);
+    /** Returns false if the file is optional, and would leave no space for other writes. */
+    private boolean writeFile(EntryFile.Append append, boolean optional) throws IOException {
+      if (optional && disk.getFreeBytes() < append.getEndOffset() + config.logSegmentBytes()) {
+        return false;
+      }
+      try {
+        append.writeAndSync(disk);
+        disk.syncDirectory();
+        return true;
+      } catch (DiskFullException e) {
+        if (!optional) {
+          throw e;
         }
+        disk.delete(append.fileName());
+        return false;
       }
     }
 
