@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
@@ -32,6 +33,7 @@ public final class ClusterNode {
   private final Storage storage;
   private final DataPlane dataPlane;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
+  private final ClusterClock clock = new ClusterClock();
   private final AtomicBoolean started = new AtomicBoolean();
 
   /** Created on the control loop. Other threads read only its cluster ID. */
@@ -100,6 +102,10 @@ public final class ClusterNode {
     loop.execute(() -> getState().requestFormation());
   }
 
+  public ClusterClock getClock() {
+    return clock;
+  }
+
   /** Returns {@link ClusterIds#NONE} until the broker durably belongs to a cluster. */
   public long getClusterId() {
     ControlLoopState currentState = state;
@@ -146,7 +152,7 @@ public final class ClusterNode {
   /** Creates the state on first use, since a connection may arrive before {@link #start}. */
   private ControlLoopState getState() {
     if (state == null) {
-      LocalBroker local = new LocalBroker(config, loop, storage, trafficMeter);
+      LocalBroker local = new LocalBroker(config, loop, storage, trafficMeter, clock);
       state = new ControlLoopState(local, network, dataPlane, shardFactory);
     }
     return state;

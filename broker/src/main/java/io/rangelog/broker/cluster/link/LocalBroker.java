@@ -19,6 +19,7 @@ public final class LocalBroker {
   private final EventLoop loop;
   private final Storage storage;
   private final PeerTrafficMeter trafficMeter;
+  private final ClusterClock clock;
   private Sender sender;
   private DeclaredLosses losses = DeclaredLosses.NONE;
   private long stateVersion;
@@ -30,11 +31,16 @@ public final class LocalBroker {
   private long observedWriteDelayNanos;
 
   public LocalBroker(
-      ClusterConfig config, EventLoop loop, Storage storage, PeerTrafficMeter trafficMeter) {
+      ClusterConfig config,
+      EventLoop loop,
+      Storage storage,
+      PeerTrafficMeter trafficMeter,
+      ClusterClock clock) {
     this.config = config;
     this.loop = loop;
     this.storage = storage;
     this.trafficMeter = trafficMeter;
+    this.clock = clock;
     this.sender =
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
@@ -61,6 +67,10 @@ public final class LocalBroker {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public ClusterClock getClock() {
+    return clock;
   }
 
   public Storage getStorage() {

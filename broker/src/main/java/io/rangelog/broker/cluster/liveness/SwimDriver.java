@@ -15,15 +15,21 @@ import io.rangelog.consensus.swim.SwimHost;
 import io.rangelog.consensus.swim.SwimMember;
 import io.rangelog.consensus.swim.SwimNode;
 import io.rangelog.protocol.Messages;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs SWIM among the registered brokers, with {@link BrokerGossip} as each member's payload. */
 public final class SwimDriver implements SwimHost {
+  private record SentPing(long sequence, long sendNanos) {}
+
   private final LocalBroker local;
   private final BrokerDirectory directory;
   private final Consumer<GroupLeader> leaderListener;
   private final SwimNode node;
+  private final Map<Integer, SentPing> lastPingsByBrokerId = new HashMap<>();
+  private int peerCount;
   private BrokerGossip published;
   private boolean publishedSlowDisk;
   private long viewVersion;
@@ -45,12 +51,15 @@ public final class SwimDriver implements SwimHost {
             local.getLoop()::getMonotonicNanos,
             local.getLoop().getRandom(),
             this);
+    local.getClock().start(local.getLoop().getMonotonicNanos());
   }
 
   public void setView(ClusterView view) {
     if (viewVersion != view.getVersion()) {
       viewVersion = view.getVersion();
       view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
+      peerCount = view.getBrokers().size() - 1;
+      updateClock();
     }
   }
 
@@ -78,8 +87,19 @@ public final class SwimDriver implements SwimHost {
     directory.observeSender(local.getSender());
   }
 
-  public void receive(ByteString message) {
-    node.receive(Messages.parse(SwimMessage.parser(), message.toByteArray()));
+  public void receive(ByteString encoded) {
+    SwimMessage message = Messages.parse(SwimMessage.parser(), encoded.toByteArray());
+    SentPing ping = lastPingsByBrokerId.get(message.getSenderId());
+    if (message.hasAck() && ping != null && ping.sequence() == message.getAck().getSequence()) {
+      local
+          .getClock()
+          .addSample(
+              message.getSenderId(),
+              message.getAck().getWallClockNanos(),
+              ping.sendNanos(),
+              local.getLoop().getMonotonicNanos());
+    }
+    node.receive(message);
   }
 
   public void suspect(int brokerId) {
@@ -88,11 +108,20 @@ public final class SwimDriver implements SwimHost {
 
   public void tick() {
     node.tick();
+    updateClock();
   }
 
   @Override
   public void send(int brokerId, SwimMessage message) {
-    directory.send(brokerId, PeerFrame.newBuilder().setSwim(message.toByteString()));
+    SwimMessage.Builder stamped = message.toBuilder();
+    if (message.hasPing()) {
+      lastPingsByBrokerId.put(
+          brokerId,
+          new SentPing(message.getPing().getSequence(), local.getLoop().getMonotonicNanos()));
+    } else if (message.hasAck()) {
+      stamped.getAckBuilder().setWallClockNanos(local.getLoop().getWallClockNanos());
+    }
+    directory.send(brokerId, PeerFrame.newBuilder().setSwim(stamped.build().toByteString()));
   }
 
   @Override
@@ -117,6 +146,10 @@ public final class SwimDriver implements SwimHost {
             new BrokerUtilization(
                 load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent())));
     gossip.getLedGroupsList().forEach(leaderListener);
+  }
+
+  private void updateClock() {
+    local.getClock().updateOffsets(local.getLoop().getMonotonicNanos(), peerCount);
   }
 
   private BrokerGossip createGossip(BrokerLoad load, List<GroupLeader> ledGroups) {

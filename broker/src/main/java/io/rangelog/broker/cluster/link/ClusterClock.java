@@ -1,0 +1,146 @@
+package io.rangelog.broker.cluster.link;
+
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LoopUsage;
+import java.util.LinkedHashMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * The median of this broker's wall clock and its peers'. A position never decreases, so one reading
+ * of a clock that is ahead would set the append times of its keys for as long as it was ahead.
+ *
+ * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
+ * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
+ * values, the earlier counts. The control loop updates the clock, and any loop may read it.
+ */
+public final class ClusterClock {
+  private static final int MAX_PEER_COUNT = 8;
+
+  /** With the local clock, this many peers outvote one wrong clock. */
+  private static final int MIN_PEER_COUNT = 2;
+
+  private static final long MAX_ROUND_TRIP_NANOS = 1_000_000_000;
+  private static final long START_TIMEOUT_NANOS = 1_500_000_000;
+
+  /** Clocks drift apart by at most one part in this many, which is twice NTP's fastest slew. */
+  private static final long DRIFT_DIVISOR = 1_000;
+
+  /** A peer's wall clock had {@code wallClockNanos} between the two monotonic times. */
+  private record Sample(long wallClockNanos, long requestNanos, long responseNanos) {
+    long computeMinOffsetNanos(long nowNanos) {
+      return wallClockNanos - responseNanos - (nowNanos - responseNanos) / DRIFT_DIVISOR;
+    }
+
+    long computeMaxOffsetNanos(long nowNanos) {
+      return wallClockNanos - requestNanos + (nowNanos - requestNanos) / DRIFT_DIVISOR;
+    }
+  }
+
+  private record OffsetRange(long minNanos, long maxNanos) {}
+
+  /** The least recent comes first. A peer that is down keeps its vote, which breaks ties. */
+  private final LinkedHashMap<Integer, Sample> samplesByBrokerId = new LinkedHashMap<>();
+
+  private volatile OffsetRange offsets = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private volatile boolean starting;
+  private long startNanos;
+
+  /** Returns Unix time. It may step in either direction. {@code loop} is the caller's. */
+  public long getTimeNanos(EventLoop loop) {
+    OffsetRange range = offsets;
+    long monotonicNanos = loop.getMonotonicNanos();
+    long wallClockNanos = loop.getWallClockNanos();
+    return monotonicNanos
+        + Math.clamp(wallClockNanos - monotonicNanos, range.minNanos, range.maxNanos);
+  }
+
+  /** Returns whether the first samples, which could outvote the local clock, are still awaited. */
+  public boolean isStarting() {
+    return starting;
+  }
+
+  /** Returns {@code loop} with this clock as its wall clock. Only for tasks, not for sockets. */
+  public EventLoop wrapLoop(EventLoop loop) {
+    return new ClockLoop(loop);
+  }
+
+  /** Begins to wait for samples. */
+  public void start(long nowNanos) {
+    starting = true;
+    startNanos = nowNanos;
+  }
+
+  /** Takes the wall clock that a peer read between two local monotonic times. */
+  public void addSample(int brokerId, long wallClockNanos, long requestNanos, long responseNanos) {
+    if (responseNanos - requestNanos <= MAX_ROUND_TRIP_NANOS) {
+      samplesByBrokerId.putLast(brokerId, new Sample(wallClockNanos, requestNanos, responseNanos));
+      if (samplesByBrokerId.size() > MAX_PEER_COUNT) {
+        samplesByBrokerId.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Applies the samples, and their age. The cluster has {@code peerCount} other brokers. */
+  public void updateOffsets(long nowNanos, int peerCount) {
+    int sampleCount = samplesByBrokerId.size();
+    if (sampleCount > 0) {
+      long[] minOffsets =
+          samplesByBrokerId.values().stream()
+              .mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos))
+              .sorted()
+              .toArray();
+      long[] maxOffsets =
+          samplesByBrokerId.values().stream()
+              .mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos))
+              .sorted()
+              .toArray();
+      int middleIndex = sampleCount / 2;
+      offsets =
+          new OffsetRange(
+              middleIndex == 0 ? Long.MIN_VALUE : minOffsets[middleIndex - 1],
+              maxOffsets[middleIndex]);
+    }
+    if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
+        || nowNanos - startNanos >= START_TIMEOUT_NANOS) {
+      starting = false;
+    }
+  }
+
+  private final class ClockLoop implements EventLoop {
+    private final EventLoop loop;
+
+    ClockLoop(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return loop.getMonotonicNanos();
+    }
+
+    @Override
+    public long getWallClockNanos() {
+      return getTimeNanos(loop);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return loop.getRandom();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      return loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public LoopUsage getUsage() {
+      return loop.getUsage();
+    }
+  }
+}
