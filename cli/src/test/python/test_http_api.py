@@ -153,6 +153,14 @@ class ConsumeTest(TopicTestCase):
             last_event_id = event["id"]
         self.assertEqual(sort_by_key(received), sort_by_key(expected))
 
+    def test_long_poll_returns_no_prefetched_records_of_a_deleted_topic(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 100))
+        page = FIRST_BROKER.send_request("GET", f"{self.path}/records", maxRecords=1)
+        SECOND_BROKER.send_request("DELETE", self.path)
+        self.create_topic()
+        with self.assertRaisesRegex(ApiError, "410 CURSOR_TOPIC_DELETED"):
+            FIRST_BROKER.send_request("GET", f"{self.path}/records", cursor=page["cursor"])
+
     def test_stream_reports_the_deletion_of_its_topic(self) -> None:
         events = SECOND_BROKER.read_events(self.topic)
         next(events)

@@ -3,11 +3,13 @@ package io.rangelog.fuzz;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
@@ -19,11 +21,14 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The client's end of a simulated connection. Whatever the broker sends must be well-formed. */
 final class ClientConnection implements ConnectionHandler {
   private final EventLoop loop;
+  private final Map<Long, ControlRequest> requestsById = new HashMap<>();
   private Connection connection;
   final List<ControlResponse> responses = new ArrayList<>();
   final SpanSet acknowledgedSerials = new SpanSet();
@@ -36,6 +41,14 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   void sendFrame(FrameType type, byte[] payload) {
+    if (type == FrameType.CONTROL_REQUEST) {
+      try {
+        ControlRequest request = Messages.parse(ControlRequest.parser(), payload);
+        requestsById.put(request.getRequestId(), request);
+      } catch (MalformedDataException e) {
+        // The broker closes the connection, so there will be no ticket to present.
+      }
+    }
     loop.execute(() -> connection.send(type, payload));
   }
 
@@ -54,9 +67,21 @@ final class ClientConnection implements ConnectionHandler {
     closed = true;
   }
 
+  /** Presents a ticket once, so that a change reaches its handler. */
+  private void handleResponse(ControlResponse response) {
+    ControlRequest request = requestsById.remove(response.getRequestId());
+    if (response.hasNewTicket() && request != null) {
+      connection.send(
+          FrameType.CONTROL_REQUEST,
+          request.toBuilder().setTicket(response.getNewTicket()).build());
+    } else {
+      responses.add(response);
+    }
+  }
+
   private void parseFrame(FrameType type, byte[] payload) {
     switch (type) {
-      case CONTROL_RESPONSE -> responses.add(Messages.parse(ControlResponse.parser(), payload));
+      case CONTROL_RESPONSE -> handleResponse(Messages.parse(ControlResponse.parser(), payload));
       case DELIVERY -> deliveredRecordCount += DeliveryFuzzTest.countRecords(payload);
       case COMPRESSED_DELIVERY ->
           parseFrame(FrameType.DELIVERY, CompressedDelivery.decompressPayload(payload));

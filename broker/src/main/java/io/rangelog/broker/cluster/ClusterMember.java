@@ -10,6 +10,7 @@ import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.routing.CallGate;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.cluster.routing.ReportRouter;
 import io.rangelog.broker.cluster.routing.RequestRouter;
@@ -40,7 +41,7 @@ final class ClusterMember implements ControlPlane {
   private final GroupEnvironment environment;
   private final LocalBroker local;
   private final DiskProbe diskProbe;
-  private final DeclareLostHandler declareLostHandler;
+  private final CallGate declareLostGate;
   private final DataPlane dataPlane;
   private final CoalescedTask leaderChangeTask;
   private final LeaderTable leaders;
@@ -77,7 +78,15 @@ final class ClusterMember implements ControlPlane {
             leaderChangeTask::request);
     this.groups = new RaftGroups(environment, leaders, shardFactory);
     this.requests = new RequestRouter(local, environment.store(), environment.directory(), leaders);
-    this.declareLostHandler = new DeclareLostHandler(environment, lossTable, requests);
+    DeclareLostHandler declareLostHandler =
+        new DeclareLostHandler(environment, lossTable, requests);
+    // No leadership is involved: the client sends its ticket to this broker only.
+    this.declareLostGate =
+        new CallGate(
+            local.getLoop().getRandom(),
+            Runnable::run,
+            (request, responder) ->
+                declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder));
     this.reports = new ReportRouter(local, leaders);
     this.registrar = new Registrar(local, environment.store(), leaders);
   }
@@ -111,7 +120,7 @@ final class ClusterMember implements ControlPlane {
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (request.hasDeclareBrokerLost()) {
-      declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder);
+      declareLostGate.onRequest(request, responder);
     } else {
       requests.routeRequest(request, responder);
     }

@@ -62,6 +62,7 @@ final class AccessRules {
           response.toBuilder().setHealth(filterHealth(grant, response.getHealth())).build();
       // These name no topic, or only the one that the request was checked for.
       case FAILURE,
+          NEW_TICKET,
           BROKER_MODE,
           BROKER_LOST,
           CLUSTER_STATUS,

@@ -112,6 +112,8 @@ class RequestTest {
     cluster.deposed = true;
     List<ControlResponse> responses = new ArrayList<>();
 
+    long topicId = cluster.getTopic().getTopicId();
+    cluster.sendRequest(createRoutesRequest().setTopicId(topicId), responses::add);
     cluster.sendRequest(createRoutesRequest(), responses::add);
     cluster.sendRequest(createRoutesRequest().setTopicName("missing"), responses::add);
     cluster.runForSeconds(1);

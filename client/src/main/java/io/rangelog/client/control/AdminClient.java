@@ -226,7 +226,10 @@ public final class AdminClient implements Admin {
     void requestProgress() {
       control.sendRequest(
           request,
-          response -> handleProgress(response.getForcedProgress().getRemainingCount()),
+          response -> {
+            request.setProgressTopicId(response.getForcedProgress().getTopicId());
+            handleProgress(response.getForcedProgress().getRemainingCount());
+          },
           future::completeExceptionally);
     }
 

@@ -144,7 +144,7 @@ public final class ControlClient {
   }
 
   private final class Call {
-    private final ControlRequest request;
+    private ControlRequest request;
     private final Consumer<ControlResponse> onResponse;
     private final Consumer<RangelogException> onFailure;
     private final Backoff backoff = Backoff.createForRequests(loop);
@@ -192,11 +192,58 @@ public final class ControlClient {
               });
     }
 
-    void handleFailure(String address, Failure failure) {
-      if (isFinalFailure(address, failure.getCode())) {
+    /** Repeats the request with the ticket that {@code source} has delivered. */
+    void useTicket(Link source, long ticket) {
+      if (request.hasDeclareBrokerLost() && link != source) {
+        return;
+      }
+      attemptTimer.cancel();
+      setTicket(ticket);
+      if (isPinnedToLink()) {
+        lastError = "no response from " + source.address;
+        source.connection.send(FrameType.CONTROL_REQUEST, request);
+      } else {
+        startAttempt();
+      }
+    }
+
+    /**
+     * Returns whether the current attempt must not be repeated. A declaration is handled by the
+     * broker that receives it, so no other broker can invalidate its ticket.
+     */
+    boolean isPinnedToLink() {
+      return request.hasDeclareBrokerLost() && request.getTicket() != 0;
+    }
+
+    /** The new request ID discards the answers to earlier tickets, which do not cover this one. */
+    private void setTicket(long ticket) {
+      calls.remove(request.getRequestId());
+      request = request.toBuilder().setRequestId(nextRequestId++).setTicket(ticket).build();
+      calls.put(request.getRequestId(), this);
+    }
+
+    /**
+     * Fails or retries the call.
+     *
+     * @param isTicketConsumed whether no copy of the request can still use its ticket
+     */
+    void handleFailure(String address, Failure failure, boolean isTicketConsumed) {
+      boolean mayApplyLater = request.getTicket() != 0 && !isTicketConsumed;
+      if (isFinalFailure(address, failure.getCode()) && !mayApplyLater) {
         finish();
         onFailure.accept(toException(failure));
         return;
+      }
+      if (isPinnedToLink()) {
+        if (mayApplyLater) {
+          finish();
+          String detail =
+              "declare_broker_lost request to %s has an unknown outcome: %s"
+                  .formatted(address, failure.getMessage());
+          onFailure.accept(new RangelogException(ErrorCode.TIMEOUT, detail));
+          return;
+        }
+        setTicket(0);
       }
       lastError = address + ": " + failure.getMessage();
       link = null;
@@ -314,7 +361,7 @@ public final class ControlClient {
           keepsCode ? failure : failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build();
       for (Call call : List.copyOf(calls.values())) {
         if (call.link == this) {
-          call.handleFailure(address, callFailure);
+          call.handleFailure(address, callFailure, /* isTicketConsumed= */ false);
         }
       }
     }
@@ -379,7 +426,9 @@ public final class ControlClient {
       if (call == null) {
         return;
       }
-      if (!response.hasFailure()) {
+      if (response.hasNewTicket()) {
+        call.useTicket(this, response.getNewTicket());
+      } else if (!response.hasFailure()) {
         ControlResponses.checkResponse(call.request, response);
         ControlResponses.listAddresses(response).forEach(context.brokers()::addAddress);
         unavailableCount = 0;
@@ -390,7 +439,7 @@ public final class ControlClient {
             && (++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK || call.isBrokerCutOff())) {
           retire();
         }
-        call.handleFailure(address, response.getFailure());
+        call.handleFailure(address, response.getFailure(), response.getTicketConsumed());
       }
     }
   }

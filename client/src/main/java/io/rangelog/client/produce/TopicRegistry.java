@@ -18,17 +18,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics that a client produces to. Each new producer resolves its name again, so that it finds
- * a topic that another client has recreated. Only within a burst of creations is the result reused,
- * for a second.
+ * The topics that a client produces to. Each new producer resolves its name with a request that is
+ * sent after its creation began, so that it finds a topic that another client has recreated.
  */
 final class TopicRegistry {
-  private static final long NAME_CACHE_NANOS = 1_000_000_000;
-
-  /** A name that was resolved this often in a row, without a pause, is in a burst. */
-  private static final int BURST_LOOKUP_COUNT = 64;
-
-  private record CachedName(TopicSender topic, long resolvedNanos, int lookupCount) {}
+  /** New producers of a known topic must not depend on available metadata for longer than this. */
+  private static final long FALLBACK_DELAY_NANOS = 1_000_000_000;
 
   private record Waiter(Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {}
 
@@ -36,7 +31,7 @@ final class TopicRegistry {
   private final ControlClient control;
   private final BiFunction<String, Routes, TopicSender> topicFactory;
   private final Map<Long, TopicSender> topicsById = new LinkedHashMap<>();
-  private final Map<String, CachedName> cachedNames = new HashMap<>();
+  private final Map<String, TopicSender> topicsByName = new HashMap<>();
   private final Map<String, Lookup> lookups = new HashMap<>();
 
   TopicRegistry(
@@ -48,24 +43,20 @@ final class TopicRegistry {
 
   void resolveTopic(
       String name, Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {
-    CachedName cached = cachedNames.get(name);
-    TopicSender previous = cached == null || cached.topic().isTerminated() ? null : cached.topic();
-    if (previous != null && getRecentLookupCount(name) >= BURST_LOOKUP_COUNT) {
-      onResolved.accept(previous);
-      return;
-    }
     Lookup lookup = lookups.get(name);
     if (lookup == null) {
       lookup = new Lookup(name);
       lookups.put(name, lookup);
-      lookup.start(previous);
+      // The creations that are already queued on the loop share the request.
+      loop.execute(lookup::start);
     }
-    lookup.waiters.add(new Waiter(onResolved, onFailure));
+    (lookup.sent ? lookup.laterWaiters : lookup.waiters).add(new Waiter(onResolved, onFailure));
+    lookup.applyFallback();
   }
 
-  /** Makes later calls resolve {@code name} with a new request. */
+  /** Makes later calls resolve {@code name} with a new request, and without a fallback. */
   void invalidateName(String name) {
-    cachedNames.remove(name);
+    topicsByName.remove(name);
     lookups.remove(name);
   }
 
@@ -79,57 +70,85 @@ final class TopicRegistry {
 
   void removeTerminatedTopics() {
     topicsById.values().removeIf(TopicSender::isTerminated);
+    topicsByName.values().removeIf(TopicSender::isTerminated);
   }
 
-  private int getRecentLookupCount(String name) {
-    CachedName cached = cachedNames.get(name);
-    return cached != null && loop.getMonotonicNanos() - cached.resolvedNanos() < NAME_CACHE_NANOS
-        ? cached.lookupCount()
-        : 0;
+  private static List<Waiter> takeWaiters(List<Waiter> waiters) {
+    List<Waiter> taken = List.copyOf(waiters);
+    waiters.clear();
+    return taken;
   }
 
   private final class Lookup {
     private final String name;
     private final List<Waiter> waiters = new ArrayList<>();
 
+    /** The answer may be older than these calls, so they share the next request. */
+    private final List<Waiter> laterWaiters = new ArrayList<>();
+
+    private EventLoop.Timer fallbackTimer = () -> {};
+    private boolean sent;
+    private boolean overdue;
+
     Lookup(String name) {
       this.name = name;
     }
 
-    void start(@Nullable TopicSender previous) {
+    void start() {
+      sent = true;
       control.sendRequest(
           ControlRequest.newBuilder()
               .setTopicName(name)
               .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE)),
-          response ->
-              completeWaiters(
-                  getOrCreateTopic(response.getRoutes()), getRecentLookupCount(name) + 1),
+          response -> completeWaiters(response.getRoutes()),
           this::failWaiters);
-      if (previous != null) {
-        // New producers of a known topic must not depend on available metadata.
-        loop.schedule(NAME_CACHE_NANOS, () -> completeWaiters(previous, BURST_LOOKUP_COUNT));
+      fallbackTimer =
+          loop.schedule(
+              FALLBACK_DELAY_NANOS,
+              () -> {
+                overdue = true;
+                applyFallback();
+              });
+    }
+
+    /** A deleted topic accepts no record, so a wrong fallback costs only failed sends. */
+    void applyFallback() {
+      TopicSender known = topicsByName.get(name);
+      if (overdue && known != null && !known.isTerminated()) {
+        waiters.addAll(takeWaiters(laterWaiters));
+        takeWaiters(waiters).forEach(waiter -> waiter.onResolved().accept(known));
       }
     }
 
-    private TopicSender getOrCreateTopic(Routes routes) {
-      return topicsById.computeIfAbsent(
-          routes.getTopicId(), id -> topicFactory.apply(name, routes));
-    }
-
-    private void completeWaiters(TopicSender topic, int lookupCount) {
-      if (lookups.remove(name, this)) {
-        cachedNames.put(name, new CachedName(topic, loop.getMonotonicNanos(), lookupCount));
+    private void completeWaiters(Routes routes) {
+      TopicSender topic =
+          topicsById.computeIfAbsent(routes.getTopicId(), id -> topicFactory.apply(name, routes));
+      if (finish()) {
+        topicsByName.put(name, topic);
       }
+      resubmitLaterWaiters();
       waiters.forEach(waiter -> waiter.onResolved().accept(topic));
-      waiters.clear();
     }
 
     private void failWaiters(RangelogException error) {
-      if (lookups.remove(name, this) && error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
-        cachedNames.remove(name);
+      if (finish() && error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
+        topicsByName.remove(name);
       }
+      if (error.getCode() == ErrorCode.TIMEOUT) {
+        waiters.addAll(takeWaiters(laterWaiters));
+      }
+      resubmitLaterWaiters();
       waiters.forEach(waiter -> waiter.onFailure().accept(error));
-      waiters.clear();
+    }
+
+    /** Returns false if the name was invalidated meanwhile. */
+    private boolean finish() {
+      fallbackTimer.cancel();
+      return lookups.remove(name, this);
+    }
+
+    private void resubmitLaterWaiters() {
+      laterWaiters.forEach(waiter -> resolveTopic(name, waiter.onResolved(), waiter.onFailure()));
     }
   }
 }

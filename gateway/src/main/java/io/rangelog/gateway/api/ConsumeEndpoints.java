@@ -76,6 +76,10 @@ final class ConsumeEndpoints {
     ByteBuf body = Unpooled.buffer();
     body.writeCharSequence("{\"records\":", US_ASCII);
     try {
+      if (idleLease != null) {
+        // The name may belong to another topic by now, and only its coordinator knows that.
+        session.getClient().resolveCursor(topic, start);
+      }
       BatchWriter.writeBatch(lease.consumer(), settings, options.hasEnd(), request, body);
     } catch (RuntimeException e) {
       consumers.closeLease(lease);

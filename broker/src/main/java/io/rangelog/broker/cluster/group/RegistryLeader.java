@@ -14,6 +14,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.GroupPlanner;
 import io.rangelog.broker.cluster.registry.ModeRules;
+import io.rangelog.broker.cluster.routing.CallGate;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -55,11 +56,15 @@ final class RegistryLeader implements GroupService.Role {
    */
   private static final int BROKERS_PER_PAUSE_TICK = 50;
 
+  /** Per broker. A call is retried only within its request timeout. */
+  private static final int MAX_MODE_CALL_COUNT = 8;
+
   private final LocalBroker local;
   private final PeerLinks links;
   private final BrokerDirectory directory;
   private final RaftNode<ClusterState> node;
   private final GroupEnvironment environment;
+  private final CallGate modeGate;
 
   /** The committed registry with all changes that this leader has accepted since. */
   private final Map<Integer, Registration> brokersById = new TreeMap<>();
@@ -79,6 +84,8 @@ final class RegistryLeader implements GroupService.Role {
     this.directory = environment.directory();
     this.node = node;
     this.environment = environment;
+    this.modeGate =
+        new CallGate(local.getLoop().getRandom(), node::confirmLeadership, this::setMode);
     this.state = state;
     for (Registration broker : state.getBrokersList()) {
       brokersById.put(broker.getEndpoint().getBrokerId(), broker);
@@ -92,8 +99,8 @@ final class RegistryLeader implements GroupService.Role {
     if (message.hasRegistration()) {
       registerBroker(message.getRegistration());
     } else if (message.getRequest().hasSetBrokerMode()) {
-      setMode(
-          message.getRequest().getSetBrokerMode(), createResponder(sender, message.getRequest()));
+      Consumer<ControlResponse.Builder> responder = createResponder(sender, message.getRequest());
+      modeGate.onRequest(message.getRequest(), response -> responder.accept(response.toBuilder()));
     } else if (message.getRequest().hasGetHealth()) {
       reportHealth(
           message.getRequest().getGetHealth(), createResponder(sender, message.getRequest()));
@@ -123,22 +130,44 @@ final class RegistryLeader implements GroupService.Role {
                 .setControlResponse(response.setRequestId(request.getRequestId())));
   }
 
-  private void setMode(SetBrokerMode request, Consumer<ControlResponse.Builder> responder) {
-    Optional<Failure> refusal = ModeRules.findRefusal(request, brokersById, directory::isAlive);
-    if (refusal.isPresent()) {
-      responder.accept(ControlResponse.newBuilder().setFailure(refusal.get()));
+  private void setMode(ControlRequest call, Consumer<ControlResponse> responder) {
+    SetBrokerMode request = call.getSetBrokerMode();
+    Registration previous = brokersById.get(request.getBrokerId());
+    if (previous != null && previous.getModeCallKeysList().contains(call.getIdempotencyKey())) {
+      respondAfterCommit(request.getMode(), responder);
       return;
     }
-    Registration broker = Objects.requireNonNull(brokersById.get(request.getBrokerId()));
+    Optional<Failure> refusal = ModeRules.findRefusal(request, brokersById, directory::isAlive);
+    if (refusal.isPresent()) {
+      responder.accept(ControlResponse.newBuilder().setFailure(refusal.get()).build());
+      return;
+    }
+    Registration broker = Objects.requireNonNull(previous);
     boolean isRepeatedDecommission =
         broker.getMode() == BrokerMode.DECOMMISSIONED
             && request.getMode() == BrokerMode.DECOMMISSIONING;
     BrokerMode mode = isRepeatedDecommission ? broker.getMode() : request.getMode();
     if (mode != broker.getMode()) {
       LOG.info("Changing the mode of broker {} to {}", request.getBrokerId(), mode);
-      brokersById.put(request.getBrokerId(), broker.toBuilder().setMode(mode).build());
+      List<Long> keys = new ArrayList<>(broker.getModeCallKeysList());
+      if (call.getIdempotencyKey() != 0) {
+        keys.add(call.getIdempotencyKey());
+      }
+      brokersById.put(
+          request.getBrokerId(),
+          broker.toBuilder()
+              .setMode(mode)
+              .clearModeCallKeys()
+              .addAllModeCallKeys(
+                  keys.reversed().stream().limit(MAX_MODE_CALL_COUNT).toList().reversed())
+              .build());
     }
-    commitCallbacks.add(() -> responder.accept(ControlResponse.newBuilder().setBrokerMode(mode)));
+    respondAfterCommit(mode, responder);
+  }
+
+  private void respondAfterCommit(BrokerMode mode, Consumer<ControlResponse> responder) {
+    commitCallbacks.add(
+        () -> responder.accept(ControlResponse.newBuilder().setBrokerMode(mode).build()));
     proposeChanges(state.toBuilder());
   }
 

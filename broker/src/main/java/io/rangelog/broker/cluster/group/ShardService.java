@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.routing.CallGate;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.consensus.raft.MemberId;
@@ -119,11 +120,15 @@ final class ShardService<R> implements GroupService<R> {
   private final class CoordinatorRole implements Role {
     private final TermContext context;
     private final ShardCoordinator coordinator;
+    private final CallGate gate;
     private final Set<Call> unansweredCalls = new LinkedHashSet<>();
 
     CoordinatorRole(TermContext context, ShardCoordinator coordinator) {
       this.context = context;
       this.coordinator = coordinator;
+      this.gate =
+          new CallGate(
+              context.getLoop().getRandom(), context::confirmLeadership, coordinator::onRequest);
     }
 
     @Override
@@ -133,7 +138,7 @@ final class ShardService<R> implements GroupService<R> {
       } else if (message.hasRequest()) {
         Call call = new Call(sender, message.getRequest().getRequestId());
         unansweredCalls.add(call);
-        coordinator.onRequest(
+        gate.onRequest(
             message.getRequest(),
             response -> answerCall(call, addRaftHealth(message.getRequest(), response)));
       }

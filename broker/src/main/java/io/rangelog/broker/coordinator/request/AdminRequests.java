@@ -187,7 +187,7 @@ public final class AdminRequests {
   private void alterTopic(ControlRequest request, Consumer<ControlResponse> responder) {
     Topic topic = Responses.findTopic(services.metadata(), request);
     if (topic == null) {
-      responder.accept(Responses.createTopicNotFound(request));
+      responder.accept(describeTopic(request));
       return;
     }
     services
@@ -254,7 +254,12 @@ public final class AdminRequests {
     Runnable sendProgress =
         () -> responder.accept(readTopic(request, topic -> getProgress(topic, key)));
     Topic topic = Responses.findTopic(services.metadata(), request);
-    if (topic == null || topic.findForcedRequest(key) != null) {
+    if (topic == null
+        || (request.hasProgressTopicId() && request.getProgressTopicId() != topic.getTopicId())) {
+      responder.accept(Responses.createTopicNotFound(request));
+      return;
+    }
+    if (request.hasProgressTopicId() || topic.findForcedRequest(key) != null) {
       sendProgress.run();
       return;
     }
@@ -290,7 +295,7 @@ public final class AdminRequests {
     if (request == null) {
       return createFailure(
           StatusCode.UNAVAILABLE,
-          "topic '%s' has too many unfinished forced requests".formatted(topic.getName()));
+          "topic '%s' has too many forced requests to keep this one".formatted(topic.getName()));
     }
     int remainingCount = request.getRemainingCount();
     if (request.getAbandoned() && remainingCount > 0) {
@@ -307,7 +312,10 @@ public final class AdminRequests {
       remainingCount = ForcedRequestDriver.countPendingOperations(topic, request);
     }
     return ControlResponse.newBuilder()
-        .setForcedProgress(ForcedProgress.newBuilder().setRemainingCount(remainingCount))
+        .setForcedProgress(
+            ForcedProgress.newBuilder()
+                .setRemainingCount(remainingCount)
+                .setTopicId(topic.getTopicId()))
         .build();
   }
 }

@@ -28,8 +28,8 @@ import java.util.function.Consumer;
 
 /**
  * Answers GetRoutes and Locate. Their answers are hints that replicas verify, so they are sent at
- * once. Only the final ones, a missing topic and an expired position, wait for the leadership to be
- * confirmed.
+ * once. Only the final ones wait for the leadership to be confirmed: the topic ID of a name, a
+ * missing topic and an expired position.
  */
 public final class RouteRequests {
   /** Keeps a response below the frame limit. */
@@ -47,7 +47,8 @@ public final class RouteRequests {
 
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     ControlResponse response = createResponse(request);
-    if (response.getFailure().getCode() == StatusCode.TOPIC_NOT_FOUND
+    if ((request.hasGetRoutes() && request.hasTopicName())
+        || response.getFailure().getCode() == StatusCode.TOPIC_NOT_FOUND
         || response.getLocations().getLocationsList().stream()
             .anyMatch(Locations.Location::getExpired)) {
       services.proposer().confirmLeadership(() -> responder.accept(createResponse(request)));

@@ -1,0 +1,22 @@
+# A name resolved to a deleted topic
+
+Found by independent model testers: `reads/05` and `interfaces/11`. The third form was a known limit of the client.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A resumed coordinator refused valid cursors with `CURSOR_TOPIC_DELETED`, and served the deleted topic from `earliest`. | Routes were treated as hints, but the topic ID of a name is final for its caller. | `RouteRequests` confirms its leadership for each lookup by name. | `TopicNameTest` |
+| A long poll returned 990 prefetched records of the deleted topic. | An idle consumer was reused by name and cursor alone. | A poll that reuses a consumer first resolves its cursor. | `test_long_poll_returns_no_prefetched_records_of_a_deleted_topic` |
+| A new producer bound to the deleted topic, and its sends failed. | After 64 creations the name was cached for a second. A creation also shared a lookup that had been answered before it began. | The cache is gone. Creations share only a request that is sent after they began. | `ProducerCreationTest` |
+
+## Cost
+
+A lookup by name takes one round of Raft heartbeats. Creating producers one after another takes a round trip each. Each long poll
+takes one lookup, so a series of long polls now waits while the topic's shard has no leader. Event streams do not.
+
+## What was left as it is
+
+- Serving the idle consumer when the lookup is slow was rejected: a broker that is cut off would again return the deleted records.
+- A new producer still falls back to the topic that its client knows after one second without metadata. A deleted topic's streams are
+  fenced, so a wrong fallback fails sends and stores nothing.
+- A broker that missed a deletion still tells a *running* consumer of an idle stream up to 30 s late, as the documents say. That consumer
+  is bound to the deleted topic, so it receives nothing wrong.
