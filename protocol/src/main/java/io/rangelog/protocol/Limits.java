@@ -13,6 +13,12 @@ public final class Limits {
   /** Bounds the payload of a PRODUCE frame. */
   public static final int MAX_PRODUCE_REQUEST_BYTES = 2 << 20;
 
+  /** Bounds the credit that a consumer has granted to one broker, and that is still unused. */
+  public static final long MAX_CREDIT_BYTES = 1L << 40;
+
+  /** Bounds the subscribed intervals of a consumer at one broker, plus the gaps between them. */
+  public static final int MAX_SUBSCRIPTION_STEP_COUNT = 1 << 16;
+
   /** A broker sends HEARTBEAT on a produce or consume connection that was idle for this long. */
   public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = 250_000_000;
 

@@ -6,6 +6,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.SpanSet;
@@ -30,10 +31,6 @@ final class ConsumeConnection implements ConnectionHandler {
   /** Bounds the broker memory of a consumer that grants credit but does not read. */
   private static final long MAX_QUEUED_BYTES = 512 << 10;
 
-  /** Bounds the broker memory of a consumer's subscriptions. */
-  private static final int MAX_SUBSCRIPTION_STEP_COUNT = 1 << 16;
-
-  private static final long MAX_CREDIT_BYTES = 1L << 40;
   private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
 
   private static final int MAX_RECENT_STREAM_COUNT = 8;
@@ -188,15 +185,15 @@ final class ConsumeConnection implements ConnectionHandler {
     }
     // Distinct numbers keep adjacent subscriptions from counting as one step.
     subscriptionNumbers.put(interval, ++subscriptionCount);
-    if (subscriptionNumbers.getStepCount() > MAX_SUBSCRIPTION_STEP_COUNT) {
+    if (subscriptionNumbers.getStepCount() > Limits.MAX_SUBSCRIPTION_STEP_COUNT) {
       throw new MalformedDataException(
           "subscriptions cut the hash space into more than %d intervals"
-              .formatted(MAX_SUBSCRIPTION_STEP_COUNT));
+              .formatted(Limits.MAX_SUBSCRIPTION_STEP_COUNT));
     }
   }
 
   private void onCredit(long sizeBytes) {
-    if (sizeBytes < 0 || sizeBytes > MAX_CREDIT_BYTES - creditBytes) {
+    if (sizeBytes < 0 || sizeBytes > Limits.MAX_CREDIT_BYTES - creditBytes) {
       throw new MalformedDataException("invalid credit of " + sizeBytes + " bytes");
     }
     creditBytes += sizeBytes;

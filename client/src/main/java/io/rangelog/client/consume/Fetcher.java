@@ -9,6 +9,7 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.StreamRoute;
@@ -38,6 +39,9 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   /** Several for each replica, since connections that were just closed may still be counted. */
   private static final int MAX_REFUSAL_COUNT = 9;
+
+  /** Each interval takes two of a broker's steps, and as many are left for the streams' borders. */
+  private static final int MAX_KEY_INTERVAL_COUNT = Limits.MAX_SUBSCRIPTION_STEP_COUNT / 4;
 
   /**
    * Where an interval is read.
@@ -72,7 +76,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
       boolean compression) {
     this.context = context;
     this.queue = queue;
-    this.totalCreditBytes = totalCreditBytes;
+    this.totalCreditBytes = Math.min(totalCreditBytes, Limits.MAX_CREDIT_BYTES / 2);
     this.compression = compression;
     this.progress = new FetchProgress(start, queue);
     this.losses = new LossTracker(start, progress);
@@ -83,6 +87,15 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   void start() {
+    int intervalCount = progress.getUnfinishedIntervals().getIntervals().size();
+    if (intervalCount > MAX_KEY_INTERVAL_COUNT) {
+      onFailure(
+          new RangelogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "the cursor covers %d separate key intervals, but a consumer reads at most %d: split it"
+                  .formatted(intervalCount, MAX_KEY_INTERVAL_COUNT)));
+      return;
+    }
     stopIfFinished();
     if (!stopped) {
       context.ticker().addListener(this);
@@ -249,14 +262,16 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private Map<Source, IntervalSet> groupSources(IntervalSet intervals, Predicate<Source> filter) {
-    Map<Source, IntervalSet> groups = new LinkedHashMap<>();
+    Map<Source, List<HashInterval>> lists = new LinkedHashMap<>();
     for (HashInterval interval : intervals) {
       for (IntervalMap.Entry<Source> entry : sources.getEntries(interval)) {
         if (filter.test(entry.value())) {
-          groups.merge(entry.value(), IntervalSet.of(entry.interval()), IntervalSet::union);
+          lists.computeIfAbsent(entry.value(), source -> new ArrayList<>()).add(entry.interval());
         }
       }
     }
+    Map<Source, IntervalSet> groups = new LinkedHashMap<>();
+    lists.forEach((source, list) -> groups.put(source, IntervalSet.copyOf(list)));
     return groups;
   }
 

@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,7 +130,7 @@ final class Locator {
 
   private void applyLocations(IntervalMap<Long> requested, Locations locations) {
     IntervalSet unassigned = listener.findUnassignedIntervals();
-    Map<Integer, IntervalSet> intervalsByStreamIndex = new TreeMap<>();
+    Map<Integer, List<HashInterval>> intervalsByStreamIndex = new TreeMap<>();
     IntervalSet lostIntervals = IntervalSet.EMPTY;
     for (Locations.Location location : locations.getLocationsList()) {
       IntervalSet intervals =
@@ -142,7 +143,9 @@ final class Locator {
         if (location.getLost()) {
           lostIntervals = lostIntervals.union(intervals);
         } else {
-          intervalsByStreamIndex.merge(location.getStreamIndex(), intervals, IntervalSet::union);
+          intervalsByStreamIndex
+              .computeIfAbsent(location.getStreamIndex(), index -> new ArrayList<>())
+              .addAll(intervals.getIntervals());
         }
       } else {
         listener.onFailure(
@@ -155,7 +158,8 @@ final class Locator {
       }
     }
     intervalsByStreamIndex.forEach(
-        (index, intervals) -> listener.onLocated(intervals, locations.getStreams(index)));
+        (index, intervals) ->
+            listener.onLocated(IntervalSet.copyOf(intervals), locations.getStreams(index)));
     if (!lostIntervals.isEmpty()) {
       listener.onLost(lostIntervals, locations.getLostRunsList());
     }

@@ -1,0 +1,55 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.ClientSimulation.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.Credit;
+import org.junit.jupiter.api.Test;
+
+/** A consumer sends nothing for which a broker would close its connection. */
+class ConsumerLimitTest {
+  private final ClientSimulation simulation = new ClientSimulation();
+
+  @Test
+  void unlimitedPrefetchGrantsNoMoreCreditThanABrokerAccepts() {
+    var unused =
+        simulation.createConsumer(
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault().withPrefetchBytes(Long.MAX_VALUE));
+    simulation.runForMillis(200);
+
+    assertThat(simulation.listFrames(FrameType.CREDIT))
+        .isNotEmpty()
+        .allMatch(
+            frame ->
+                Messages.parse(Credit.parser(), frame.payload()).getSizeBytes()
+                    <= Limits.MAX_CREDIT_BYTES);
+  }
+
+  @Test
+  void cursorOfTooManySeparateIntervalsIsRefused() {
+    TopicCursor whole =
+        CursorCodec.decode(
+            simulation
+                .awaitResult(simulation.client.resolveCursorAsync(TOPIC, StartPosition.earliest()))
+                .toBytes());
+    IntervalMap<Long> positions = new IntervalMap<>();
+    for (long hash = 0; hash < 66_000; hash += 2) {
+      positions.put(new HashInterval(hash, hash), 0L);
+    }
+    Cursor cursor = Cursor.parse(CursorCodec.encode(whole.withPositions(positions)));
+
+    Consumer consumer = simulation.createConsumer(StartPosition.after(cursor));
+    simulation.runForMillis(1);
+
+    assertThatThrownBy(consumer::pollNow).hasMessageContainingAll("INVALID_ARGUMENT", "33000");
+  }
+}
