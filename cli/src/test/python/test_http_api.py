@@ -113,6 +113,25 @@ class ProduceTest(TopicTestCase):
 
 
 class ConsumeTest(TopicTestCase):
+    def test_poll_without_a_timeout_reaches_its_end(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 10))
+        page = FIRST_BROKER.send_request("GET", f"{self.path}/records", untilEnd=True, timeout="0s")
+        self.assertEqual((len(page["records"]), page["atEnd"]), (10, True))
+
+    def test_series_stops_at_its_first_end_while_the_topic_grows(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 10))
+        query: dict[str, Any] = {"untilEnd": True, "maxRecords": 3}
+        records = []
+        for index in range(6):
+            page = FIRST_BROKER.send_request("GET", f"{self.path}/records", **query)
+            records += page["records"]
+            if page["atEnd"]:
+                break
+            query.update(cursor=page["cursor"], end=page["end"])
+            FIRST_BROKER.produce_records(self.topic, create_records(10 + 4 * index, 4))
+        self.assertTrue(page["atEnd"])
+        self.assertEqual(sort_by_key(records), sort_by_key(create_records(0, 10)))
+
     def test_long_polls_resume_exactly_across_brokers_seals_and_lost_responses(self) -> None:
         expected, received = [], []
         query: dict[str, Any] = {"maxRecords": 70}

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class ConsumeEndpoints {
   private static final String EVENT_STREAM_TYPE = "text/event-stream";
 
+  /** The records before an end exist already, so reading them is no wait for a record. */
+  private static final Duration MIN_TIMEOUT_WITH_END = Duration.ofSeconds(5);
+
   /** Identifies the consumers that can answer a long poll. */
   private record Continuation(String topic, Cursor cursor, ConsumerOptions options) {}
 
@@ -43,6 +46,7 @@ final class ConsumeEndpoints {
       "cursor",
       "until",
       "untilEnd",
+      "end",
       "key",
       "keyBase64",
       "timeout",
@@ -65,7 +69,9 @@ final class ConsumeEndpoints {
   private Response pollRecords(Request request, Session session) {
     String topic = request.getPathParameter("topic");
     ConsumerOptions options = readOptions(request);
-    PollSettings settings = PollSettings.readRequest(request, Duration.ZERO);
+    PollSettings settings =
+        PollSettings.readRequest(request, Duration.ZERO)
+            .withMinTimeout(options.hasEnd() ? MIN_TIMEOUT_WITH_END : Duration.ZERO);
     StartPosition start = readStart(request, request.findParameter("cursor"));
     Lease idleLease =
         start instanceof StartPosition.AfterCursor(Cursor cursor)
@@ -92,12 +98,16 @@ final class ConsumeEndpoints {
     } else {
       consumers.releaseLease(lease, new Continuation(topic, cursor, options));
     }
-    // The end of a reused consumer predates this request, so only a new one can report the end.
+    // The end of a reused consumer predates this request, so it counts only if the request names
+    // it.
+    Cursor end = lease.consumer().getEnd();
+    boolean hasRequestedEnd = idleLease == null || Objects.equals(end, options.end());
     body.writeCharSequence(
         ",\"cursor\":\""
             + cursor.encode()
+            + (end != null && hasRequestedEnd ? "\",\"end\":\"" + end.encode() : "")
             + "\",\"atEnd\":"
-            + (isAtEnd && idleLease == null)
+            + (isAtEnd && hasRequestedEnd)
             + "}\n",
         US_ASCII);
     return Response.create(HttpResponseStatus.OK, Response.JSON_TYPE, body);
@@ -136,7 +146,9 @@ final class ConsumeEndpoints {
   }
 
   private static ConsumerOptions readOptions(Request request) {
+    String endText = request.findParameter("end");
     return HttpConsumerPool.OPTIONS
+        .withEnd(endText == null ? null : Cursor.parse(endText))
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
         .withKey(

@@ -16,4 +16,10 @@ record PollSettings(Duration timeout, int maxRecordCount, boolean includeAppendT
         (int) request.getLong("maxRecords", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
         request.getBoolean("appendTime"));
   }
+
+  PollSettings withMinTimeout(Duration minTimeout) {
+    return timeout.compareTo(minTimeout) >= 0
+        ? this
+        : new PollSettings(minTimeout, maxRecordCount, includeAppendTime);
+  }
 }
