@@ -118,6 +118,8 @@ class DeduplicationTest extends DataPlaneFixture {
     for (long sequence = 0; sequence < 60; sequence += 2) {
       producer.sendAndWait(LOWER_KEY, sequence);
     }
+    List.of(a, b, c).forEach(node -> node.setBrokers(List.of(a, b, c)));
+    runForMillis(2000);
 
     TestClient retrier = failOverToFollower();
 

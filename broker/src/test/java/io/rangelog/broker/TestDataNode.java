@@ -1,6 +1,8 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ControlPlane;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
@@ -11,6 +13,7 @@ import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.EventLoop;
@@ -97,6 +100,25 @@ final class TestDataNode implements ControlPlane {
 
   BrokerEndpoint getEndpoint() {
     return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(host + ":7400").build();
+  }
+
+  /** Tells this process that {@code nodes} are the cluster's running brokers. */
+  void setBrokers(List<TestDataNode> nodes) {
+    List<BrokerInfo> brokers = nodes.stream().map(TestDataNode::describeBroker).toList();
+    loop.execute(() -> node.onBrokers(brokers));
+  }
+
+  private BrokerInfo describeBroker() {
+    return new BrokerInfo(
+        getEndpoint(),
+        identity.getDiskId(),
+        identity.getIncarnation(),
+        /* alive= */ true,
+        /* downNanos= */ 0,
+        node.getLoad(),
+        BrokerMode.ACTIVE,
+        DeclaredLosses.NONE,
+        List.of());
   }
 
   void sendCommand(StreamCommand.Builder command) {

@@ -180,7 +180,8 @@ final class FakeCluster {
   }
 
   private Routes.Builder createRoutes(FakeTopic topic) {
-    Routes.Builder routes = Routes.newBuilder().setTopicId(topic.topicId);
+    Routes.Builder routes =
+        Routes.newBuilder().setTopicId(topic.topicId).setLossEpoch(topic.lossEpoch);
     for (IntervalMap.Entry<FakeTopic.Run> entry : topic.activeRuns.getEntries()) {
       routes
           .addRunsBuilder()

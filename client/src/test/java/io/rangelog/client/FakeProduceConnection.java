@@ -38,6 +38,7 @@ final class FakeProduceConnection implements ConnectionHandler {
   final Map<ProducerId, SpanSet> knownSequences = new HashMap<>();
 
   final List<ProducerSummary> summaries = new ArrayList<>();
+  boolean isLastProducerEstablished;
   int requestCount;
   long receivedBytes;
   int maxSpanCount;
@@ -90,6 +91,7 @@ final class FakeProduceConnection implements ConnectionHandler {
     while (request.hasNextSection()) {
       ProducerSummary summary = request.readSection();
       summaries.add(summary);
+      isLastProducerEstablished = request.isEstablished();
       SpanSet known = knownSequences.computeIfAbsent(summary.producerId(), id -> new SpanSet());
       known.addAll(summary.sequences());
       checkSpansAreStored(topic, summary);

@@ -34,6 +34,7 @@ final class FakeTopic {
   final Map<ProducerId, SpanSet> storedSequences = new HashMap<>();
   final IntervalMap<Run> activeRuns = new IntervalMap<>();
   final IntervalMap<Boolean> stalledIntervals = new IntervalMap<>();
+  long lossEpoch;
   private final List<Run> sealedRuns = new ArrayList<>();
   long lastPosition = 1000;
 

@@ -4,7 +4,9 @@ import static io.rangelog.client.ClientSimulation.TOPIC;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ class SpanReportTest {
 
   @Test
   void repeatsDoNotCutTheReportedSpan() {
+    openConnections();
     SequencedProducer producer = createProducer();
     for (int sequence = 0; sequence < 10_000; sequence++) {
       sendSequence(producer, sequence);
@@ -32,6 +35,7 @@ class SpanReportTest {
 
   @Test
   void flushReportsTheLastRecordsOfEachProcess() {
+    openConnections();
     for (int firstSequence : List.of(0, 3000, 4500)) {
       SequencedProducer producer = createProducer();
       for (int sequence = firstSequence; sequence < firstSequence + 3000; sequence++) {
@@ -50,7 +54,61 @@ class SpanReportTest {
     simulation.awaitResult(producer.trySend(10, toBytes(ClientSimulation.LOWER_KEY), toBytes("v")));
     simulation.awaitResult(producer.trySend(20, toBytes(ClientSimulation.UPPER_KEY), toBytes("v")));
 
-    assertThat(listKnownSequences()).allMatch(set -> set.contains(10));
+    assertThat(simulation.cluster.produceConnections)
+        .map(connection -> connection.isLastProducerEstablished)
+        .containsExactlyInAnyOrder(false, true);
+  }
+
+  @Test
+  void recordsThatARestoreDroppedAreNotReported() {
+    openConnections();
+    SequencedProducer producer = createProducer();
+    for (int sequence = 0; sequence < 100; sequence++) {
+      sendSequence(producer, sequence);
+    }
+    simulation.awaitResult(producer.flushAsync());
+    simulation.runForMillis(100);
+
+    getTopic().storedSequences.clear();
+    simulation.cluster.produceConnections.clear();
+    simulation.network.resetConnections(connection -> true);
+    for (int sequence = 100; sequence < 200; sequence++) {
+      sendSequence(producer, sequence);
+    }
+    simulation.awaitResult(producer.flushAsync());
+    simulation.runForMillis(100);
+
+    assertThat(listKnownSequences()).hasSize(2).allMatch(set -> set.getFirst(0) >= 100);
+  }
+
+  @Test
+  void duplicateAfterAnAcceptedLossIsNotReported() {
+    getTopic().lossEpoch = 1;
+    openConnections();
+    SequencedProducer producer = createProducer();
+    // The rows of the old scope still list the lost records.
+    simulation.cluster.forcedOutcome = ProduceOutcome.DUPLICATE;
+    for (int sequence = 0; sequence < 100; sequence++) {
+      sendSequence(producer, sequence);
+    }
+    simulation.awaitResult(producer.flushAsync());
+    simulation.runForMillis(100);
+
+    assertThat(listKnownSequences()).hasSize(2).allMatch(SpanSet::isEmpty);
+  }
+
+  @Test
+  void producerWithGapsReportsWhenNothingIsUnresolved() {
+    SequencedProducer producer = createProducer();
+    for (int sequence = 0; sequence <= 1000; sequence += 10) {
+      sendSequence(producer, sequence);
+    }
+    simulation.runForMillis(100);
+
+    assertThat(simulation.cluster.produceConnections)
+        .map(connection -> connection.summaries.get(connection.summaries.size() - 1))
+        .map(ProducerSummary::lowestUnresolvedSequence)
+        .containsExactly(1001L, 1001L);
   }
 
   @Test
@@ -68,6 +126,19 @@ class SpanReportTest {
               assertThat(connection.summaries).hasSize(2);
               assertThat(connection.maxSpanCount).isEqualTo(1);
             });
+  }
+
+  /** A record that is sent before a connection opens is never reported. */
+  private void openConnections() {
+    Producer producer = simulation.createProducer();
+    for (String key : List.of(ClientSimulation.LOWER_KEY, ClientSimulation.UPPER_KEY)) {
+      simulation.awaitResult(producer.trySend(toBytes(key), toBytes("v")));
+    }
+    simulation.runForMillis(100);
+  }
+
+  private FakeTopic getTopic() {
+    return simulation.cluster.topics.get(TOPIC);
   }
 
   private SequencedProducer createProducer() {

@@ -13,6 +13,8 @@ public enum ProduceOutcome {
   STALE_SEQUENCE(3),
   /** Not appended now: too few replicas of the stream have disk space. */
   DISK_FULL(10),
+  /** Not appended now: the producer has too many spans that the brokers cannot drop yet. */
+  TOO_MANY_SPANS(11),
   /** Not appended now: the producer ID is new, and the broker holds its limit of IDs. */
   TOO_MANY_PRODUCERS(4);
 

@@ -9,6 +9,9 @@ package io.rangelog.protocol;
  * <p>If the topic has lost data, a first section with producer ID 0 has, in place of its lowest
  * sequence, the loss epoch since which the client has seen all the reported spans acknowledged.
  *
+ * <p>A producer is <i>established</i> if it has seen any record acknowledged. Its section shows
+ * that by reporting a span, or else follows an empty section with producer ID 1.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -17,6 +20,7 @@ package io.rangelog.protocol;
  */
 public final class ProduceRequest {
   private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
+  private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
 
   private final WireReader reader;
   private final long topicId;
@@ -25,6 +29,8 @@ public final class ProduceRequest {
   private int remainingInSection;
   private long sequence;
   private long lossEpoch;
+  private boolean followsEstablishedMarker;
+  private boolean established;
 
   public ProduceRequest(byte[] payload) {
     if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
@@ -63,6 +69,11 @@ public final class ProduceRequest {
     }
   }
 
+  /** Must precede a section of an established producer that reports no span. */
+  public static void writeEstablishedMarker(WireWriter writer) {
+    writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
+  }
+
   public static void writeSection(WireWriter writer, ProducerSummary summary, int recordCount) {
     summary.write(writer);
     writer.writeVarint(recordCount);
@@ -87,6 +98,11 @@ public final class ProduceRequest {
     return lossEpoch;
   }
 
+  /** Returns whether the producer of the current section is established. */
+  public boolean isEstablished() {
+    return established;
+  }
+
   /** Returns whether a section follows. All records of the current one must have been read. */
   public boolean hasNextSection() {
     return reader.hasRemaining();
@@ -98,6 +114,9 @@ public final class ProduceRequest {
     if (remainingInSection == 0 && summary.producerId().equals(LOSS_EPOCH_ID)) {
       lossEpoch = summary.lowestUnresolvedSequence();
     }
+    established = followsEstablishedMarker || !summary.sequences().isEmpty();
+    followsEstablishedMarker =
+        remainingInSection == 0 && summary.producerId().equals(ESTABLISHED_ID);
     return summary;
   }
 

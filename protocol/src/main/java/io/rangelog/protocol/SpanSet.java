@@ -14,6 +14,9 @@ public final class SpanSet {
   /** Up to this many spans are inserted one by one, although each may move all later spans. */
   private static final int MAX_INSERTED_SPAN_COUNT = 16;
 
+  /** Bounds the unused part of a large set's array. */
+  private static final int MAX_ADDED_BOUND_COUNT = 1 << 20;
+
   // Span i is bounds[2i] through bounds[2i + 1]. Spans are sorted and never adjacent.
   private long[] bounds = NO_BOUNDS;
   private int spanCount;
@@ -100,7 +103,7 @@ public final class SpanSet {
     if (bounds.length == 0) {
       bounds = new long[4];
     } else if (bounds.length == 2 * spanCount) {
-      bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+      bounds = Arrays.copyOf(bounds, computeGrownLength());
     }
     bounds[2 * spanCount] = first;
     bounds[2 * spanCount + 1] = last;
@@ -143,9 +146,20 @@ public final class SpanSet {
   /** Removes the spans that end below {@code value}. A span that contains it stays whole. */
   public void removeSpansBelow(long value) {
     moveSpans(findSpan(value), 0);
-    if (bounds.length > 64 && bounds.length > 8 * spanCount) {
-      bounds = Arrays.copyOf(bounds, 4 * spanCount);
+    if (bounds.length > 4 * spanCount + MAX_INSERTED_SPAN_COUNT) {
+      bounds = Arrays.copyOf(bounds, 2 * (spanCount + spanCount / 2));
     }
+  }
+
+  /** Returns the lowest {@code maxSpanCount} spans of the values in [first, end). */
+  public SpanSet copyRange(long first, long end, int maxSpanCount) {
+    SpanSet range = new SpanSet();
+    for (int index = findSpan(first);
+        first < end && index < spanCount && getFirst(index) < end && range.spanCount < maxSpanCount;
+        index++) {
+      range.appendSpan(Math.max(first, getFirst(index)), Math.min(end - 1, getLast(index)));
+    }
+    return range;
   }
 
   public void clear() {
@@ -218,10 +232,14 @@ public final class SpanSet {
     return !Arrays.equals(bounds, 2 * fromIndex, 2 * spanCount, detached, 0, detached.length);
   }
 
+  private int computeGrownLength() {
+    return bounds.length + Math.min(bounds.length, MAX_ADDED_BOUND_COUNT);
+  }
+
   private void moveSpans(int fromIndex, int toIndex) {
     int newCount = spanCount + toIndex - fromIndex;
     if (2 * newCount > bounds.length) {
-      bounds = Arrays.copyOf(bounds, Math.max(2 * newCount, 2 * bounds.length));
+      bounds = Arrays.copyOf(bounds, Math.max(2 * newCount, computeGrownLength()));
     }
     if (fromIndex != toIndex && fromIndex < spanCount) {
       System.arraycopy(bounds, 2 * fromIndex, bounds, 2 * toIndex, 2 * (spanCount - fromIndex));

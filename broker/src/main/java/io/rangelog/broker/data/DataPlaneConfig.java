@@ -51,7 +51,7 @@ public record DataPlaneConfig(
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
         /* maxProducerCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PRODUCER),
-        /* maxResolvedSpanCount= */ 1 << 16,
+        /* maxResolvedSpanCount= */ 1 << 21,
         /* producerPageBytes= */ 64 << 10);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 public final class IncomingRecord {
   final ProducerSummary producer;
   final long lossEpoch;
+  final boolean established;
   final byte[] array;
   long serial;
   long sequence;
@@ -19,7 +20,9 @@ public final class IncomingRecord {
   int offset;
   int length;
 
-  public IncomingRecord(ProducerSummary producer, long lossEpoch, byte[] requestPayload) {
+  public IncomingRecord(
+      ProducerSummary producer, long lossEpoch, boolean established, byte[] requestPayload) {
+    this.established = established;
     this.lossEpoch = lossEpoch;
     this.producer = producer;
     this.array = requestPayload;
@@ -37,7 +40,8 @@ public final class IncomingRecord {
   /** Returns a copy that does not keep the rest of the request in memory. */
   public IncomingRecord copy() {
     IncomingRecord copy =
-        new IncomingRecord(producer, lossEpoch, Arrays.copyOfRange(array, offset, offset + length));
+        new IncomingRecord(
+            producer, lossEpoch, established, Arrays.copyOfRange(array, offset, offset + length));
     copy.serial = serial;
     copy.sequence = sequence;
     copy.keyHash = keyHash;

@@ -71,8 +71,7 @@ final class PendingSequences {
 
     void finishBlock(List<ProducerSummary> summaries) {
       SpanSet sequences = Objects.requireNonNull(nextBlockSequences);
-      // A report alone says nothing about unresolved sequences, so it must not raise the floor.
-      long lowestSequence = sequences.isEmpty() ? 0 : lowestUnresolvedSequence;
+      long lowestSequence = lowestUnresolvedSequence;
       summaries.add(new ProducerSummary(producerId, lowestSequence, sequences, sendTimes));
       if (reportedSequences != null && reportedSequences.getEnd() <= lowestSequence) {
         sequences.addAll(reportedSequences);
@@ -141,6 +140,8 @@ final class PendingSequences {
     Producer producer = getOrAddProducer(report.producerId());
     getNextBlockSequences(producer, report);
     producer.addReportedSpans(report.sequences());
+    producer.lowestUnresolvedSequence =
+        Math.min(producer.lowestUnresolvedSequence, report.lowestUnresolvedSequence());
     nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
   }
 

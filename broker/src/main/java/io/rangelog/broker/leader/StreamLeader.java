@@ -93,6 +93,9 @@ public final class StreamLeader implements ReplicaRole {
       followers.add(new FollowerProgress(context, this, replica, follower, link));
     }
     services.totals().leaderCount++;
+    replica
+        .getProducerState()
+        .addLeader(replica.getStreamId(), () -> stalled ? IntervalSet.EMPTY : getOpenIntervals());
   }
 
   public void onAssign(StreamCommand.Assign assign) {
@@ -143,8 +146,8 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   /**
-   * Adds the spans of a section without records to the next record block. That is early enough,
-   * because only a block can make a replica drop spans.
+   * Adds the spans and the lowest unresolved sequence of a section without records to the next
+   * record block. No answer depends on their arrival.
    */
   public void addReport(ProducerSummary report) {
     if (producerTable.isSparse(report.producerId())
@@ -213,6 +216,7 @@ public final class StreamLeader implements ReplicaRole {
     stopped = true;
     scopeRebuilder.setOperations(List.of());
     services.totals().leaderCount--;
+    replica.getProducerState().removeLeader(replica.getStreamId());
     setStalled(true);
     sendCommit();
     followers.forEach(FollowerProgress::detach);
@@ -356,9 +360,15 @@ public final class StreamLeader implements ReplicaRole {
     if (isRefusingRecords() && !pendingSequences.contains(section.producerId(), record.sequence)) {
       return ProduceOutcome.DISK_FULL;
     }
+    if (record.sequence != section.lowestUnresolvedSequence()
+        && producerTable.extendsLargeSet(section.producerId(), record.sequence)
+        && isSpanBudgetExhausted()
+        && !pendingSequences.contains(section.producerId(), record.sequence)) {
+      return ProduceOutcome.TOO_MANY_SPANS;
+    }
     if (status == SequenceStatus.UNKNOWN_PRODUCER
         && !canAdmitProducer(
-            /* established= */ !section.sequences().isEmpty()
+            /* established= */ record.established
                 || producerTable.containsProducer(record.getProducerId()))
         && !pendingSequences.containsProducer(section.producerId())) {
       return ProduceOutcome.TOO_MANY_PRODUCERS;
@@ -369,6 +379,11 @@ public final class StreamLeader implements ReplicaRole {
   /** Returns whether new records fail, because no majority of the replicas has disk space. */
   private boolean isRefusingRecords() {
     return diskAdmission == DiskAdmission.REFUSE;
+  }
+
+  private boolean isSpanBudgetExhausted() {
+    return producerTable.isSpanBudgetExhausted()
+        || followers.stream().anyMatch(follower -> follower.getAdmission().spansExhausted());
   }
 
   /** Returns whether all replicas have room for the unknown producer of {@code section}. */

@@ -88,7 +88,8 @@ final class PendingRequest {
       connection.correctSendTimes(topicId, nextSerial, router.findMissingSendSeconds(summary));
     }
     boolean isDropped = connection.precedesCorrection(topicId, attempt);
-    IncomingRecord record = new IncomingRecord(summary, request.getLossEpoch(), payload);
+    IncomingRecord record =
+        new IncomingRecord(summary, request.getLossEpoch(), request.isEstablished(), payload);
     long usedBytes = 0;
     while (usedBytes < budgetBytes && request.readRecord()) {
       record.set(nextSerial++, request.getSequence(), request.getRecord());

@@ -53,7 +53,7 @@ final class PageCursor {
     if (page.hasScanStart()) {
       scanStart = page.getScanStart();
     }
-    request.setNextRow(page.getNextRow());
+    request.setNextRow(page.getNextRow()).setNextSequence(page.getNextSequence());
     ProducerStatePage.Builder usable = page.toBuilder().clearScanStart();
     if (page.getIsLast()) {
       request.setAfterVersion(scanStart.getVersion());

@@ -11,13 +11,16 @@ import java.util.List;
  * @param fullTopicIds the topics that admit only <i>established</i> producers: those that report
  *     acknowledged sequences, so that another broker has their ID already
  * @param exhausted whether no ID is admitted at all
+ * @param spansExhausted whether the producers with the most spans may add no more
  */
-public record ProducerAdmission(List<Long> fullTopicIds, boolean exhausted) {
-  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false);
+public record ProducerAdmission(
+    List<Long> fullTopicIds, boolean exhausted, boolean spansExhausted) {
+  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false, false);
 
   public static ProducerAdmission decode(byte[] payload) {
     ProducerLimits limits = Messages.parse(ProducerLimits.parser(), payload);
-    return new ProducerAdmission(limits.getFullTopicIdsList(), limits.getExhausted());
+    return new ProducerAdmission(
+        limits.getFullTopicIdsList(), limits.getExhausted(), limits.getSpansExhausted());
   }
 
   /** The usual case is an empty payload. */
@@ -25,6 +28,7 @@ public record ProducerAdmission(List<Long> fullTopicIds, boolean exhausted) {
     return ProducerLimits.newBuilder()
         .addAllFullTopicIds(fullTopicIds)
         .setExhausted(exhausted)
+        .setSpansExhausted(spansExhausted)
         .build()
         .toByteArray();
   }

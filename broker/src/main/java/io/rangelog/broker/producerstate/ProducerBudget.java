@@ -39,11 +39,9 @@ public final class ProducerBudget {
   private static final long MIN_AUTOMATIC_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final int BROKERS_PER_REPLICA_SET = 3;
-  private static final int SPANS_PER_ALLOWED_PRODUCER = 2;
-  private static final int MIN_RESOLVED_SPAN_COUNT = 2;
 
   private final long maxProducerCount;
-  private final int maxResolvedSpanCount;
+  private final SpanBudget spanBudget;
   private final ProducerIdSketch sketch = new ProducerIdSketch();
   private final Set<Long> fullTopicIds = new TreeSet<>();
   private long producerCount;
@@ -51,12 +49,14 @@ public final class ProducerBudget {
   private long repeatedRowCount;
   private long clusterProducerCount;
   private int replicaSetCount = 1;
-  private long sparseProducerCount;
-  private long sparseSpanCount;
 
   ProducerBudget(DataPlaneConfig config) {
     maxProducerCount = config.maxProducerCount();
-    maxResolvedSpanCount = config.maxResolvedSpanCount();
+    spanBudget = new SpanBudget(config);
+  }
+
+  SpanBudget getSpanBudget() {
+    return spanBudget;
   }
 
   public long getProducerCount() {
@@ -64,7 +64,8 @@ public final class ProducerBudget {
   }
 
   public ProducerAdmission getAdmission() {
-    return new ProducerAdmission(List.copyOf(fullTopicIds), isExhausted());
+    return new ProducerAdmission(
+        List.copyOf(fullTopicIds), isExhausted(), spanBudget.isExhausted());
   }
 
   void setTopicFull(long topicId, boolean full) {
@@ -130,16 +131,6 @@ public final class ProducerBudget {
     return producerCount + repeatedRowCount < maxProducerCount * IMPORT_LIMIT_FACTOR;
   }
 
-  /** Returns one producer's cap, which is an equal share while the span budget is exceeded. */
-  int getMaxResolvedSpanCount() {
-    long budgetSpanCount = maxProducerCount * SPANS_PER_ALLOWED_PRODUCER;
-    if (sparseSpanCount <= budgetSpanCount) {
-      return maxResolvedSpanCount;
-    }
-    long shareSpanCount = Math.max(MIN_RESOLVED_SPAN_COUNT, budgetSpanCount / sparseProducerCount);
-    return (int) Math.min(maxResolvedSpanCount, shareSpanCount);
-  }
-
   /** {@code idHash} must be the same on all brokers. */
   void addProducer(long idHash, int deltaCount) {
     sketch.addHash(idHash, deltaCount);
@@ -150,10 +141,5 @@ public final class ProducerBudget {
   void discountRepeatedRows(int deltaCount) {
     producerCount -= deltaCount;
     repeatedRowCount += deltaCount;
-  }
-
-  void addSparseProducers(long deltaProducerCount, long deltaSpanCount) {
-    sparseProducerCount += deltaProducerCount;
-    sparseSpanCount += deltaSpanCount;
   }
 }

@@ -2,11 +2,14 @@ package io.rangelog.broker.producerstate;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
+import io.rangelog.broker.proto.TransferRequest.LookUpProducers;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendClock;
@@ -14,13 +17,19 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One topic's producer table with its coverage, and their exchange as pages. */
 public final class ProducerState {
-  /** Format 1 differs only in that it has no automatic IDs, send time floor or watermarks. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Format 2 has no lowest unresolved sequences. Format 1 also has no automatic IDs, send time
+   * floor or watermarks.
+   */
+  static final int FORMAT_VERSION = 3;
 
   private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
 
@@ -43,6 +52,7 @@ public final class ProducerState {
   // The part of the coverage that the rows with a block version stand for, without any import.
   private final Coverage blockCoverage = new Coverage();
   private final Runnable onCoverageAdded;
+  private final Map<Long, Supplier<IntervalSet>> ledIntervalsByStreamId = new TreeMap<>();
   private long retentionMillis;
 
   ProducerState(
@@ -62,6 +72,27 @@ public final class ProducerState {
 
   public ProducerTable getTable() {
     return table;
+  }
+
+  /** {@code ledIntervals} are those in which the stream's leader accepts and commits records. */
+  public void addLeader(long streamId, Supplier<IntervalSet> ledIntervals) {
+    ledIntervalsByStreamId.put(streamId, ledIntervals);
+  }
+
+  public void removeLeader(long streamId) {
+    ledIntervalsByStreamId.remove(streamId);
+  }
+
+  /** Returns the intervals of which the table includes every committed record (I5). */
+  IntervalSet getLedIntervals() {
+    return ledIntervalsByStreamId.values().stream()
+        .map(Supplier::get)
+        .reduce(IntervalSet.EMPTY, IntervalSet::union);
+  }
+
+  /** Answers a peer's {@link ProducerLookup}. */
+  public ProducerLookupReply lookUpProducers(LookUpProducers request) {
+    return ProducerLookup.createReply(this, request, loop.getMonotonicNanos());
   }
 
   /** Returns the time of the topic's {@link SendClock}, which is after the send time floor. */
@@ -115,6 +146,13 @@ public final class ProducerState {
 
   void addSummary(ProducerSummary summary, long position) {
     table.addSummary(summary, position, loop.getMonotonicNanos());
+  }
+
+  /** Raises the producer's floor above sequences of which only some may be stored. */
+  void addUncertainSummary(ProducerSummary summary, long position) {
+    ProducerSummary empty =
+        new ProducerSummary(summary.producerId(), 0, new SpanSet(), summary.sendTimes());
+    table.addSummary(empty, summary.sequences().getEnd(), position, loop.getMonotonicNanos());
   }
 
   /** Declares that the rows of {@code scope} include all its records through {@code position}. */
@@ -182,9 +220,13 @@ public final class ProducerState {
             : request.toBuilder().clearAfterVersion().clearNextRow().build();
     WireWriter entries = new WireWriter();
     int maxBytes = sealWaiting ? SEAL_PAGE_SIZE_FACTOR * pageBytes : pageBytes;
-    int nextRow = table.writeEntries(scan, entries, maxBytes, loop.getMonotonicNanos());
+    ProducerTable.ScanPosition next =
+        table.writeEntries(scan, entries, maxBytes, loop.getMonotonicNanos());
     ProducerStatePage.Builder page =
-        createPage(entries).setNextRow(nextRow).setIsLast(nextRow == 0);
+        createPage(entries)
+            .setNextRow(next.row())
+            .setNextSequence(next.sequence())
+            .setIsLast(next.row() == 0);
     if (scan.getNextRow() == 0) {
       page.getScanStartBuilder()
           .setVersion(table.getVersion())
@@ -207,7 +249,7 @@ public final class ProducerState {
     sendClock.advanceTo(page.getSendClockSeconds(), loop.getMonotonicNanos());
     table.readEntries(
         new WireReader(page.getEntries().toByteArray()),
-        /* hasWatermarks= */ page.getFormatVersion() > 1,
+        page.getFormatVersion(),
         changedEntries,
         loop.getMonotonicNanos());
     coverage.addAll(page.getCoverageList());
@@ -226,10 +268,13 @@ public final class ProducerState {
     return table.getVersion() + coverage.getChangeCount() + sweeper.getSweepCount();
   }
 
+  long getIdleTimeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS));
+  }
+
+  /** Removes automatic producers. {@link RowReconciler} removes the named ones. */
   void removeIdleProducers() {
-    long timeoutNanos =
-        TimeUnit.MILLISECONDS.toNanos(Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS));
-    table.removeIdleProducers(timeoutNanos, loop.getMonotonicNanos());
+    long timeoutNanos = getIdleTimeoutNanos();
     sweeper.advanceSweep(
         getSendSeconds(),
         TimeUnit.NANOSECONDS.toSeconds(

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * A seal therefore waits for a bounded number of rows, however much was imported before it.
  */
 final class ProducerStateWriter {
-  /** A restart reads the logs of all topics into the heap. */
   private static final long MIN_COMPACTION_BYTES = 8 << 10;
 
   private static final int COMPACTION_GROWTH_FACTOR = 4;
@@ -38,7 +37,8 @@ final class ProducerStateWriter {
   private final PageCursor appendCursor;
   private long appendedChangeCount;
   private long durableChangeCount;
-  private long compactedBytes;
+  private long compactionLimitBytes = MIN_COMPACTION_BYTES;
+  private long compactedRemovedRowCount;
   private long appendedVersion;
   private boolean sealWaiting;
   private boolean appending;
@@ -54,22 +54,19 @@ final class ProducerStateWriter {
     this.state = state;
     this.log = log;
     this.loop = loop;
-    List<byte[]> entries = log.takeRecoveredEntries();
-    if (!entries.isEmpty()) {
-      // The log may hold several times more removed producers than the heap has room for.
-      state
-          .getTable()
-          .raiseSendTimeFloor(
-              Messages.parse(ProducerStatePage.parser(), entries.getLast())
-                  .getSendTimeFloorSeconds());
-    }
-    for (byte[] entry : entries) {
-      state.importPage(Messages.parse(ProducerStatePage.parser(), entry), null);
-    }
+    StateLog.Entries entries = log.takeRecoveredEntriesLazily();
+    // The log may hold several times more removed producers than the heap has room for.
+    entries.readEntries(
+        entry -> state.getTable().raiseSendTimeFloor(parsePage(entry).getSendTimeFloorSeconds()));
+    entries.readEntries(entry -> state.importPage(parsePage(entry), null));
     appendedVersion = state.getTable().getVersion();
     appendCursor = new PageCursor(state.getTableId(), appendedVersion, /* blocksOnly= */ true);
     appendedChangeCount = state.getChangeCount();
     durableChangeCount = appendedChangeCount;
+  }
+
+  private static ProducerStatePage parsePage(byte[] entry) {
+    return Messages.parse(ProducerStatePage.parser(), entry);
   }
 
   /** Imports a peer's page. Its coverage is stored by the next checkpoint. */
@@ -114,10 +111,12 @@ final class ProducerStateWriter {
     }
   }
 
-  /** Bounds the blocks to replay after a restart, and the size of the log. */
-  void checkpoint() {
+  /**
+   * Bounds the blocks to replay after a restart and, if {@code mayCompact}, the size of the log.
+   */
+  void checkpoint(boolean mayCompact) {
     if (state.getChangeCount() != appendedChangeCount) {
-      appendChanges(this::compactIfLarge);
+      appendChanges(mayCompact ? this::compactIfLarge : () -> {});
     }
   }
 
@@ -168,9 +167,17 @@ final class ProducerStateWriter {
   }
 
   private void compactIfLarge() {
-    long limitBytes = Math.max(MIN_COMPACTION_BYTES, compactedBytes * COMPACTION_GROWTH_FACTOR);
-    if (!compacting && !deleted && log.getSizeBytes() > limitBytes) {
+    ProducerTable table = state.getTable();
+    // A restart would restore the removed named producers.
+    boolean holdsRemovedRows =
+        log.getSizeBytes() > MIN_COMPACTION_BYTES
+            && table.getRemovedNamedRowCount() - compactedRemovedRowCount
+                > table.getProducerCount() / COMPACTION_GROWTH_FACTOR;
+    if (!compacting
+        && !deleted
+        && (holdsRemovedRows || log.getSizeBytes() > compactionLimitBytes)) {
       compacting = true;
+      compactedRemovedRowCount = table.getRemovedNamedRowCount();
       compactionPages = new ArrayList<>();
       collectPage(compactionPages, new PageCursor(state.getTableId(), 0, /* blocksOnly= */ false));
     }
@@ -184,11 +191,20 @@ final class ProducerStateWriter {
     pages.add(page.toByteArray());
     if (page.getIsLast()) {
       compactionPages = null;
-      compactedBytes = pages.stream().mapToLong(bytes -> bytes.length).sum();
-      log.replace(pages, () -> compacting = false);
+      long compactedBytes = pages.stream().mapToLong(bytes -> bytes.length).sum();
+      log.compact(pages, () -> finishCompaction(compactedBytes));
     } else {
       loop.schedule(BACKGROUND_PAGE_DELAY_NANOS, () -> collectPage(pages, cursor));
     }
+  }
+
+  /** A log that had no space for its compaction must grow before the next attempt. */
+  private void finishCompaction(long compactedBytes) {
+    compacting = false;
+    compactionLimitBytes =
+        Math.max(
+            Math.max(MIN_COMPACTION_BYTES, compactedBytes * COMPACTION_GROWTH_FACTOR),
+            log.getSizeBytes() + compactedBytes);
   }
 
   private ProducerStatePage readPage(PageCursor cursor, boolean isSealWaiting) {

@@ -3,10 +3,13 @@ package io.rangelog.broker.producerstate;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.TransferClient;
+import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.storage.StateLog;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +21,35 @@ public final class ProducerStates {
   private final DataContext context;
   private final TransferClient transferClient;
   private final Map<Long, CoverageFetcher> fetchersByTopicId = new LinkedHashMap<>();
+  private final Map<Long, RowReconciler> reconcilersByTopicId = new LinkedHashMap<>();
   private final ProducerBudget budget;
+  private final ProducerLookup lookup;
   private long tickCount;
 
   public ProducerStates(DataContext context, TransferClient transferClient) {
     this.context = context;
     this.transferClient = transferClient;
     this.budget = new ProducerBudget(context.config());
+    this.lookup = new ProducerLookup(context.loop(), transferClient);
+  }
+
+  /** Sets the addresses of the other brokers that are believed to run. */
+  public void setPeerAddresses(List<String> addresses) {
+    lookup.setPeerAddresses(addresses);
   }
 
   /** Returns the topic's fetcher, after loading or creating its state if needed. */
   public CoverageFetcher openTopic(long topicId) {
-    return fetchersByTopicId.computeIfAbsent(
-        topicId,
-        _ -> new CoverageFetcher(context, transferClient, budget, topicId, openLog(topicId)));
+    CoverageFetcher fetcher = fetchersByTopicId.get(topicId);
+    if (fetcher == null) {
+      fetcher = new CoverageFetcher(context, transferClient, budget, topicId, openLog(topicId));
+      fetchersByTopicId.put(topicId, fetcher);
+      reconcilersByTopicId.put(
+          topicId,
+          new RowReconciler(
+              context.loop(), lookup, budget.getSpanBudget(), topicId, fetcher.getState()));
+    }
+    return fetcher;
   }
 
   public ScopeRebuilder createScopeRebuilder(long topicId) {
@@ -50,6 +68,7 @@ public final class ProducerStates {
   public void deleteTopic(long topicId) {
     CoverageFetcher fetcher = fetchersByTopicId.remove(topicId);
     if (fetcher != null) {
+      Objects.requireNonNull(reconcilersByTopicId.remove(topicId)).stop();
       fetcher.getWriter().delete();
       fetcher.getState().getTable().releaseBudget();
     }
@@ -72,14 +91,16 @@ public final class ProducerStates {
   }
 
   public void onTick() {
+    reconcilersByTopicId.values().forEach(RowReconciler::onTick);
     long phase = ++tickCount;
+    boolean hasDiskSpace = context.storage().getDiskSpace().getNumber() < DiskSpace.FULL_VALUE;
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {
       fetcher.getState().removeIdleProducers();
       fetcher.getState().getTable().publishAdmission();
       // Topics take turns, so that hundreds of them do not share one loop pass.
       boolean checkpointDue = phase++ % CHECKPOINT_TICK_COUNT == 0;
       if (checkpointDue || fetcher.getWriter().isCheckpointDue()) {
-        fetcher.getWriter().checkpoint();
+        fetcher.getWriter().checkpoint(/* mayCompact= */ hasDiskSpace);
       }
     }
   }

@@ -17,6 +17,7 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntCounterMap;
@@ -34,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * refused, and never that one is stored twice.
  */
 public final class ProducerTable {
-  /** Bounds the duration of one call of {@link #removeIdleProducers}. */
+  /** Bounds the duration of one step of a sweep. */
   private static final int MAX_SWEPT_ROW_COUNT = 4096;
+
+  /** Keeps a page far below the frame size limit. */
+  static final int MAX_ENTRY_SPAN_COUNT = 1 << 18;
 
   private static final int PREFETCHED_ROW_COUNT = 32;
 
@@ -48,6 +52,9 @@ public final class ProducerTable {
     UNKNOWN_PRODUCER
   }
 
+  /** Where a scan continues: at a row's spans from a sequence on. */
+  record ScanPosition(int row, long sequence) {}
+
   private final ProducerBudget budget;
   private final long topicId;
   private final Hasher64 idHasher;
@@ -58,6 +65,7 @@ public final class ProducerTable {
   private long highestSendSeconds;
   private long retentionNanos;
   private long version;
+  private long removedNamedRowCount;
   private long sendTimeFloorSeconds;
   // Where the sweep for idle producers continues, or NO_ROW between sweeps.
   private int sweepRow = NO_ROW;
@@ -69,7 +77,7 @@ public final class ProducerTable {
     this.topicId = topicId;
     this.budget = budget;
     this.rows = new ProducerRows(hashSeed);
-    this.sequenceSets = new RowSequences(rows, budget);
+    this.sequenceSets = new RowSequences(rows, budget.getSpanBudget(), this::markRewritten);
   }
 
   public SequenceStatus getStatus(ProducerId producerId, long sequence) {
@@ -108,6 +116,18 @@ public final class ProducerTable {
     return !budget.isExhausted() && (established || !budget.isTableFull(getProducerCount()));
   }
 
+  /**
+   * Returns whether {@code sequence} extends a set that exceeds its share of the span budget. A
+   * sequence between the set's spans does not, because it may be that of a waiting send.
+   */
+  public boolean extendsLargeSet(ProducerId producerId, long sequence) {
+    return sequenceSets.extendsLargeSet(rows.findRow(producerId), sequence);
+  }
+
+  public boolean isSpanBudgetExhausted() {
+    return budget.getSpanBudget().isExhausted();
+  }
+
   /** Updates what {@link ProducerBudget#getAdmission} says about this topic. */
   void publishAdmission() {
     budget.setTopicFull(topicId, budget.isTableFull(getProducerCount()));
@@ -143,6 +163,23 @@ public final class ProducerTable {
     return version;
   }
 
+  long getRemovedNamedRowCount() {
+    return removedNamedRowCount;
+  }
+
+  RowSequences getSequenceSets() {
+    return sequenceSets;
+  }
+
+  /** Returns the producer's row, or {@link ProducerRows#NO_ROW}. A removal may change it. */
+  int findRow(ProducerId producerId) {
+    return rows.findRow(producerId);
+  }
+
+  long getLastActiveNanos(int row) {
+    return rows.getLong(row, LAST_ACTIVE_NANOS);
+  }
+
   /** Sets the retention from which the period of {@link SequenceWatermarks} follows. */
   void setRetentionNanos(long newRetentionNanos) {
     retentionNanos = newRetentionNanos;
@@ -157,25 +194,35 @@ public final class ProducerTable {
 
   /** Adds a summary from the committed or sealed block that ends at {@code position}. */
   void addSummary(ProducerSummary summary, long position, long nowNanos) {
+    addSummary(summary, /* staleFloor= */ 0, position, nowNanos);
+  }
+
+  void addSummary(ProducerSummary summary, long staleFloor, long position, long nowNanos) {
     int row = findOrAddRow(summary.producerId(), nowNanos);
     SpanSet spans = summary.sequences();
     boolean changed =
         summary.producerId().isAutomatic()
             ? raiseSendTime(row, summary.sendTimes().maxSeconds())
-            : addToWatermarks(row, spans, position);
-    changed |= sequenceSets.mergeSequences(row, spans, 0, summary.lowestUnresolvedSequence());
+            : addToWatermarks(row, Math.max(staleFloor, spans.getEnd()), position);
+    changed |=
+        sequenceSets.mergeSequences(row, spans, staleFloor, summary.lowestUnresolvedSequence());
     if (changed) {
       markChanged(row, nowNanos);
     }
+    if (summary.producerId().isAutomatic()) {
+      sequenceSets.trimAutomaticRow(row);
+    }
     // Also if the set is unchanged: an import may have supplied the block's sequences earlier.
     rows.setBlockVersion(row, ++version);
+    budget.getSpanBudget().enforceHardLimit(nowNanos);
   }
 
   /**
    * Writes the rows that {@code scan} selects, until {@code writer} has {@code maxBytes}. Returns
-   * the row at which to continue, or 0 if none is left.
+   * where to continue, which is at row 0 if none is left.
    */
-  int writeEntries(FetchProducerState scan, WireWriter writer, int maxBytes, long nowNanos) {
+  ScanPosition writeEntries(
+      FetchProducerState scan, WireWriter writer, int maxBytes, long nowNanos) {
     long afterVersion = Math.max(0, scan.getAfterVersion());
     int maxRow = scan.getNextRow() > NO_ROW ? scan.getNextRow() : Integer.MAX_VALUE;
     int row = rows.findChangedRow(maxRow, afterVersion, scan.getBlocksOnly());
@@ -188,75 +235,92 @@ public final class ProducerTable {
       }
       rows.prefetchRows(batch, rowCount);
       for (int i = 0; i < rowCount; i++) {
+        // If a removal has moved another row to maxRow, this scan does not need that row.
+        long first = batch[i] == maxRow ? Math.max(0, scan.getNextSequence()) : 0;
         if (writer.getSize() >= maxBytes) {
-          return batch[i];
+          return new ScanPosition(batch[i], first);
         }
-        writeEntry(batch[i], writer, nowNanos);
+        SparseSequences sequences = sequenceSets.loadSequences(batch[i]);
+        SpanSet spans = sequences.spans;
+        if (first > 0 || spans.getSpanCount() > MAX_ENTRY_SPAN_COUNT) {
+          spans = spans.copyRange(first, Long.MAX_VALUE, MAX_ENTRY_SPAN_COUNT);
+        }
+        writeEntry(batch[i], sequences, spans, writer, nowNanos);
+        if (!spans.isEmpty() && spans.getEnd() < sequences.spans.getEnd()) {
+          return new ScanPosition(batch[i], spans.getEnd());
+        }
       }
     }
-    return NO_ROW;
+    return new ScanPosition(NO_ROW, 0);
   }
 
-  private void writeEntry(int row, WireWriter writer, long nowNanos) {
-    SparseSequences sequences = sequenceSets.loadSequences(row);
+  private void writeEntry(
+      int row, SparseSequences sequences, SpanSet spans, WireWriter writer, long nowNanos) {
     ProducerId producerId = getProducerId(row);
     producerId.write(writer);
     writer.writeVarint(sequences.getStaleFloor());
     writer.writeVarint(
         TimeUnit.NANOSECONDS.toSeconds(nowNanos - rows.getLong(row, LAST_ACTIVE_NANOS)));
-    sequences.spans.write(writer);
+    spans.write(writer);
     if (producerId.isAutomatic()) {
       writer.writeVarint(rows.getLong(row, TIMES));
     } else {
       getWatermarks(row).write(writer);
     }
+    writer.writeVarint(sequences.lowestUnresolvedSequence);
   }
 
   /**
    * Forms the union with entries that {@link #writeEntries} wrote, and writes the rows that this
-   * changes to {@code changedEntries}.
+   * changes to {@code changedEntries}. That is null for the entries of this broker's state log.
    */
   void readEntries(
-      WireReader reader,
-      boolean hasWatermarks,
-      @Nullable WireWriter changedEntries,
-      long nowNanos) {
+      WireReader reader, int formatVersion, @Nullable WireWriter changedEntries, long nowNanos) {
     while (reader.hasRemaining()) {
       ProducerId producerId = ProducerId.read(reader);
       long staleFloor = reader.readVarint();
       long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(reader.readVarint());
       SpanSet spans = SpanSet.read(reader);
       long sendSeconds = producerId.isAutomatic() ? reader.readVarint() : 0;
+      SequenceWatermarks watermarks =
+          formatVersion > 1 && !producerId.isAutomatic()
+              ? SequenceWatermarks.read(reader)
+              : SequenceWatermarks.NONE;
+      long lowestUnresolvedSequence = formatVersion > 2 ? reader.readVarint() : Long.MAX_VALUE;
       if (producerId.isAutomatic() && sendSeconds < sendTimeFloorSeconds) {
         continue;
       }
-      SequenceWatermarks watermarks =
-          hasWatermarks && !producerId.isAutomatic()
-              ? SequenceWatermarks.read(reader)
-              : SequenceWatermarks.NONE;
       long previousVersion = version;
       int row = findOrAddRow(producerId, lastActiveNanos);
       boolean changed =
           producerId.isAutomatic()
               ? raiseSendTime(row, sendSeconds)
               : mergeWatermarks(row, watermarks, Math.max(staleFloor, spans.getEnd()));
-      changed |= sequenceSets.mergeSequences(row, spans, staleFloor, 0);
+      // The later entry of a log, or the broker with the later activity, knows what is unresolved.
+      if (changedEntries != null && lastActiveNanos - getLastActiveNanos(row) < 0) {
+        lowestUnresolvedSequence =
+            sequenceSets.getLowestUnresolvedSequence(row, lowestUnresolvedSequence);
+      }
+      changed |= sequenceSets.mergeSequences(row, spans, staleFloor, lowestUnresolvedSequence);
       if (changed) {
         markChanged(row, lastActiveNanos);
       }
       if (version != previousVersion && changedEntries != null) {
-        writeEntry(row, changedEntries, nowNanos);
+        writeEntry(row, sequenceSets.loadSequences(row), spans, changedEntries, nowNanos);
       }
+      budget.getSpanBudget().enforceHardLimit(nowNanos);
     }
   }
 
   /**
-   * Removes the named producers idle for longer than {@code idleTimeoutNanos} from the next rows.
+   * Returns the named producers of the next rows that this broker has seen idle for longer than
+   * {@code idleTimeoutNanos}. Each must be passed to {@link #removeIfIdle}.
    */
-  void removeIdleProducers(long idleTimeoutNanos, long nowNanos) {
+  List<ProducerId> findIdleProducers(long idleTimeoutNanos, long nowNanos) {
+    List<ProducerId> producerIds = new ArrayList<>(0);
     if (sweepRow == NO_ROW) {
       if (nowNanos - oldestActiveNanos <= idleTimeoutNanos) {
-        return;
+        return producerIds;
       }
       oldestActiveNanos = nowNanos;
       sweepRow = Integer.MAX_VALUE;
@@ -267,9 +331,31 @@ public final class ProducerTable {
       if (nowNanos - activeNanos <= idleTimeoutNanos) {
         lowerOldestActiveTime(activeNanos);
       } else if (!getProducerId(sweepRow).isAutomatic()) {
-        removeRow(sweepRow);
+        producerIds.add(getProducerId(sweepRow));
       }
       sweepRow--;
+    }
+    return producerIds;
+  }
+
+  /**
+   * Removes a producer that was idle for longer than {@code idleTimeoutNanos}, both here and, by
+   * {@code remoteIdleNanos}, on the other brokers.
+   */
+  void removeIfIdle(
+      ProducerId producerId, long remoteIdleNanos, long idleTimeoutNanos, long nowNanos) {
+    int row = rows.findRow(producerId);
+    if (row == NO_ROW) {
+      return;
+    }
+    long idleNanos = Math.min(remoteIdleNanos, nowNanos - getLastActiveNanos(row));
+    if (idleNanos > idleTimeoutNanos) {
+      removeRow(row);
+      removedNamedRowCount++;
+      version++;
+    } else {
+      rows.setLong(row, LAST_ACTIVE_NANOS, nowNanos - idleNanos);
+      lowerOldestActiveTime(nowNanos - idleNanos);
     }
   }
 
@@ -299,7 +385,7 @@ public final class ProducerTable {
     budget.setTopicFull(topicId, false);
   }
 
-  private ProducerId getProducerId(int row) {
+  ProducerId getProducerId(int row) {
     return new ProducerId(rows.getLong(row, ID_HIGH), rows.getLong(row, ID_LOW));
   }
 
@@ -307,6 +393,14 @@ public final class ProducerTable {
     sequenceSets.releaseRow(row);
     countProducer(row, -1);
     rows.removeRow(row);
+  }
+
+  /**
+   * The next checkpoint stores the row, so that a restart needs no more memory than this process.
+   */
+  private void markRewritten(int row) {
+    rows.setLong(row, VERSION, ++version);
+    rows.setBlockVersion(row, version);
   }
 
   /** Returns whether the row changed. */
@@ -319,12 +413,12 @@ public final class ProducerTable {
     return true;
   }
 
-  /** Must precede the union with {@code spans}. Returns whether the row changed. */
-  private boolean addToWatermarks(int row, SpanSet spans, long position) {
+  /** Must precede the union with the set below {@code end}. Returns whether the row changed. */
+  private boolean addToWatermarks(int row, long end, long position) {
     long time = SequenceWatermarks.computeWatermarkTime(position, retentionNanos);
     long newerTime = rows.getLong(row, TIMES) >>> Integer.SIZE;
     return (newerTime < time || newerTime > SequenceWatermarks.toTime(position))
-        && mergeWatermarks(row, SequenceWatermarks.createAt(time), spans.getEnd());
+        && mergeWatermarks(row, SequenceWatermarks.createAt(time), end);
   }
 
   /**

@@ -9,15 +9,12 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
-import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,40 +167,13 @@ public final class ScopeRebuilder {
   }
 
   private void addBlock(Source source, Block block) {
-    for (ProducerSummary summary :
-        source.getAfterLoss() ? readOwnSequences(block) : block.readProducerSummaries()) {
-      if (!summary.sequences().isEmpty()) {
-        state.addSummary(summary.withIdMask(source.getIdMask()), block.getLastPosition());
-      }
-    }
-  }
-
-  /**
-   * A block that follows lost records may list their sequences, as the producer reported them. The
-   * block's own are those of each producer's first summary, from its lowest unresolved sequence on.
-   */
-  private static List<ProducerSummary> readOwnSequences(Block block) {
-    Map<ProducerId, ProducerSummary> summariesById = new LinkedHashMap<>();
-    for (ProducerSummary summary : block.readProducerSummaries()) {
-      summariesById.putIfAbsent(
-          summary.producerId(), removeReportedSpans(summary, block.getRecordCount()));
-    }
-    return List.copyOf(summariesById.values());
-  }
-
-  /** A block of version 1 has one summary per producer, in which only its length shows a report. */
-  private static ProducerSummary removeReportedSpans(ProducerSummary summary, int recordCount) {
-    SpanSet spans = summary.sequences();
-    SpanSet ownSpans = new SpanSet();
-    for (int index = 0; index < spans.getSpanCount(); index++) {
-      long first = Math.max(spans.getFirst(index), summary.lowestUnresolvedSequence());
-      boolean isReport =
-          summary.lowestUnresolvedSequence() == 0 && spans.getLast(index) - first >= recordCount;
-      if (first <= spans.getLast(index) && !isReport) {
-        ownSpans.add(first, spans.getLast(index));
-      }
-    }
-    return new ProducerSummary(summary.producerId(), 0, ownSpans, summary.sendTimes());
+    List<ProducerSummary> summaries = block.readProducerSummaries();
+    // A block that follows lost records may list their sequences, as the producer reported them.
+    OwnSequences sequences =
+        source.getAfterLoss()
+            ? OwnSequences.fromSummaries(summaries, block.getRecordCount())
+            : new OwnSequences(summaries, /* exact= */ true);
+    sequences.addToState(state, source.getIdMask(), block.getLastPosition());
   }
 
   private long getReadPosition(Source source) {

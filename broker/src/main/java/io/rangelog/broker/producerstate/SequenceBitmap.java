@@ -12,6 +12,9 @@ final class SequenceBitmap {
   /** The spans reach more than 64 sequences beyond the first one. */
   static final long OVERFLOW = 1;
 
+  /** There is no later span, and all sequences below the first one are stale. */
+  static final long TRUNCATED = 3;
+
   long firstSequence;
 
   /** The end of the first span, or -1 if the set is empty. */
@@ -35,7 +38,7 @@ final class SequenceBitmap {
 
   /** Forms the union. Returns false, and leaves this set undefined, if a span does not fit. */
   boolean addSpans(SpanSet spans) {
-    boolean fits = laterBits != OVERFLOW;
+    boolean fits = laterBits != OVERFLOW && laterBits != TRUNCATED;
     for (int i = 0; fits && i < spans.getSpanCount(); i++) {
       fits = addSpan(spans.getFirst(i), spans.getLast(i));
     }

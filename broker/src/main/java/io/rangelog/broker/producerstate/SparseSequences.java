@@ -4,14 +4,23 @@ import io.rangelog.protocol.SpanSet;
 
 /** The stored sequences of a producer, in the general form: any spans, and a stale floor. */
 final class SparseSequences {
-  /** Bounds one producer's memory even if it never resolves its oldest sequence. */
-  private static final int MAX_SPAN_COUNT = 1 << 18;
-
-  /** Dropping spans moves all others, so a set may exceed its cap by one part in this many. */
-  private static final int CAP_TOLERANCE_DIVISOR = 8;
-
   final SpanSet spans = new SpanSet();
+
+  /** As the producer last stated it. A send of any sequence from here on may be waiting. */
+  long lowestUnresolvedSequence;
+
+  /** The span count after the last comparison with the topic's leaders. */
+  int reconciledSpanCount;
+
   private long staleFloor;
+
+  /** Makes this an empty set with {@code floor}, all of whose sequences may be unresolved. */
+  void reset(long floor) {
+    spans.clear();
+    staleFloor = floor;
+    lowestUnresolvedSequence = 0;
+    reconciledSpanCount = 0;
+  }
 
   long getStaleFloor() {
     return staleFloor;
@@ -33,16 +42,39 @@ final class SparseSequences {
     }
     changed |= spans.addAll(addedSpans);
     spans.removeSpansBelow(staleFloor);
-    dropOldestSpans(Long.MAX_VALUE, MAX_SPAN_COUNT);
+    reconciledSpanCount = Math.min(reconciledSpanCount, spans.getSpanCount());
     return changed;
   }
 
-  /** If the spans below {@code endSequence} exceed the cap, replaces the oldest by the floor. */
-  void dropOldestSpans(long endSequence, int maxSpanCount) {
-    int excessCount = spans.findSpan(endSequence) - maxSpanCount;
-    if (excessCount > maxSpanCount / CAP_TOLERANCE_DIVISOR) {
-      staleFloor = spans.getLast(excessCount - 1) + 1;
+  /** Returns those of {@code otherSpans} whose union with this set adds no span to it. */
+  SpanSet selectConnectedSpans(SpanSet otherSpans) {
+    SpanSet selected = new SpanSet();
+    for (int otherIndex = 0; otherIndex < otherSpans.getSpanCount(); otherIndex++) {
+      long first = otherSpans.getFirst(otherIndex);
+      long last = otherSpans.getLast(otherIndex);
+      int index = spans.findSpan(first - 1);
+      if (index < spans.getSpanCount() && spans.getFirst(index) <= last + 1) {
+        selected.add(first, last);
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * Replaces the oldest spans by the floor, until {@code maxSpanCount} are left or the floor would
+   * exceed {@code maxFloor}. Returns whether anything changed.
+   */
+  boolean dropOldestSpans(int maxSpanCount, long maxFloor) {
+    long previousFloor = staleFloor;
+    int droppedCount = Math.min(spans.getSpanCount() - maxSpanCount, spans.findSpan(maxFloor));
+    if (droppedCount > 0) {
+      staleFloor = spans.getLast(droppedCount - 1) + 1;
       spans.removeSpansBelow(staleFloor);
     }
+    if (maxSpanCount == 1 && spans.getSpanCount() == 1 && spans.getFirst(0) <= maxFloor) {
+      // This form needs no object.
+      staleFloor = Math.max(staleFloor, spans.getFirst(0));
+    }
+    return staleFloor != previousFloor;
   }
 }

@@ -46,6 +46,13 @@ public final class TransferServer implements ConnectionHandler {
                 sendProducerState(request.getFetchProducerState(), response);
                 onSent.run();
               });
+      case LOOK_UP_PRODUCERS ->
+          scheduler.submitTask(
+              connection,
+              onSent -> {
+                lookUpProducers(request.getLookUpProducers(), response);
+                onSent.run();
+              });
       case AWAIT_COMMIT -> awaitCommit(request.getAwaitCommit(), response);
       case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
     }
@@ -106,6 +113,15 @@ public final class TransferServer implements ConnectionHandler {
     ProducerState state = store.getServices().producerStates().findState(request.getTopicId());
     if (state != null) {
       response.setPage(state.exportPage(request));
+    }
+    sendResponse(response);
+  }
+
+  private void lookUpProducers(
+      TransferRequest.LookUpProducers request, TransferResponse.Builder response) {
+    ProducerState state = store.getServices().producerStates().findState(request.getTopicId());
+    if (state != null) {
+      response.setProducerLookup(state.lookUpProducers(request));
     }
     sendResponse(response);
   }

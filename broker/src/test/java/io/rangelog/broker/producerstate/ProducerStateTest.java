@@ -11,6 +11,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.storage.StateLog;
@@ -183,7 +184,7 @@ class ProducerStateTest {
     byte[] firstEntry = log.entries().getFirst();
     // A checkpoint of one page starts the compaction at once.
     addSequence(source, 0, 0);
-    writer.checkpoint();
+    writer.checkpoint(/* mayCompact= */ true);
     scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(offsetMillis + 1));
     assertThat(log.entries().getFirst())
         .as("first entry before the replacement")
@@ -198,6 +199,58 @@ class ProducerStateTest {
     assertThat(log.entries().getFirst()).isNotSameAs(firstEntry);
     var _ = new ProducerStateWriter(target, log, loop);
     assertCovers(target, producerCount, 2);
+  }
+
+  @Test
+  void checkpointWithoutDiskSpaceWritesNoSecondCopy() {
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(source, log, loop);
+    addToAllProducers(PRODUCER_COUNT, 1);
+    writer.persist(() -> {});
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+    byte[] firstEntry = log.entries().getFirst();
+
+    addSequence(source, 0, 0);
+    writer.checkpoint(/* mayCompact= */ false);
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(log.entries().getFirst()).isSameAs(firstEntry);
+  }
+
+  @Test
+  void restartDoesNotRestoreExpiredProducers() {
+    MemoryLog log = new MemoryLog(new ArrayList<>());
+    ProducerStateWriter writer = new ProducerStateWriter(source, log, loop);
+    addToAllProducers(4000, 1);
+    writer.checkpoint(/* mayCompact= */ true);
+    scheduler.runFor(TimeUnit.DAYS.toNanos(8));
+    assertProducerCounts(0, 0);
+
+    writer.checkpoint(/* mayCompact= */ true);
+    scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    var _ = new ProducerStateWriter(target, log, loop);
+    assertThat(target.getTable().getProducerCount()).isZero();
+  }
+
+  @Test
+  void rowWithManySpansIsCopiedInSeveralPages() {
+    ProducerId producerId = new ProducerId(0, 0);
+    SpanSet sequences = new SpanSet();
+    for (long index = 0; index <= 2 * ProducerTable.MAX_ENTRY_SPAN_COUNT; index++) {
+      sequences.add(2 * index);
+    }
+    source.addSummary(new ProducerSummary(producerId, 0, sequences), 0);
+
+    int pageCount = 0;
+    do {
+      target.importPage(readPage(), new WireWriter());
+      pageCount++;
+    } while (cursor.isScanInProgress());
+
+    assertThat(pageCount).isEqualTo(3);
+    assertThat(target.getTable().getSequenceSets().loadSequences(1).spans.equals(sequences))
+        .isTrue();
   }
 
   @Test
@@ -250,7 +303,7 @@ class ProducerStateTest {
     }
     assertThat(writer.isCheckpointDue()).isTrue();
 
-    writer.checkpoint();
+    writer.checkpoint(/* mayCompact= */ true);
     scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(10));
     assertThat(log.entries()).hasSize(3);
     AtomicBoolean durable = new AtomicBoolean();
@@ -323,8 +376,13 @@ class ProducerStateTest {
   }
 
   private void assertProducerCounts(int sourceCount, int targetCount) {
-    source.removeIdleProducers();
-    target.removeIdleProducers();
+    long nowNanos = loop.getMonotonicNanos();
+    for (ProducerState state : List.of(source, target)) {
+      long timeoutNanos = state.getIdleTimeoutNanos();
+      for (ProducerId producerId : state.getTable().findIdleProducers(timeoutNanos, nowNanos)) {
+        state.getTable().removeIfIdle(producerId, Long.MAX_VALUE, timeoutNanos, nowNanos);
+      }
+    }
     assertThat(source.getTable().getProducerCount()).isEqualTo(sourceCount);
     assertThat(target.getTable().getProducerCount()).isEqualTo(targetCount);
   }

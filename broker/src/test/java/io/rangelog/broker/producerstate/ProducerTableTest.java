@@ -37,14 +37,14 @@ class ProducerTableTest {
       }
       if (step % 1000 == 0) {
         int removalStep = step;
-        table.removeIdleProducers(5000, step);
+        removeIdleProducers(5000, step);
         model.keySet().removeIf(index -> removalStep - changeSteps.get(index) > 5000);
       }
     }
     WireWriter entries = new WireWriter();
     table.writeEntries(FetchProducerState.getDefaultInstance(), entries, Integer.MAX_VALUE, 50_000);
     ProducerTable copy = new ProducerTable(budget, 1, 2);
-    copy.readEntries(new WireReader(entries.toByteArray()), /* hasWatermarks= */ true, null, 0);
+    copy.readEntries(new WireReader(entries.toByteArray()), ProducerState.FORMAT_VERSION, null, 0);
 
     assertThat(table.getProducerCount()).isEqualTo(model.size());
     for (int index = 0; index < 3000; index++) {
@@ -99,10 +99,11 @@ class ProducerTableTest {
     long idleTimeoutNanos = 100;
     do {
       WireWriter entries = new WireWriter();
-      scan.setNextRow(table.writeEntries(scan.build(), entries, 1000, 100));
-      copy.readEntries(new WireReader(entries.toByteArray()), /* hasWatermarks= */ true, null, 0);
+      scan.setNextRow(table.writeEntries(scan.build(), entries, 1000, 100).row());
+      copy.readEntries(
+          new WireReader(entries.toByteArray()), ProducerState.FORMAT_VERSION, null, 0);
       idleTimeoutNanos = Math.max(5, idleTimeoutNanos - random.nextInt(3));
-      table.removeIdleProducers(idleTimeoutNanos, 100);
+      removeIdleProducers(idleTimeoutNanos, 100);
     } while (scan.getNextRow() != 0);
 
     assertThat(table.getProducerCount()).isBetween(1, producerCount / 2);
@@ -123,13 +124,17 @@ class ProducerTableTest {
 
   @Test
   void producersShareTheSpanBudgetOnceItIsExceeded() {
-    budget.addSparseProducers(CONFIG.maxProducerCount(), 3L * CONFIG.maxProducerCount());
-    for (long sequence = 0; sequence < 20; sequence += 2) {
+    for (long sequence = 0; sequence < 2000; sequence += 200) {
       addSequence(0, sequence, 0);
     }
+    budget
+        .getSpanBudget()
+        .addSparseRows(CONFIG.maxProducerCount() / 2, 2L * CONFIG.maxProducerCount());
+
+    table.getSequenceSets().finishReconciliation(1, Long.MAX_VALUE, 0);
 
     assertThat(table.getStatus(new ProducerId(0, 0), 0)).isEqualTo(SequenceStatus.STALE);
-    assertThat(table.getStatus(new ProducerId(0, 0), 16)).isEqualTo(SequenceStatus.STORED);
+    assertThat(table.getStatus(new ProducerId(0, 0), 1600)).isEqualTo(SequenceStatus.STORED);
   }
 
   @Test
@@ -137,11 +142,17 @@ class ProducerTableTest {
     budget.addProducer(/* idHash= */ 0, 2 * CONFIG.maxProducerCount() - 1);
     addSequence(0, 0, 0);
     table.publishAdmission();
-    assertThat(budget.getAdmission()).isEqualTo(new ProducerAdmission(List.of(1L), true));
+    assertThat(budget.getAdmission()).isEqualTo(new ProducerAdmission(List.of(1L), true, false));
 
     table.releaseBudget();
 
     assertThat(budget.getAdmission()).isEqualTo(ProducerAdmission.ALL);
+  }
+
+  private void removeIdleProducers(long timeoutNanos, long nowNanos) {
+    for (ProducerId producerId : table.findIdleProducers(timeoutNanos, nowNanos)) {
+      table.removeIfIdle(producerId, Long.MAX_VALUE, timeoutNanos, nowNanos);
+    }
   }
 
   private void addSequence(int producerIndex, long sequence, long nowNanos) {

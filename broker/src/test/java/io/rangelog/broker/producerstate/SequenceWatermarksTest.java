@@ -79,6 +79,7 @@ class SequenceWatermarksTest {
   private static void copyTable(ProducerTable source, ProducerTable target) {
     WireWriter entries = new WireWriter();
     source.writeEntries(FetchProducerState.getDefaultInstance(), entries, Integer.MAX_VALUE, 0);
-    target.readEntries(new WireReader(entries.toByteArray()), /* hasWatermarks= */ true, null, 0);
+    target.readEntries(
+        new WireReader(entries.toByteArray()), ProducerState.FORMAT_VERSION, null, 0);
   }
 }

@@ -442,8 +442,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
       }
       List<PendingRecord> section = records.subList(sectionStart, records.size());
-      ProduceRequest.writeSection(
-          writer, producer.createSummary(section, nowNanos, context.loop()), section.size());
+      ProducerSummary summary = producer.createSummary(section, nowNanos, context.loop());
+      if (producer.isEstablished() && summary.sequences().isEmpty()) {
+        ProduceRequest.writeEstablishedMarker(writer);
+      }
+      ProduceRequest.writeSection(writer, summary, section.size());
       section.forEach(this::writeRecord);
     }
     window.addRequest(records, nowNanos);

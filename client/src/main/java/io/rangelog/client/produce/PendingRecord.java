@@ -31,6 +31,9 @@ final class PendingRecord {
   /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */
   long sendSeconds;
 
+  /** {@link TopicSender#getReportEpoch} at the latest transmission. */
+  int reportEpoch;
+
   int transmissionCount;
   boolean resolved;
 

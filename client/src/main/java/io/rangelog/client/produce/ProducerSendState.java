@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.client.SendResult;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -7,6 +8,7 @@ import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one producer ID on one topic. It has no timer, and nothing scans all of them. */
 final class ProducerSendState {
@@ -30,8 +32,13 @@ final class ProducerSendState {
   private final ProducerSequences sequences = new ProducerSequences();
   private long nextAutomaticSequence;
   private long recordsSinceReport;
+  private long lastSentSequence = -1;
 
-  private long lossEpoch;
+  /** How many of the records since the producer was last idle did not continue the sequence. */
+  private long gapCountSinceIdle;
+
+  private int reportEpoch;
+  private boolean established;
 
   ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic) {
     this.topic = topic;
@@ -46,10 +53,37 @@ final class ProducerSendState {
     }
     sequences.addRecord(record);
     recordsSinceReport++;
+    gapCountSinceIdle += record.sequence == lastSentSequence + 1 ? 0 : 1;
+    lastSentSequence = record.sequence;
   }
 
-  void removeRecord(PendingRecord record, boolean acknowledged) {
-    sequences.removeRecord(record, acknowledged);
+  /** {@code result} is null for a record that has failed. */
+  void removeRecord(PendingRecord record, @Nullable SendResult result) {
+    established |= result != null;
+    sequences.removeRecord(record, result != null && isReportable(record, result));
+  }
+
+  /** Returns whether any record was acknowledged, so that some broker knows the ID. */
+  boolean isEstablished() {
+    return established;
+  }
+
+  /**
+   * A false report is harmless for an automatic producer, which never repeats a resolved record.
+   * Shortly after an accepted loss, a leader may still answer DUPLICATE for a lost record.
+   */
+  private boolean isReportable(PendingRecord record, SendResult result) {
+    updateReportEpoch();
+    return automatic
+        || (record.reportEpoch == reportEpoch
+            && (result == SendResult.APPENDED || topic.getLossEpoch() == 0));
+  }
+
+  private void updateReportEpoch() {
+    if (!automatic && reportEpoch != topic.getReportEpoch()) {
+      reportEpoch = topic.getReportEpoch();
+      sequences.forgetSpans();
+    }
   }
 
   /** Returns the summary for a section of unresolved {@code records}. */
@@ -62,6 +96,7 @@ final class ProducerSendState {
             && loop.getRandom()
                     .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
                 < records.size();
+    records.forEach(record -> record.reportEpoch = topic.getReportEpoch());
     SendTimes sendTimes = automatic ? assignSendTimes(records, nowNanos) : SendTimes.NONE;
     return new ProducerSummary(
         id, sequences.getLowestSequence(), collectSpans(includeAll), sendTimes);
@@ -79,12 +114,8 @@ final class ProducerSendState {
     return new SendTimes(minSeconds, nowSeconds);
   }
 
-  /** Records that were acknowledged before the topic's latest data loss may not be stored. */
   private SpanSet collectSpans(boolean includeAll) {
-    if (lossEpoch != topic.getLossEpoch()) {
-      lossEpoch = topic.getLossEpoch();
-      sequences.forgetSpans();
-    }
+    updateReportEpoch();
     return sequences.collectSpans(includeAll);
   }
 
@@ -96,6 +127,13 @@ final class ProducerSendState {
 
   void completeFlushes() {
     PendingRecord oldest = sequences.getOldestRecord();
+    if (oldest == null) {
+      // Brokers keep each span from the last lowest unresolved sequence on, until they learn this.
+      if (gapCountSinceIdle >= topic.getMinRecordsPerReport()) {
+        reportSpans();
+      }
+      gapCountSinceIdle = 0;
+    }
     while (flushes.canCompleteFlush(oldest == null ? Long.MAX_VALUE : oldest.sendIndex)) {
       reportSpans();
       flushes.completeFirstFlush();
@@ -104,12 +142,14 @@ final class ProducerSendState {
 
   /**
    * No later section may follow a flush, and the next process with this ID cannot report what this
-   * one saw acknowledged. Without this report, the holes of the last records would stay forever.
+   * one saw acknowledged. This report spares the brokers a lookup of the last records.
    */
   private void reportSpans() {
     if (recordsSinceReport >= topic.getMinRecordsPerReport()) {
       recordsSinceReport = 0;
-      topic.sendReport(new ProducerSummary(id, 0, collectSpans(false)));
+      long lowestSequence =
+          sequences.getRecordCount() == 0 ? lastSentSequence + 1 : sequences.getLowestSequence();
+      topic.sendReport(new ProducerSummary(id, lowestSequence, collectSpans(false)));
     }
   }
 }

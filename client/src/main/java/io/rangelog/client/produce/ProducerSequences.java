@@ -12,7 +12,6 @@ final class ProducerSequences {
   private final SequenceTracker ascending = new SequenceTracker();
   private @Nullable SequenceTracker repeated;
   private long highestSequence = -1;
-  private long firstAcknowledgedSequence = -1;
 
   void addRecord(PendingRecord record) {
     record.repeated = record.sequence <= highestSequence;
@@ -24,9 +23,6 @@ final class ProducerSequences {
     getTracker(record).removeRecord(record, acknowledged);
     if (acknowledged && record.repeated) {
       ascending.extendDetachedSpan(record.sequence);
-    }
-    if (acknowledged && firstAcknowledgedSequence < 0) {
-      firstAcknowledgedSequence = record.sequence;
     }
   }
 
@@ -55,7 +51,6 @@ final class ProducerSequences {
     if (repeated != null) {
       repeated.forgetSpans();
     }
-    firstAcknowledgedSequence = -1;
   }
 
   /** See {@link SequenceTracker#collectSpans}. */
@@ -63,12 +58,6 @@ final class ProducerSequences {
     SpanSet spans = ascending.collectSpans(includeAll);
     if (repeated != null) {
       spans.addAll(repeated.collectSpans(includeAll));
-    }
-    if (spans.isEmpty()
-        && firstAcknowledgedSequence >= 0
-        && firstAcknowledgedSequence < highestSequence) {
-      // Shows a broker at its ID limit that this producer is not new.
-      spans.add(firstAcknowledgedSequence);
     }
     return spans;
   }

@@ -240,7 +240,7 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
-      topics.getTopics().forEach(TopicSender::requestResume);
+      topics.getTopics().forEach(TopicSender::onConnectionOpen);
     }
 
     @Override

@@ -47,6 +47,7 @@ final class TopicSender {
   private final List<EndedProbe> endedProbes = new ArrayList<>();
   private final WaitingRecords waitingRecords = new WaitingRecords();
   private long lossEpoch;
+  private int reportEpoch;
   private boolean refreshing;
   private long refreshStartNanos;
 
@@ -78,6 +79,14 @@ final class TopicSender {
 
   long getLossEpoch() {
     return lossEpoch;
+  }
+
+  /**
+   * Changes whenever acknowledged records may have vanished. A named producer reports only the
+   * records that were both transmitted and acknowledged since.
+   */
+  int getReportEpoch() {
+    return reportEpoch;
   }
 
   SendClock getClock() {
@@ -125,7 +134,7 @@ final class TopicSender {
 
   /** Sends acknowledged spans, without records, to all connected brokers. */
   void sendReport(ProducerSummary summary) {
-    if (terminalFailure == null && !summary.sequences().isEmpty()) {
+    if (terminalFailure == null) {
       connections.listConnections().forEach(connection -> connection.sendReport(topicId, summary));
     }
   }
@@ -141,6 +150,19 @@ final class TopicSender {
     connection.removeRecords(
         record -> record.producer.topic == this && intervals.contains(record.keyHash),
         this::takeBackRecord);
+  }
+
+  /**
+   * A restore from a backup restarts every broker, so it shows as a new connection. It drops
+   * acknowledged records, and may lower the loss epoch.
+   */
+  void onConnectionOpen() {
+    reportEpoch++;
+    if (lossEpoch > 0 && terminalFailure == null) {
+      lossEpoch = 0;
+      scheduleRefresh();
+    }
+    requestResume();
   }
 
   void onConnectionClose(String address) {
@@ -273,7 +295,10 @@ final class TopicSender {
 
   private void applyRoutes(Routes freshRoutes) {
     refreshing = false;
-    lossEpoch = Math.max(lossEpoch, freshRoutes.getLossEpoch());
+    if (freshRoutes.getLossEpoch() > lossEpoch) {
+      lossEpoch = freshRoutes.getLossEpoch();
+      reportEpoch++;
+    }
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
   }

@@ -85,6 +85,14 @@ final class UnresolvedRecords {
                   record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
                   "the disks of this key's brokers are full: lower a topic's retention, delete a"
                       + " topic or add space"));
+      case TOO_MANY_SPANS ->
+          failRecord(
+              record,
+              new SendException(
+                  ErrorCode.RESOURCE_EXHAUSTED,
+                  record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
+                  "the brokers have no room for more gaps in this producer's sequences: retry when"
+                      + " its earlier sends have completed and all keys are available"));
       case STALE_SEQUENCE ->
           failRecord(
               record,
@@ -121,19 +129,19 @@ final class UnresolvedRecords {
   }
 
   private void completeRecord(PendingRecord record, SendResult result) {
-    removeRecord(record, /* acknowledged= */ true);
+    removeRecord(record, result);
     record.future.complete(result);
     record.producer.completeFlushes();
   }
 
   private void failRecord(PendingRecord record, SendException failure) {
-    removeRecord(record, /* acknowledged= */ false);
+    removeRecord(record, /* result= */ null);
     record.producer.flushes.recordFailure(record.sendIndex, failure);
     record.future.completeExceptionally(failure);
     record.producer.completeFlushes();
   }
 
-  private void removeRecord(PendingRecord record, boolean acknowledged) {
+  private void removeRecord(PendingRecord record, @Nullable SendResult result) {
     if (record.resolved) {
       throw new IllegalStateException("record " + record.sendIndex + " is already resolved");
     }
@@ -152,8 +160,8 @@ final class UnresolvedRecords {
     }
     record.previousInClient = null;
     record.nextInClient = null;
-    record.producer.removeRecord(record, acknowledged);
-    record.producer.topic.endProbe(record, acknowledged);
+    record.producer.removeRecord(record, result);
+    record.producer.topic.endProbe(record, /* acknowledged= */ result != null);
     resolvedBytes += record.getBufferBytes();
     releaseTask.request();
   }

@@ -1,0 +1,177 @@
+package io.rangelog.broker.producerstate;
+
+import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.data.TransferClient;
+import io.rangelog.broker.proto.ProducerLookupReply;
+import io.rangelog.broker.proto.ProducerLookupReply.Answer;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferRequest.LookUpProducers;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Asks all other brokers what they know about some producers of a topic. Only leaders answer. A
+ * leader's table includes every committed record of its intervals (I5), so the union of the answers
+ * is complete once those intervals tile the key space.
+ */
+final class ProducerLookup {
+  /** Of all replies to one lookup together. */
+  private static final int MAX_SPAN_COUNT = 1 << 17;
+
+  private static final int MAX_CONCURRENT_COUNT = 4;
+
+  /** Selects a producer's stored sequences in [firstSequence, endSequence). */
+  record Query(ProducerId producerId, long firstSequence, long endSequence) {}
+
+  /** The union of the answers to one query. */
+  static final class Result {
+    final SpanSet spans = new SpanSet();
+
+    /** No answer was truncated below this sequence. */
+    long endSequence;
+
+    /** Whether every leader answered the query. */
+    boolean answered = true;
+
+    /** The shortest idle time on any leader, or the maximum if none knows the producer. */
+    long idleNanos = Long.MAX_VALUE;
+
+    Result(long endSequence) {
+      this.endSequence = endSequence;
+    }
+  }
+
+  private final EventLoop loop;
+  private final TransferClient transferClient;
+  private List<String> peerAddresses = List.of();
+  private int runningCount;
+
+  ProducerLookup(EventLoop loop, TransferClient transferClient) {
+    this.loop = loop;
+    this.transferClient = transferClient;
+  }
+
+  void setPeerAddresses(List<String> addresses) {
+    peerAddresses = addresses;
+  }
+
+  /** Returns whether another lookup would exceed the bound on the replies in memory. */
+  boolean isBusy() {
+    return runningCount >= MAX_CONCURRENT_COUNT;
+  }
+
+  /**
+   * Passes one result per query to {@code callback}, never inline. It passes an empty list if some
+   * keys have no leader that replied.
+   *
+   * @param localIntervals those that this broker leads
+   */
+  void lookUpProducers(
+      long topicId,
+      IntervalSet localIntervals,
+      List<Query> queries,
+      Consumer<List<Result>> callback) {
+    TransferRequest.Builder request = TransferRequest.newBuilder();
+    LookUpProducers.Builder lookup =
+        request
+            .getLookUpProducersBuilder()
+            .setTopicId(topicId)
+            .setMaxSpanCount(Math.ceilDiv(MAX_SPAN_COUNT, peerAddresses.size() + 1));
+    for (Query query : queries) {
+      lookup
+          .addQueriesBuilder()
+          .setIdHigh(query.producerId().high())
+          .setIdLow(query.producerId().low())
+          .setFirstSequence(query.firstSequence())
+          .setEndSequence(query.endSequence());
+    }
+    runningCount++;
+    List<ProducerLookupReply> replies = new ArrayList<>();
+    int replyCount = peerAddresses.size() + 1;
+    Consumer<ProducerLookupReply> onReply =
+        reply -> {
+          replies.add(reply);
+          if (replies.size() == replyCount) {
+            runningCount--;
+            callback.accept(combineReplies(localIntervals, queries, replies));
+          }
+        };
+    loop.execute(() -> onReply.accept(ProducerLookupReply.getDefaultInstance()));
+    for (String address : peerAddresses) {
+      transferClient.send(
+          address, request, response -> onReply.accept(response.getProducerLookup()));
+    }
+  }
+
+  static ProducerLookupReply createReply(
+      ProducerState state, LookUpProducers request, long nowNanos) {
+    IntervalSet ledIntervals = state.getLedIntervals();
+    ProducerLookupReply.Builder reply =
+        ProducerLookupReply.newBuilder().addAllLedIntervals(ledIntervals.toProto());
+    ProducerTable table = state.getTable();
+    int remainingCount =
+        ledIntervals.isEmpty() ? 0 : Math.min(request.getMaxSpanCount(), MAX_SPAN_COUNT);
+    for (int index = 0; index < request.getQueriesCount() && remainingCount > 0; index++) {
+      LookUpProducers.Query query = request.getQueries(index);
+      Answer.Builder answer = reply.addAnswersBuilder().setEndSequence(query.getEndSequence());
+      int row = table.findRow(new ProducerId(query.getIdHigh(), query.getIdLow()));
+      if (row == NO_ROW) {
+        continue;
+      }
+      SpanSet spans =
+          table
+              .getSequenceSets()
+              .loadSequences(row)
+              .spans
+              .copyRange(query.getFirstSequence(), query.getEndSequence(), remainingCount);
+      remainingCount -= spans.getSpanCount();
+      if (remainingCount == 0) {
+        answer.setEndSequence(spans.getEnd());
+      }
+      WireWriter writer = new WireWriter();
+      spans.write(writer);
+      answer
+          .setSpans(ByteString.copyFrom(writer.getArray(), 0, writer.getSize()))
+          .setIdleNanos(nowNanos - table.getLastActiveNanos(row));
+    }
+    return reply.build();
+  }
+
+  private static List<Result> combineReplies(
+      IntervalSet localIntervals, List<Query> queries, List<ProducerLookupReply> replies) {
+    IntervalSet ledIntervals = localIntervals;
+    List<Result> results = queries.stream().map(query -> new Result(query.endSequence())).toList();
+    for (ProducerLookupReply reply : replies) {
+      if (reply.getLedIntervalsCount() > 0) {
+        ledIntervals = ledIntervals.union(IntervalSet.fromProto(reply.getLedIntervalsList()));
+        addAnswers(reply.getAnswersList(), results);
+      }
+    }
+    return ledIntervals.containsAll(IntervalSet.ALL) ? results : List.of();
+  }
+
+  private static void addAnswers(List<Answer> answers, List<Result> results) {
+    for (int index = 0; index < results.size(); index++) {
+      Result result = results.get(index);
+      if (index >= answers.size()) {
+        result.answered = false;
+        continue;
+      }
+      Answer answer = answers.get(index);
+      result.endSequence = Math.min(result.endSequence, answer.getEndSequence());
+      if (answer.hasIdleNanos()) {
+        result.idleNanos = Math.min(result.idleNanos, answer.getIdleNanos());
+        result.spans.addAll(SpanSet.read(new WireReader(answer.getSpans().toByteArray())));
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.rangelog.broker.producerstate;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds the {@link SparseSequences} of all topics of one broker, in four levels:
+ *
+ * <ol>
+ *   <li>Above the <i>target</i>, a row that is trimmed keeps only an equal share of it.
+ *   <li>Above the <i>soft limit</i>, each {@link RowReconciler} fills and trims all its rows.
+ *   <li>Above the <i>admission limit</i>, leaders refuse the records that extend a large set.
+ *   <li>Above the <i>hard limit</i>, rows are trimmed at once. Imports, start-up and records that
+ *       no leader refuses can reach it.
+ * </ol>
+ */
+final class SpanBudget {
+  /** Per producer ID of the ID limit. The levels are around 2 M spans per 512 MiB of heap. */
+  private static final double TARGET_FACTOR = 1.75;
+
+  private static final double SOFT_LIMIT_FACTOR = 2.25;
+  private static final double ADMISSION_LIMIT_FACTOR = 2.75;
+  private static final double HARD_LIMIT_FACTOR = 3.5;
+
+  /** What a set's objects count in addition to its spans. */
+  private static final int OVERHEAD_SPAN_COUNT = 1;
+
+  private final int maxProducerCount;
+  private final int maxResolvedSpanCount;
+  private final Set<RowSequences> tables = new LinkedHashSet<>();
+  private long sparseRowCount;
+  private long spanCount;
+
+  SpanBudget(DataPlaneConfig config) {
+    maxProducerCount = config.maxProducerCount();
+    maxResolvedSpanCount = config.maxResolvedSpanCount();
+  }
+
+  void addTable(RowSequences table) {
+    tables.add(table);
+  }
+
+  void removeTable(RowSequences table) {
+    tables.remove(table);
+  }
+
+  void addSparseRows(long deltaRowCount, long deltaSpanCount) {
+    sparseRowCount += deltaRowCount;
+    spanCount += deltaSpanCount + deltaRowCount * OVERHEAD_SPAN_COUNT;
+  }
+
+  long getSpanCount() {
+    return spanCount;
+  }
+
+  int getMaxResolvedSpanCount() {
+    return maxResolvedSpanCount;
+  }
+
+  /** Returns one row's equal share of the target. */
+  int getShareSpanCount() {
+    long targetCount = (long) (maxProducerCount * TARGET_FACTOR);
+    return Math.clamp(
+        targetCount / Math.max(1, sparseRowCount) - OVERHEAD_SPAN_COUNT, 1, Integer.MAX_VALUE / 2);
+  }
+
+  boolean exceedsTarget() {
+    return spanCount > maxProducerCount * TARGET_FACTOR;
+  }
+
+  boolean exceedsSoftLimit() {
+    return spanCount > maxProducerCount * SOFT_LIMIT_FACTOR;
+  }
+
+  boolean isExhausted() {
+    return spanCount > maxProducerCount * ADMISSION_LIMIT_FACTOR;
+  }
+
+  /**
+   * Must follow each union. It drops unresolved spans only if dropping the others is not enough.
+   */
+  void enforceHardLimit(long nowNanos) {
+    if (spanCount > maxProducerCount * HARD_LIMIT_FACTOR) {
+      tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ true, nowNanos));
+      if (isExhausted()) {
+        tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ false, nowNanos));
+      }
+    }
+  }
+}
