@@ -2,10 +2,12 @@ package io.rangelog.broker;
 
 import static io.rangelog.protocol.ProduceOutcome.APPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus.State;
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.SimulatedDisk;
@@ -216,6 +218,21 @@ class ReplicationTest extends DataPlaneFixture {
     runForMillis(5_000);
 
     assertThat(fenced.findCompletion(open)).isEmpty();
+  }
+
+  @Test
+  void copyOfAnotherTopicIsNotTakenForTheCommandsStream() {
+    producer.sendAndWait(LOWER_KEY, 0);
+    StreamCommand.Builder fence =
+        StreamCommand.newBuilder().setFence(StreamCommand.Fence.getDefaultInstance());
+    fence.getStreamBuilder().setStreamId(stream.streamId).setTopicId(TOPIC_ID + 1);
+
+    assertThatThrownBy(
+            () -> {
+              b.sendCommand(fence);
+              runForMillis(50);
+            })
+        .hasStackTraceContaining("from another cluster or history");
   }
 
   @Test

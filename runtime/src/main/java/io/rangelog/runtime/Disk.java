@@ -83,11 +83,8 @@ public interface Disk {
   /** Returns the values for {@code diskId} that a reboot clears. Called once, during start-up. */
   MachineMemory openBootMemory(long diskId);
 
-  /**
-   * Returns the values for {@code diskId} that outlast a reboot. They must change rarely, and
-   * become durable in the background. Called once, during start-up.
-   */
-  MachineMemory openPersistentMemory(long diskId);
+  /** Returns the values for {@code diskId} that outlast a reboot. Called once, during start-up. */
+  MachineMemory openPersistentMemory(long diskId) throws IOException;
 
   /** Returns a time that never decreases. Any thread may call this. */
   long getMonotonicNanos();

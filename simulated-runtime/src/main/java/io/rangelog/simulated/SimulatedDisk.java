@@ -87,6 +87,12 @@ public final class SimulatedDisk {
     reloadFromCache();
   }
 
+  /** Cuts the power, and attaches the disk to a machine that has never seen it. */
+  public void moveToNewMachine() {
+    losePower();
+    persistentMemoryByDiskId.clear();
+  }
+
   /** Crashes the process and empties the disk. */
   public void wipe() {
     restoreSnapshot(new Snapshot(new TreeMap<>()));

@@ -1,6 +1,7 @@
 package io.rangelog.storage;
 
 import io.rangelog.runtime.MachineMemory;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,11 +14,14 @@ import org.slf4j.LoggerFactory;
  * durable group of the write-ahead log, the <i>sync counter</i>. A reboot, a restore from a backup,
  * and damage to the last groups therefore each start a new lineage, with a random ID. The processes
  * of a lineage have consecutive <i>incarnations</i>, starting at that ID.
+ *
+ * <p>Why each lineage began is kept in the {@link LineageHistory}. A second memory, which outlasts
+ * reboots, holds the number of the last start, and so reveals a restore after a reboot too.
  */
 public final class Lineage {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
+  static final long MAX_PROCESS_COUNT = 1 << 24;
 
-  private static final long MAX_PROCESS_COUNT = 1 << 24;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
 
   private static final int ID_SLOT = 0;
   private static final int INCARNATION_SLOT = 1;
@@ -26,63 +30,78 @@ public final class Lineage {
   private static final int FOUND_INCARNATION_SLOT = 3;
   private static final int FOUND_SYNC_COUNTER_SLOT = 4;
   private static final int ROLLED_BACK_SLOT = 5;
-  private static final int DAMAGED_SLOT = 6;
+
+  /** A release of disk format 2 sets only ROLLED_BACK_SLOT. */
+  private static final int LOSS_SLOT = 7;
+
+  /** Of the persistent memory, whose lower slots belong to the users of the storage. */
+  private static final int START_NUMBER_SLOT = MachineMemory.SLOT_COUNT - 1;
 
   private final MachineMemory memory;
+  private final MachineMemory persistentMemory;
   private final long id;
   private final long incarnation;
-  private final boolean rolledBack;
-  private final boolean damaged;
+  private final WriteLoss loss;
+  private final LineageHistory history;
 
   /**
    * Continues the lineage in {@code memory} if the disk is as its last process left it.
    *
-   * @param storedIncarnation the last process that wrote to the disk, or 0. It tells two copies of
-   *     the data directory apart that have reached the same sync counter with different writes.
-   * @param salvaged whether this start-up has dropped damaged parts of the data directory
+   * @param storedHistory its last incarnation tells two copies of the data directory apart that
+   *     have reached the same sync counter with different writes
+   * @param salvaged whether damaged parts were dropped since a process last wrote to the disk
    */
-  public Lineage(
+  Lineage(
       MachineMemory memory,
-      long storedIncarnation,
+      MachineMemory persistentMemory,
+      LineageHistory storedHistory,
       long syncCounter,
       boolean salvaged,
       RandomGenerator random) {
     this.memory = memory;
-    long expectedSyncCounter = memory.getValue(SYNC_COUNTER_SLOT);
+    this.persistentMemory = persistentMemory;
+    long storedIncarnation = storedHistory.getLastIncarnation();
+    long storedStartNumber = storedHistory.stored().getStartNumber();
     boolean isLatestCopy =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
                 && syncCounter == memory.getValue(FOUND_SYNC_COUNTER_SLOT));
-    boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0;
     if (!salvaged
         && memory.getValue(ID_SLOT) != 0
         && isLatestCopy
-        && syncCounter >= expectedSyncCounter) {
+        && syncCounter >= memory.getValue(SYNC_COUNTER_SLOT)) {
       id = memory.getValue(ID_SLOT);
       incarnation = memory.getValue(INCARNATION_SLOT) + 1;
-      rolledBack = memory.getValue(ROLLED_BACK_SLOT) != 0;
-      damaged = memory.getValue(DAMAGED_SLOT) != 0;
+      loss = readLoss();
     } else {
       id = random.nextLong(1, Long.MAX_VALUE / 2);
       incarnation = id;
-      rolledBack = isSameBoot || salvaged;
-      damaged = salvaged;
-      if (rolledBack && !damaged) {
+      loss =
+          salvaged
+              ? WriteLoss.DAMAGED
+              : classifyLoss(storedIncarnation, storedStartNumber, syncCounter);
+      if (isRolledBack() && !isDamaged()) {
         LOGGER.warn(
-            "The data directory was restored or has lost writes: its sync counter is {}, and the"
-                + " last process reached {}. Its contents count only as a lower bound.",
+            "The data directory was restored or has lost writes: it has start number {} and sync"
+                + " counter {}, and this machine remembers {} and {}. Its contents count only as a"
+                + " lower bound.",
+            storedStartNumber,
             syncCounter,
-            expectedSyncCounter);
+            persistentMemory.getValue(START_NUMBER_SLOT),
+            memory.getValue(SYNC_COUNTER_SLOT));
       }
     }
+    long startNumber =
+        Math.max(storedStartNumber, persistentMemory.getValue(START_NUMBER_SLOT)) + 1;
+    history = storedHistory.addProcess(id, incarnation, loss, startNumber);
     // The ID is written last, so that a kill in between leaves no proof instead of a wrong one.
+    memory.setValue(LOSS_SLOT, loss.getNumber());
     memory.setValue(ID_SLOT, 0);
     memory.setValue(INCARNATION_SLOT, incarnation);
     memory.setValue(SYNC_COUNTER_SLOT, syncCounter);
     memory.setValue(FOUND_INCARNATION_SLOT, storedIncarnation);
     memory.setValue(FOUND_SYNC_COUNTER_SLOT, syncCounter);
-    memory.setValue(ROLLED_BACK_SLOT, rolledBack ? 1 : 0);
-    memory.setValue(DAMAGED_SLOT, damaged ? 1 : 0);
+    memory.setValue(ROLLED_BACK_SLOT, isRolledBack() ? 1 : 0);
     memory.setValue(ID_SLOT, id);
   }
 
@@ -107,18 +126,61 @@ public final class Lineage {
 
   /** Returns whether the lineage began with a known loss of writes, and not just with a reboot. */
   public boolean isRolledBack() {
-    return rolledBack;
+    return loss.compareTo(WriteLoss.RESTORED) >= 0;
+  }
+
+  /** Returns whether start-up dropped damaged parts of the disk when the lineage began. */
+  public boolean isDamaged() {
+    return loss == WriteLoss.DAMAGED;
   }
 
   /**
-   * Returns whether that loss was damage, which unlike a restore has no consistent earlier state.
+   * Returns the worst loss that the disk has had since the process {@code otherIncarnation}
+   * started, or ever if that is 0. No restart and no reboot lowers it.
    */
-  public boolean isDamaged() {
-    return damaged;
+  public WriteLoss getLossSince(long otherIncarnation) {
+    return history.getLossSince(otherIncarnation);
+  }
+
+  /** Returns the history with this process, which must be the first thing that it writes. */
+  LineageHistory getHistory() {
+    return history;
   }
 
   /** Must be called after the group's fsync, and before any callback that depends on it. */
   void onGroupDurable(long groupNumber) {
     memory.setValue(SYNC_COUNTER_SLOT, groupNumber);
+    // Raised any earlier, a power loss would look like a restore.
+    if (persistentMemory.getValue(START_NUMBER_SLOT) != history.stored().getStartNumber()) {
+      persistentMemory.setValue(START_NUMBER_SLOT, history.stored().getStartNumber());
+    }
+  }
+
+  private WriteLoss readLoss() {
+    WriteLoss stored = WriteLoss.forNumber(Math.toIntExact(memory.getValue(LOSS_SLOT)));
+    return stored == null
+            || (stored == WriteLoss.NO_KNOWN_LOSS && memory.getValue(ROLLED_BACK_SLOT) != 0)
+        ? WriteLoss.DAMAGED
+        : stored;
+  }
+
+  private WriteLoss classifyLoss(long storedIncarnation, long storedStartNumber, long syncCounter) {
+    if (memory.getValue(INCARNATION_SLOT) == 0) {
+      long lastStartNumber = persistentMemory.getValue(START_NUMBER_SLOT);
+      if (lastStartNumber > storedStartNumber) {
+        return WriteLoss.RESTORED;
+      }
+      return lastStartNumber == 0 && storedStartNumber > 0
+          ? WriteLoss.UNDETECTABLE
+          : WriteLoss.NO_KNOWN_LOSS;
+    }
+    boolean endsWithinProcess =
+        storedIncarnation == memory.getValue(INCARNATION_SLOT)
+            || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
+                && syncCounter < memory.getValue(FOUND_SYNC_COUNTER_SLOT));
+    // The last process may have been killed between its stores, after it had found a truncation.
+    return endsWithinProcess || (memory.getValue(ID_SLOT) == 0 && readLoss() == WriteLoss.TRUNCATED)
+        ? WriteLoss.TRUNCATED
+        : WriteLoss.RESTORED;
   }
 }

@@ -2,8 +2,6 @@ package io.rangelog.storage;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
-import io.rangelog.protocol.WireReader;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
@@ -31,9 +29,6 @@ public final class LogStorage implements Storage {
 
   /** After this write delay, deleted streams free their space without waiting for the log. */
   private static final long STALLED_WRITE_DELAY_NANOS = 5_000_000_000L;
-
-  /** Its one entry is the incarnation of the last process that wrote to the disk. */
-  private static final String INCARNATION_LOG_NAME = "incarnation";
 
   private final EventLoop dataLoop;
   private final Lineage lineage;
@@ -64,15 +59,16 @@ public final class LogStorage implements Storage {
     this.streams = result.streams();
     this.fileNames = result.state().getFileNames();
     this.mutations = new Mutations(streams, result.state());
-    List<byte[]> incarnations =
-        StateLogs.listEntries(result.stateLogsByName().remove(INCARNATION_LOG_NAME));
+    List<byte[]> historyEntries =
+        StateLogs.listEntries(result.stateLogsByName().remove(LineageHistory.LOG_NAME));
     this.persistentMemory = disk.openPersistentMemory(diskId);
     this.lineage =
         new Lineage(
             disk.openBootMemory(diskId),
-            incarnations.isEmpty() ? 0 : new WireReader(incarnations.getFirst()).readLong(),
+            persistentMemory,
+            LineageHistory.parseEntries(historyEntries, result.log().getLastGroupNumber()),
             result.log().getLastGroupNumber(),
-            result.salvaged(),
+            /* salvaged= */ result.stateLogsByName().remove(Recovery.DAMAGE_LOG_NAME) != null,
             dataLoop.getRandom());
     this.checkpointer =
         new Checkpointer(
@@ -319,13 +315,17 @@ public final class LogStorage implements Storage {
 
   /** Needs no commit of its own, because it is the first record of this process's first group. */
   private void appendIncarnation() {
-    byte[] entry = new WireWriter().writeLong(lineage.getIncarnation()).toByteArray();
     Mutation.Builder mutation = Mutation.newBuilder();
     mutation
         .getReplaceStateBuilder()
-        .setName(INCARNATION_LOG_NAME)
-        .addEntries(ByteString.copyFrom(entry));
+        .setName(LineageHistory.LOG_NAME)
+        .addAllEntries(lineage.getHistory().encodeEntries());
     log.append(mutations.applyMutation(mutation.build()));
+    if (lineage.isDamaged()) {
+      log.append(
+          mutations.applyMutation(
+              Mutation.newBuilder().setDeleteState(Recovery.DAMAGE_LOG_NAME).build()));
+    }
   }
 
   private StoredStream getExistingStream(long streamId) {

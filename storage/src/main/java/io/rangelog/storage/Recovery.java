@@ -33,6 +33,12 @@ import org.slf4j.LoggerFactory;
  * again like an intact one.
  */
 final class Recovery {
+  /**
+   * A state log that the checkpoint of a salvage creates, and that describes the damage. It exists
+   * until a process has stored the damage in its {@link LineageHistory}.
+   */
+  static final String DAMAGE_LOG_NAME = "damage";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
   private final StorageConfig config;
@@ -51,7 +57,6 @@ final class Recovery {
   /** The recovered state, all of it durable. */
   record Result(
       Manifest manifest,
-      boolean salvaged,
       Map<Long, BlockBoundary> firstGapsByStreamId,
       RecoveredLog log,
       StreamTable streams,
@@ -73,7 +78,7 @@ final class Recovery {
       StorageConfig config, Disk disk, List<String> existingNames, RandomGenerator random)
       throws IOException {
     Recovery first = new Recovery(config, disk, existingNames);
-    Result result = first.readState(false, Map.of());
+    Result result = first.readState(Map.of());
     if (first.isIntact()) {
       first.deleteOrphanFiles();
       return result;
@@ -84,9 +89,7 @@ final class Recovery {
             ? first.salvageState(result.manifest().getDiskId(), random)
             : advanceManifest(result));
     Recovery second = new Recovery(config, disk, disk.listFiles());
-    result =
-        second.readState(
-            salvaged && result.manifest().getDiskId() != 0, first.replay.getFirstGapsByStreamId());
+    result = second.readState(first.replay.getFirstGapsByStreamId());
     if (!second.isIntact()) {
       throw new IOException("a new checkpoint cannot be read back: " + second.problems);
     }
@@ -98,8 +101,7 @@ final class Recovery {
     return problems.isEmpty() && replay.listIncompleteStreams().isEmpty();
   }
 
-  private Result readState(boolean salvaged, Map<Long, BlockBoundary> firstGapsByStreamId)
-      throws IOException {
+  private Result readState(Map<Long, BlockBoundary> firstGapsByStreamId) throws IOException {
     Manifest manifest = readManifest();
     state.getFileNames().reserveNumber(manifest.getNextFileNumber() - 1);
     for (StateFile file : manifest.getStateFilesList()) {
@@ -126,8 +128,7 @@ final class Recovery {
             stream ->
                 LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
-    return new Result(
-        manifest, salvaged, firstGapsByStreamId, log, streams, state, stateLogsByName);
+    return new Result(manifest, firstGapsByStreamId, log, streams, state, stateLogsByName);
   }
 
   private Manifest readManifest() throws IOException {
@@ -202,6 +203,14 @@ final class Recovery {
       List<ByteString> intactEntries = new ArrayList<>();
       Objects.requireNonNull(stateLogsByName.get(name)).scanEntries(intactEntries::add);
       state.getStateFiles().salvageEntries(name, intactEntries);
+    }
+    if (diskId != 0) {
+      state
+          .getStateFiles()
+          .replace(
+              DAMAGE_LOG_NAME,
+              FileExtent.getDefaultInstance(),
+              List.of(ByteString.copyFromUtf8(problems.toString())));
     }
     state.getFlusher().flushNow();
     // Their deletion is still queued, and would otherwise remove a file after its adoption.

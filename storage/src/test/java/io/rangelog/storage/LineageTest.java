@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class LineageTest {
   private static final int FRAME_HEADER_BYTES = 48;
-  private static final int START_UP_STORE_COUNT = 7;
+  private static final int START_UP_STORE_COUNT = 8;
 
   private final StorageFixture fixture = new StorageFixture(1);
   private Lineage first;
@@ -113,18 +114,56 @@ final class LineageTest {
   }
 
   @Test
+  void restoreIsDetectedAfterARebootAndRememberedAfterTheNext() {
+    SimulatedDisk.Snapshot backup = fixture.disk.takeSnapshot();
+    long forgottenIncarnation = fixture.restart().getLineage().getIncarnation();
+    fixture.writeStream(2, 1, 10);
+    fixture.disk.restoreSnapshot(backup);
+    long restoredIncarnation = fixture.restartAfterPowerLoss().getLineage().getIncarnation();
+    fixture.writeStream(3, 1, 10);
+
+    Lineage lineage = fixture.restartAfterPowerLoss().getLineage();
+
+    assertThat(lineage.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.RESTORED);
+    assertThat(lineage.getLossSince(forgottenIncarnation)).isEqualTo(WriteLoss.FORGOTTEN);
+    assertThat(lineage.getLossSince(restoredIncarnation)).isEqualTo(WriteLoss.NO_KNOWN_LOSS);
+  }
+
+  @Test
+  void damageIsRememberedAfterAKillBeforeTheFirstWriteAndAReboot() {
+    fixture.waitForCheckpoint();
+    fixture.disk.losePower();
+    fixture.listFiles("catalog-.*").forEach(name -> fixture.disk.truncateFile(name, 0));
+    fixture.restart();
+
+    for (long streamId = 2; streamId <= 3; streamId++) {
+      Lineage lineage = fixture.restartAfterPowerLoss().getLineage();
+      assertThat(lineage.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.DAMAGED);
+      assertThat(lineage.isDamaged()).isEqualTo(streamId == 2);
+      fixture.writeStream(streamId, 1, 10);
+    }
+  }
+
+  @Test
   void killDuringStartUpDoesNotHideRollback() {
     for (int storeCount = 0; storeCount < START_UP_STORE_COUNT; storeCount++) {
       InterruptibleMemory memory = new InterruptibleMemory();
-      Lineage old = new Lineage(memory, 0, 0, false, fixture.random);
+      Lineage old = startLineage(memory, LineageHistory.parseEntries(List.of(), 0), 0);
       old.onGroupDurable(5);
       memory.remainingStoreCount = storeCount;
-      assertThatThrownBy(() -> new Lineage(memory, old.getIncarnation(), 4, false, fixture.random))
+      assertThatThrownBy(() -> startLineage(memory, old.getHistory(), 4))
           .isInstanceOf(CancellationException.class);
-      Lineage lineage = new Lineage(memory, old.getIncarnation(), 4, false, fixture.random);
+      Lineage lineage = startLineage(memory, old.getHistory(), 4);
       assertThat(lineage.containsIncarnation(old.getIncarnation())).isFalse();
-      assertThat(lineage.isRolledBack()).as("after %d stores", storeCount).isTrue();
+      assertThat(lineage.getLossSince(old.getIncarnation()))
+          .as("after %d stores", storeCount)
+          .isEqualTo(WriteLoss.TRUNCATED);
     }
+  }
+
+  private Lineage startLineage(MachineMemory memory, LineageHistory history, long syncCounter) {
+    return new Lineage(
+        memory, new InterruptibleMemory(), history, syncCounter, false, fixture.random);
   }
 
   /** Returns the name of the segment, which starts with the last group. */

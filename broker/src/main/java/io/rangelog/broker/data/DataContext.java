@@ -9,6 +9,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
+import io.rangelog.storage.proto.WriteLoss;
 
 /** The identity and the services of a started data plane. */
 public record DataContext(
@@ -40,6 +41,19 @@ public record DataContext(
             replica ->
                 matches(replica, identity)
                     && storage.getLineage().containsIncarnation(replica.getIncarnation()));
+  }
+
+  /** Returns what this disk has lost since the incarnation that the open stream names for it. */
+  public WriteLoss getWriteLoss(StreamDescriptor stream) {
+    long namedIncarnation =
+        stream.getReplicasList().stream()
+            .filter(replica -> matches(replica, identity))
+            .mapToLong(Replica::getIncarnation)
+            .findFirst()
+            .orElse(0);
+    return mayAcknowledge(stream)
+        ? WriteLoss.NO_KNOWN_LOSS
+        : storage.getLineage().getLossSince(namedIncarnation);
   }
 
   /** Returns whether {@code broker} is the one process that may ever append to the stream. */

@@ -93,7 +93,11 @@ final class LossChanges {
 
   /** Raises every counter above the values that the lost log entries can have used. */
   void startReconciliation(long electionNumber) {
-    long floor = Math.max(electionNumber, (metadata.lossFloor >> TERM_SHIFT) + 1) << TERM_SHIFT;
+    // The same entry has started an epoch, unless a release without epochs wrote it.
+    long floor =
+        metadata.epochId != 0
+            ? metadata.lastStreamNumber
+            : Math.max(electionNumber, (metadata.lossFloor >> TERM_SHIFT) + 1) << TERM_SHIFT;
     metadata.lossFloor = floor;
     metadata.lastStreamNumber = floor;
     metadata.lastOperationId = floor;

@@ -24,6 +24,8 @@ public final class ShardMetadata {
 
   private static final int MIN_FORMAT_VERSION = 1;
 
+  private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
+
   private final int shard;
 
   final TreeMap<String, Topic> topicsByName = new TreeMap<>();
@@ -42,6 +44,9 @@ public final class ShardMetadata {
 
   boolean reconciling;
   long epochId;
+
+  /** The last number of each range of stream numbers that was skipped, by its first. */
+  final TreeMap<Long, Long> skippedStreamNumbers = new TreeMap<>();
 
   public ShardMetadata(int shard) {
     this.shard = shard;
@@ -86,14 +91,15 @@ public final class ShardMetadata {
     return editor.getEffects();
   }
 
-  /** Applies the start of an epoch, after which nothing of another history is reused. */
+  /** Skips the stream IDs that another history may have used, by as much as the epoch ID rises. */
   public void startEpoch(long newEpochId) {
+    skipStreamNumbers(lastStreamNumber + newEpochId - epochId);
     epochId = newEpochId;
   }
 
   /**
    * Returns the random ID of the present epoch, or 0 in the first. Every restore changes it, and so
-   * does a reboot of a majority of the shard's members. Epoch IDs have no order.
+   * does a reboot of a majority of the shard's members. Another history may have a higher one.
    */
   public long getEpochId() {
     return epochId;
@@ -170,14 +176,29 @@ public final class ShardMetadata {
 
   /**
    * Returns whether the stream existed and was deleted. Stream IDs come from a counter, so true is
-   * final even if this state is stale.
+   * final even if this state is stale. A skipped ID may belong to a stream that a lost command
+   * created, whose copies are kept.
    */
   public boolean isStreamDeleted(long streamId) {
     long streamNumber = ShardIds.getLocalId(streamId);
+    Map.Entry<Long, Long> skipped = skippedStreamNumbers.floorEntry(streamNumber);
     return ShardIds.getShard(streamId) == shard
+        && (skipped == null || streamNumber > skipped.getValue())
         && streamNumber >= 1
         && streamNumber <= lastStreamNumber
         && !topicsByStreamId.containsKey(streamId);
+  }
+
+  private void skipStreamNumbers(long lastSkippedNumber) {
+    Map.Entry<Long, Long> previous = skippedStreamNumbers.lastEntry();
+    boolean isAdjacent = previous != null && previous.getValue() == lastStreamNumber;
+    skippedStreamNumbers.put(
+        previous != null && isAdjacent ? previous.getKey() : lastStreamNumber + 1,
+        lastSkippedNumber);
+    if (skippedStreamNumbers.size() > MAX_SKIPPED_RANGE_COUNT) {
+      skippedStreamNumbers.pollFirstEntry();
+    }
+    lastStreamNumber = lastSkippedNumber;
   }
 
   void addTopic(Topic topic) {

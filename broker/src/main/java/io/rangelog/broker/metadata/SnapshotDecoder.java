@@ -52,6 +52,10 @@ public final class SnapshotDecoder {
         .getPendingDeletionsList()
         .forEach(deletion -> metadata.pendingDeletionsByName.put(deletion.getName(), deletion));
     metadata.epochId = snapshot.getEpochId();
+    for (int index = 0; index < snapshot.getSkippedStreamNumbersCount(); index += 2) {
+      metadata.skippedStreamNumbers.put(
+          snapshot.getSkippedStreamNumbers(index), snapshot.getSkippedStreamNumbers(index + 1));
+    }
     metadata.lossFloor = snapshot.getLossFloor();
     metadata.reconciling = snapshot.getReconciling();
   }

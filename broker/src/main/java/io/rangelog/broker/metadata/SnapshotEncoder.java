@@ -8,12 +8,13 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Encodes a shard's state as a {@link Snapshot}. Equal states give equal bytes. */
 public final class SnapshotEncoder {
   // Typical sizes, so that the output array rarely grows.
   private static final int RANGE_BYTES = 60;
-  private static final int CLOSED_STREAM_BYTES = 170;
+  private static final int CLOSED_STREAM_BYTES = 190;
   private static final int OTHER_TOPIC_BYTES = 256;
 
   private final MessageWriter writer;
@@ -41,6 +42,10 @@ public final class SnapshotEncoder {
             .addAllDeletedTopics(metadata.deletedTopics)
             .addAllPendingDeletions(metadata.getPendingDeletions())
             .setEpochId(metadata.epochId)
+            .addAllSkippedStreamNumbers(
+                metadata.skippedStreamNumbers.entrySet().stream()
+                    .flatMap(range -> Stream.of(range.getKey(), range.getValue()))
+                    .toList())
             .setLossFloor(metadata.lossFloor)
             .setReconciling(metadata.reconciling)
             .build());

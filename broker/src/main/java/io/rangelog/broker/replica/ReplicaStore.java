@@ -1,5 +1,6 @@
 package io.rangelog.broker.replica;
 
+import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
@@ -113,10 +114,21 @@ public final class ReplicaStore {
         : reloadReplica(streamId);
   }
 
-  /** Returns the copy of a stream. An unknown stream is created fenced. */
+  /**
+   * Returns the copy of a stream that a coordinator names. An unknown stream is created fenced.
+   *
+   * @throws MembershipException if the copy with that stream ID belongs to another topic
+   */
   public StreamReplica findOrCreateFenced(StreamDescriptor descriptor) {
     StreamReplica replica = find(descriptor.getStreamId());
     if (replica != null) {
+      if (replica.getTopicId() != descriptor.getTopicId()) {
+        throw new MembershipException(
+            ("the data directory holds stream %016x for topic %016x, and the cluster for topic %016x,"
+                    + " so it is from another cluster or history; move it away, and start the broker with an empty one")
+                .formatted(
+                    descriptor.getStreamId(), replica.getTopicId(), descriptor.getTopicId()));
+      }
       return replica;
     }
     RecoveredStream unidentified = unidentifiedStreamsById.remove(descriptor.getStreamId());
@@ -132,9 +144,12 @@ public final class ReplicaStore {
   /** Returns the copy of a stream. An unknown stream is created active, if it is safe to. */
   public StreamReplica findOrCreateActive(
       StreamDescriptor descriptor, Function<StreamReplica, ReplicaRole> roleFactory) {
+    StreamReplica existing = find(descriptor.getStreamId());
+    if (existing != null) {
+      return existing;
+    }
     boolean mayStart =
-        find(descriptor.getStreamId()) == null
-            && !unidentifiedStreamsById.containsKey(descriptor.getStreamId())
+        !unidentifiedStreamsById.containsKey(descriptor.getStreamId())
             && context.mayAcknowledge(descriptor)
             && deletionFloors.isAboveFloor(descriptor.getStreamId());
     StreamReplica replica = findOrCreateFenced(descriptor);

@@ -17,6 +17,7 @@ import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -271,11 +272,13 @@ public final class StreamReplica {
       position = Math.min(position, repair.getIntactPosition());
     }
     if (!isClosed()) {
+      WriteLoss loss = context.getWriteLoss(getDescriptor());
       status
           .setLastPosition(position)
           .setLastRecordPosition(Math.min(position, durableRecordPosition))
           .setFenceRoundId(fenceRoundId)
-          .setRolledBack(context.storage().getLineage().isRolledBack())
+          .setRolledBack(loss.compareTo(WriteLoss.RESTORED) >= 0)
+          .setRestoredAfterIncarnation(loss == WriteLoss.RESTORED)
           .setLineageId(context.storage().getLineage().getId());
     } else {
       status
@@ -445,8 +448,7 @@ public final class StreamReplica {
     }
     boolean blockLost = repair != null && repair.isSourceMissing();
     // The damage may have removed the copy's creation too.
-    boolean predatesDamage =
-        context.storage().getLineage().isDamaged() && !context.mayAcknowledge(getDescriptor());
+    boolean predatesDamage = context.getWriteLoss(getDescriptor()) == WriteLoss.DAMAGED;
     return metadata.getDamaged()
             || predatesDamage
             || blockLost

@@ -199,6 +199,17 @@ class OldDiskTest {
     restoreFoundersAfterGrowth(reboots);
     assertNoCoordinatorStarts();
 
+    if (founderCount == 3 && !reboots) {
+      // Three of five voters are known to have lost writes.
+      cluster.brokers.subList(3, 6).forEach(TestBroker::startProcess);
+      cluster.runFor(5_000);
+      assertThat(cluster.declareLost(cluster.getBroker(0), 0, false).getFailure().getCode())
+          .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
+      cluster
+          .brokers
+          .subList(0, 3)
+          .forEach(founder -> cluster.declareLost(founder, founder.getBrokerId(), true));
+    }
     cluster.startAll();
     for (TestBroker broker : cluster.brokers) {
       assertThat(cluster.readNames(broker)).containsExactly("acknowledged");

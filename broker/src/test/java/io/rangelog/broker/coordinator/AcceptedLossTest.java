@@ -115,7 +115,7 @@ class AcceptedLossTest {
         .singleElement()
         .matches(run -> run.endPosition() > forgottenCopy.lastPosition);
     assertThat(cluster.getTopic().getClosedStreams()).allMatch(ClosedStream::isComplete);
-    assertThat(cluster.brokers).allMatch(broker -> broker.getCopy(forgotten) == null);
+    assertThat(cluster.brokers.get(3).getCopy(forgotten)).isSameAs(forgottenCopy);
   }
 
   @Test

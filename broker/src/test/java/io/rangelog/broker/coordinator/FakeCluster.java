@@ -140,7 +140,8 @@ final class FakeCluster {
     coordinator.stop();
     shard = new TopicShard(3, config, rangeBudget, loop);
     shard.restoreSnapshot(snapshot);
-    shard.onEntriesLost(++term);
+    shard.onEpochStarted((long) ++term << Integer.SIZE);
+    shard.onEntriesLost(term);
     coordinator = shard.startCoordinator(new Context(term));
   }
 

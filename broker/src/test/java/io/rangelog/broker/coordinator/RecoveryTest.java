@@ -9,6 +9,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,48 @@ class RecoveryTest {
     }
     cluster.runForSeconds(5);
     assertThat(cluster.executeRequest(request).getHealth().getFindingsList()).isEmpty();
+  }
+
+  @Test
+  void healthCountsNoClosedCopyBeforeTheFirstCheckOfItsDisk() {
+    FakeCluster young = new FakeCluster(6);
+    young.createTopic(1);
+    OpenStream first = young.getStream();
+    young.getReplica(first, 0).restartProcess();
+    young.waitUntilReplaced(first, 1);
+    assertThat(young.getMetadata().getCheckedIncarnation(first.getReplicas().getLast().diskId()))
+        .isZero();
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance());
+
+    assertThat(young.executeRequest(request).getHealth().getFindingsList())
+        .extracting(Health.Finding::getKind)
+        .contains(Health.Finding.Kind.HISTORY_UNDER_REPLICATED);
+
+    young.runForSeconds(5);
+    assertThat(young.executeRequest(request).getHealth().getFindingsList()).isEmpty();
+  }
+
+  @Test
+  void stopIsUnsafeIfOnlyAnUncheckedClosedCopyRemains() {
+    leader.restartProcess();
+    cluster.waitUntilReplaced(stream, 1);
+    cluster.runForSeconds(10);
+    firstFollower.copies.remove(stream.getStreamId());
+    cluster.dropsCommand = (_, command) -> command.hasClose();
+    firstFollower.restart();
+    cluster.runForSeconds(5);
+    GetHealth.Builder stop =
+        GetHealth.newBuilder()
+            .addBrokerIds(stream.getBrokerIds().getFirst())
+            .addBrokerIds(stream.getBrokerIds().getLast());
+
+    Health health =
+        cluster.executeRequest(ControlRequest.newBuilder().setGetHealth(stop)).getHealth();
+
+    assertThat(health.getFindingsList())
+        .extracting(Health.Finding::getKind)
+        .contains(Health.Finding.Kind.HISTORY_UNAVAILABLE);
   }
 
   @Test

@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ final class Ballot {
   private final Map<MemberId, MemberId> grantorsByDisk = new TreeMap<>();
   private final Set<MemberId> respondingDisks = new TreeSet<>();
 
-  private final Set<MemberId> rolledBackMembers = new TreeSet<>();
+  private final LossEvidence evidence = new LossEvidence();
   private final Map<MemberId, List<StoredRecord>> salvagedRecordsByGrantor = new TreeMap<>();
   private long retryIntervalNanos;
   private long nextRequestNanos;
@@ -60,12 +60,6 @@ final class Ballot {
     unsettledMemberships
         .reversed()
         .forEach(members -> members.getMembers().forEach(this::addRecipient));
-    if (disks.isRolledBack()) {
-      rolledBackMembers.add(self);
-    }
-    disks.listWitnesses().forEach(this::addRecipient);
-    grantorsByDisk.put(self.withoutLineage(), self);
-    respondingDisks.add(self.withoutLineage());
   }
 
   VoteRequest getRequest() {
@@ -76,11 +70,14 @@ final class Ballot {
     return retryIntervalNanos > 0;
   }
 
+  long getCommittedTerm() {
+    return evidence.getCommittedTerm();
+  }
+
+  /** The candidate's own response must be the first. */
   void onResponse(MemberId responder, VoteResponse response) {
     respondingDisks.add(responder.withoutLineage());
-    if (response.getRolledBack()) {
-      rolledBackMembers.add(responder);
-    }
+    evidence.addResponse(responder, response);
     if (response.getGranted()) {
       grantorsByDisk.put(responder.withoutLineage(), responder);
       salvagedRecordsByGrantor.put(responder, response.getSalvagedRecordsList());
@@ -97,7 +94,7 @@ final class Ballot {
   boolean isUnanimous() {
     return mayNeedUnanimity()
         && listRequiredMembers().allMatch(this::hasGranted)
-        && listUnacceptedLosses().findAny().isEmpty();
+        && listUnacceptedLosses().isEmpty();
   }
 
   List<StoredRecord> listSalvagedRecords() {
@@ -105,7 +102,7 @@ final class Ballot {
   }
 
   /** Returns the winner's first entry, without its term. */
-  LogEntry.Builder createFirstEntry(RandomGenerator random) {
+  LogEntry.Builder createFirstEntry(LongSupplier epochIds) {
     if (hasMajority()) {
       return LogEntry.newBuilder();
     }
@@ -116,10 +113,8 @@ final class Ballot {
             .toList();
     return LogEntry.newBuilder()
         .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
-        .setEpochId(random.nextLong(1, Long.MAX_VALUE))
-        .setEntriesLost(
-            listVotersOfFailedQuorums(disks::isDeclaredLost).findAny().isPresent()
-                || isGroupRewound());
+        .setEpochId(epochIds.getAsLong())
+        .setEntriesLost(mayLackEntries(disks::isDeclaredLost));
   }
 
   /**
@@ -135,18 +130,9 @@ final class Ballot {
         .toList();
   }
 
-  /**
-   * Returns whether every voter has lost writes, while other brokers may remember their effects. A
-   * restore of all brokers, which are all witnesses then, is consistent by itself.
-   */
-  private boolean isGroupRewound() {
-    return membership.voters().stream().allMatch(this::isRolledBack)
-        && (disks.isDamaged() || rolledBackMembers.size() < respondingDisks.size());
-  }
-
-  private boolean isRolledBack(MemberId voter) {
-    return rolledBackMembers.stream()
-        .anyMatch(member -> member.hasSameDisk(voter) && !member.equals(voter));
+  /** Returns whether committed entries may be missing from the logs of all the other disks. */
+  private boolean mayLackEntries(Predicate<MemberId> isMissing) {
+    return evidence.isCommittedEntryMissing() || !listFailedQuorums(isMissing).isEmpty();
   }
 
   /** Returns null if the ballot lacks no response and no decision of an operator. */
@@ -156,20 +142,20 @@ final class Ballot {
             .filter(member -> !respondingDisks.contains(member.withoutLineage()))
             .toList();
     List<Integer> brokerIds =
-        Stream.concat(silent.stream(), listUnacceptedLosses())
+        // A silent disk may hold the entry that the others lack.
+        (silent.isEmpty() || !listFailedQuorums(disks::isDeclaredLost).isEmpty()
+                ? Stream.concat(silent.stream(), listUnacceptedLosses().stream())
+                : silent.stream())
             .map(MemberId::brokerId)
             .distinct()
             .sorted()
             .toList();
     boolean needsDataLoss =
-        isGroupRewound()
-            || listVotersOfFailedQuorums(
-                    voter ->
-                        disks.isDeclaredLost(voter)
-                            || (!respondingDisks.contains(voter.withoutLineage())
-                                && listAskedMembers().anyMatch(voter::hasSameDisk)))
-                .findAny()
-                .isPresent()
+        mayLackEntries(
+                voter ->
+                    disks.isDeclaredLost(voter)
+                        || (!respondingDisks.contains(voter.withoutLineage())
+                            && listAskedMembers().anyMatch(voter::hasSameDisk)))
             || silent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
     return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
   }
@@ -216,20 +202,41 @@ final class Ballot {
     return recipientsByDisk.values().stream().filter(member -> !disks.isDeclaredLost(member));
   }
 
-  private Stream<MemberId> listUnacceptedLosses() {
-    if (isGroupRewound() && rolledBackMembers.stream().noneMatch(disks::isDamageAccepted)) {
-      return membership.voters().stream();
+  /**
+   * Each lost disk needs an acceptance, which also covers the rolled-back ones. Without a lost
+   * disk, the acceptance for any one of the listed running brokers suffices.
+   */
+  private List<MemberId> listUnacceptedLosses() {
+    if (!mayLackEntries(disks::isDeclaredLost)) {
+      return List.of();
     }
-    return listVotersOfFailedQuorums(disks::isDeclaredLost)
-        .filter(voter -> !disks.isLossAccepted(voter));
+    List<Membership> failedQuorums = listFailedQuorums(disks::isDeclaredLost);
+    List<MemberId> voters =
+        (failedQuorums.isEmpty() ? unsettledMemberships : failedQuorums)
+            .stream().flatMap(members -> members.voters().stream()).toList();
+    if (voters.stream().anyMatch(disks::isDeclaredLost)) {
+      return voters.stream()
+          .filter(voter -> disks.isDeclaredLost(voter) && !disks.isLossAccepted(voter))
+          .toList();
+    }
+    List<MemberId> suspects =
+        voters.stream()
+            .filter(voter -> failedQuorums.isEmpty() || evidence.isRolledBack(voter))
+            .toList();
+    // The acceptance for a lineage that is a voter already was given for an earlier loss.
+    boolean isAccepted =
+        evidence.getResponders().stream()
+            .filter(
+                responder -> !membership.isVoter(responder) || !evidence.isCommittedEntryMissing())
+            .filter(responder -> suspects.stream().anyMatch(responder::hasSameDisk))
+            .anyMatch(disks::isDamageAccepted);
+    return isAccepted ? List.of() : suspects;
   }
 
-  /** Returns the missing voters that form a majority together with the rolled-back ones. */
-  private Stream<MemberId> listVotersOfFailedQuorums(Predicate<MemberId> isMissing) {
+  private List<Membership> listFailedQuorums(Predicate<MemberId> isMissing) {
     return unsettledMemberships.stream()
-        .filter(members -> members.hasMajority(isMissing.or(this::isRolledBack)))
-        .flatMap(members -> members.voters().stream())
-        .filter(isMissing);
+        .filter(members -> evidence.hasLostQuorum(members, isMissing))
+        .toList();
   }
 
   private boolean hasGranted(MemberId member) {

@@ -13,11 +13,22 @@ public interface DiskRegistry {
   /** Returns whether the operator has also accepted the loss of entries that only it held. */
   boolean isLossAccepted(MemberId member);
 
-  /** Returns whether the local disk is known to have lost writes of this member's predecessor. */
-  boolean isRolledBack();
+  /**
+   * Returns whether the local disk is known to have lost writes since the lineage {@code lineageId}
+   * began, or ever if that is 0.
+   */
+  boolean isRolledBackSince(long lineageId);
 
-  /** Returns whether damage caused that, and not a restore. */
-  boolean isDamaged();
+  /** Returns whether any such loss was not the restore of a stopped broker's backup. */
+  boolean isDamagedSince(long lineageId);
+
+  /**
+   * Returns whether the local disk has ever lost writes, or moved to a machine that cannot tell.
+   */
+  boolean mayHaveBeenRestored();
+
+  /** Returns the highest term of which the local disk knows that a leader committed in it. */
+  long getAnnouncedTerm();
 
   /** Returns whether an operator has accepted what the member's running broker has lost. */
   boolean isDamageAccepted(MemberId member);

@@ -16,7 +16,11 @@ final class Election {
   /** Elections by a majority count in the bits of the term below this one. */
   static final int TERM_JUMP_SHIFT = 24;
 
+  private static final long MIN_TERM_JUMP = 1 << 12;
   private static final long MAX_TERM_JUMP = 1 << 16;
+
+  /** An epoch ID is the sum of all term jumps, followed by this many random bits. */
+  private static final int EPOCH_RANDOM_BIT_COUNT = 20;
 
   private final MemberContext context;
   private final RaftLog log;
@@ -123,8 +127,11 @@ final class Election {
   long selectNextTerm() {
     termJumped =
         preVoteBallot != null && !preVoteBallot.hasMajority() && preVoteBallot.isUnanimous();
-    long jump = termJumped ? random.nextLong(1, MAX_TERM_JUMP) << TERM_JUMP_SHIFT : 0;
-    return context.getTerm() + 1 + jump;
+    if (preVoteBallot == null || !termJumped) {
+      return context.getTerm() + 1;
+    }
+    long jump = random.nextLong(MIN_TERM_JUMP, MAX_TERM_JUMP) << TERM_JUMP_SHIFT;
+    return Math.max(context.getTerm(), preVoteBallot.getCommittedTerm()) + 1 + jump;
   }
 
   /**
@@ -159,7 +166,12 @@ final class Election {
 
   /** Returns the first entry of the term that this member has won. */
   LogEntry.Builder createFirstEntry() {
-    return Objects.requireNonNull(voteBallot).createFirstEntry(random);
+    return Objects.requireNonNull(voteBallot).createFirstEntry(this::createEpochId);
+  }
+
+  private long createEpochId() {
+    return ((context.getTerm() >> TERM_JUMP_SHIFT) << EPOCH_RANDOM_BIT_COUNT)
+        + random.nextLong(1L << EPOCH_RANDOM_BIT_COUNT);
   }
 
   void onPreVoteRequest(MemberId candidate, long term, VoteRequest request, boolean leaderAlive) {
@@ -247,7 +259,9 @@ final class Election {
         .setLastTerm(log.getLastTerm())
         .setNeedsUnanimity(!isVoter());
     resetTimer();
-    return new Ballot(request.build(), context.self(), log, context.host());
+    Ballot ballot = new Ballot(request.build(), context.self(), log, context.host());
+    ballot.onResponse(context.self(), describeDisk(VoteResponse.newBuilder().setGranted(true)));
+    return ballot;
   }
 
   /** Returns a positive value if the candidate's log is more up to date than this member's. */
@@ -258,11 +272,22 @@ final class Election {
   }
 
   private void sendResponse(MemberId candidate, VoteResponse.Builder response) {
-    response
-        .setRolledBack(context.host().isRolledBack())
+    context.send(candidate, RaftMessage.newBuilder().setVoteResponse(describeDisk(response)));
+  }
+
+  /** A loss counts until a committed membership names a later lineage, which has caught up. */
+  private VoteResponse describeDisk(VoteResponse.Builder response) {
+    long lineageId = context.getCommittedLineageId();
+    DiskRegistry disks = context.host();
+    disks.listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
+    return response
+        .setRolledBack(disks.isRolledBackSince(lineageId))
+        .setDamaged(disks.isDamagedSince(lineageId))
+        .setAnnouncedTerm(disks.getAnnouncedTerm())
+        .setLastIndex(log.getLastIndex())
+        .setLastTerm(log.getLastTerm())
         .setCommitIndex(log.getCommitIndex())
-        .setCommitTerm(log.getTerm(log.getCommitIndex()));
-    context.host().listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
-    context.send(candidate, RaftMessage.newBuilder().setVoteResponse(response));
+        .setCommitTerm(log.getTerm(log.getCommitIndex()))
+        .build();
   }
 }

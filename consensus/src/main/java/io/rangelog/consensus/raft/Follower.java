@@ -143,7 +143,8 @@ final class Follower {
     response
         .setAcceptedIndex(acceptedIndex)
         .setDurableIndex(reportedDurableIndex)
-        .setReadRound(readRound);
+        .setReadRound(readRound)
+        .setRestoreEvidence(context.getRestoreEvidence());
     context.send(leader, RaftMessage.newBuilder().setAppendResponse(response));
   }
 }

@@ -2,6 +2,7 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.PauseTolerantClock;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.RestoreEvidence;
 
 /** The state and the environment that all roles of one member share. */
 record MemberContext(
@@ -19,6 +20,32 @@ record MemberContext(
 
   long getTerm() {
     return durableState.getTerm();
+  }
+
+  /** Returns this disk's lineage in the last committed membership, which has caught up, or 0. */
+  long getCommittedLineageId() {
+    return log.getMembershipAt(log.getCommitIndex())
+        .findMemberOnDisk(self)
+        .map(MemberId::lineageId)
+        .orElse(0L);
+  }
+
+  RestoreEvidence getRestoreEvidence() {
+    if (!host.mayHaveBeenRestored()) {
+      return RestoreEvidence.NEVER_RESTORED;
+    }
+    return getCommittedLineageId() != 0 && host.isRolledBackSince(getCommittedLineageId())
+        ? RestoreEvidence.JUST_RESTORED
+        : RestoreEvidence.POSSIBLY_RESTORED;
+  }
+
+  /** Returns the error with which a member stops whose log has forked from that of {@code peer}. */
+  IllegalStateException createDivergenceError(MemberId peer) {
+    return new IllegalStateException(
+        ("brokers %d and %d have committed different metadata, so a part of the cluster was restored from"
+                + " backups and continued alone, or has backups of an abandoned history; empty the restored data"
+                + " directories, or restore all others too")
+            .formatted(self.brokerId(), peer.brokerId()));
   }
 
   /** Adds the addresses and the current term to message, and sends it. */

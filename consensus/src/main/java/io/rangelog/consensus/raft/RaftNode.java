@@ -289,6 +289,12 @@ public final class RaftNode<R> {
               MemberId.fromProto(message.getSuccessionNotice().getPredecessor()), sender);
         }
       }
+      case DIVERGENCE_NOTICE -> {
+        // Its broker would otherwise serve the streams and producer state of another history.
+        if (host.mayHaveBeenRestored()) {
+          throw context.createDivergenceError(sender);
+        }
+      }
       case BODY_NOT_SET -> LOGGER.debug("{}: unknown message type from {}", groupName, sender);
     }
   }

@@ -20,7 +20,8 @@ public interface RaftStateMachine<R> {
    * verified majority, as after every restore. Clients and disks may remember another continuation
    * of the earlier commands.
    *
-   * @param epochId random, positive, and different in each such continuation
+   * @param epochId exceeds, by a random amount of 2^31 to 2^36, the ID of each earlier epoch whose
+   *     term a disk of the ballot knew
    */
   default void onEpochStarted(long epochId) {}
 

@@ -2,8 +2,10 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.AppendRequest;
 import io.rangelog.consensus.proto.AppendResponse;
+import io.rangelog.consensus.proto.DivergenceNotice;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.RestoreEvidence;
 import io.rangelog.consensus.proto.SnapshotProgress;
 import java.util.List;
 import java.util.function.Supplier;
@@ -85,9 +87,12 @@ final class Replicator {
     boolean rejectsCommittedIndex =
         response.getRejectedIndex() > 0 && response.getRetryIndex() >= response.getRejectedIndex();
     if (!diverged && (rejectsCommittedIndex || response.getAcceptedIndex() > log.getLastIndex())) {
-      onDivergence();
+      onDivergence(response.getRestoreEvidence());
     }
     if (diverged) {
+      context.send(
+          follower,
+          RaftMessage.newBuilder().setDivergenceNotice(DivergenceNotice.getDefaultInstance()));
       return;
     }
     recordContact();
@@ -143,19 +148,18 @@ final class Replicator {
   }
 
   /**
-   * Restored brokers continue alone only if they know none of the others. A leader that knew the
-   * follower's earlier lineage is therefore not one of them, and any other leader stops.
+   * Of two diverged members, the one with the stronger evidence of a restore has forked. If that is
+   * equal: restored brokers continue alone only if they know none of the others, so a leader that
+   * knew the follower's earlier lineage is not one of them, and any other leader stops.
    */
-  private void onDivergence() {
-    String cause =
-        ("broker %d has committed metadata that broker %d lacks, so a part of the cluster was restored from"
-                + " backups and continued alone; empty the restored data directories, or restore all others too")
-            .formatted(follower.brokerId(), context.self().brokerId());
-    if (!context.history().hasPredecessor(follower)) {
-      throw new IllegalStateException(cause);
+  private void onDivergence(RestoreEvidence followerEvidence) {
+    int evidenceOrder = followerEvidence.compareTo(context.getRestoreEvidence());
+    IllegalStateException error = context.createDivergenceError(follower);
+    if (evidenceOrder < 0 || (evidenceOrder == 0 && !context.history().hasPredecessor(follower))) {
+      throw error;
     }
     diverged = true;
-    LOGGER.error("Ignoring the restored broker {}: {}", follower.brokerId(), cause);
+    LOGGER.error("Ignoring the restored broker {}: {}", follower.brokerId(), error.getMessage());
   }
 
   private boolean hasWindowSpace() {

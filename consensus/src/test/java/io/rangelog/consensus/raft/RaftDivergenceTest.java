@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.consensus.proto.AppendResponse;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.RestoreEvidence;
 import io.rangelog.consensus.proto.SnapshotChunk;
 import io.rangelog.consensus.proto.SnapshotHeader;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,17 @@ class RaftDivergenceTest {
   }
 
   @Test
+  void restoredFollowerStopsInsteadOfALeaderThatNeverKnewItsPredecessor() {
+    follower.restored = true;
+
+    reportDivergence();
+
+    assertThatThrownBy(() -> cluster.runForMillis(1000))
+        .hasMessageContaining("brokers 3 and 0 have committed different metadata");
+    assertThat(leader.leading).isTrue();
+  }
+
+  @Test
   void followerRefusesASnapshotThatForkedBeforeItsCommitIndex() {
     RaftStatus status = follower.getStatus();
     long term = 5L << Election.TERM_JUMP_SHIFT;
@@ -73,7 +85,13 @@ class RaftDivergenceTest {
             .setSender(follower.id.toProto())
             .setRecipient(leader.id.toProto())
             .setTerm(status.term())
-            .setAppendResponse(AppendResponse.newBuilder().setAcceptedIndex(status.lastIndex() + 1))
+            .setAppendResponse(
+                AppendResponse.newBuilder()
+                    .setAcceptedIndex(status.lastIndex() + 1)
+                    .setRestoreEvidence(
+                        follower.restored
+                            ? RestoreEvidence.POSSIBLY_RESTORED
+                            : RestoreEvidence.NEVER_RESTORED))
             .build());
   }
 }

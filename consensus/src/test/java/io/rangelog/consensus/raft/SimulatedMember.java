@@ -18,6 +18,7 @@ final class SimulatedMember implements RaftHost {
   HashingStateMachine stateMachine;
   boolean running;
   boolean leading;
+  boolean restored;
   int completedReadCount;
   int completedProposalCount;
 
@@ -143,13 +144,23 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public boolean isDamaged() {
+  public boolean isDamagedSince(long lineageId) {
     return false;
   }
 
   @Override
-  public boolean isRolledBack() {
+  public boolean isRolledBackSince(long lineageId) {
     return false;
+  }
+
+  @Override
+  public boolean mayHaveBeenRestored() {
+    return restored;
+  }
+
+  @Override
+  public long getAnnouncedTerm() {
+    return 0;
   }
 
   @Override

@@ -143,7 +143,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public MachineMemory openPersistentMemory(long diskId) {
+  public MachineMemory openPersistentMemory(long diskId) throws IOException {
     MappedMemory memory = MappedMemory.openPersistentMemory(diskId);
     persistentMemory = memory;
     return memory;

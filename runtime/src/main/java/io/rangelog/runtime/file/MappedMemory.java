@@ -21,9 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A {@link MachineMemory} in a mapped file. If the file is unusable, the values are on the heap.
- */
+/** A {@link MachineMemory} in a mapped file. */
 final class MappedMemory implements MachineMemory, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedMemory.class);
   private static final Path BOOT_DIRECTORY = Path.of("/dev/shm");
@@ -33,7 +31,6 @@ final class MappedMemory implements MachineMemory, Closeable {
 
   private ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES);
   private @Nullable FileChannel channel;
-  private boolean syncsChanges;
 
   private MappedMemory() {}
 
@@ -53,22 +50,37 @@ final class MappedMemory implements MachineMemory, Closeable {
     return memory;
   }
 
-  /** Uses the state directory of the XDG Base Directory Specification. */
-  static MappedMemory openPersistentMemory(long diskId) {
-    String defaultStateHome = System.getProperty("user.home") + "/.local/state";
-    Path directory =
-        Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", defaultStateHome), "rangelog");
+  /**
+   * Uses the state directory of the XDG Base Directory Specification, which ignores a relative
+   * path.
+   *
+   * @throws IOException if the file is unusable, since restored brokers could then fork the cluster
+   */
+  static MappedMemory openPersistentMemory(long diskId) throws IOException {
+    Path stateHome = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    return openPersistentMemory(
+        stateHome.isAbsolute()
+            ? stateHome
+            : Path.of(System.getProperty("user.home"), ".local/state"),
+        diskId);
+  }
+
+  static MappedMemory openPersistentMemory(Path stateHome, long diskId) throws IOException {
+    Path directory = stateHome.resolve("rangelog");
     MappedMemory memory = new MappedMemory();
     try {
       memory.mapFile(Files.createDirectories(directory).resolve("disk-%016x".formatted(diskId)));
+      try (FileChannel directoryChannel = FileChannel.open(directory, READ)) {
+        directoryChannel.force(true);
+      }
     } catch (IOException | OverlappingFileLockException e) {
-      LOGGER.warn(
-          "This broker cannot detect a backup from before a membership change, because it cannot"
-              + " write to {}; set XDG_STATE_HOME to a writable directory: {}",
-          directory,
-          e.toString());
+      memory.close();
+      throw new IOException(
+          ("the state directory %s is unusable, and a broker needs it to detect a restored backup;"
+                  + " set XDG_STATE_HOME to a writable, persistent directory (%s)")
+              .formatted(directory, e),
+          e);
     }
-    memory.syncsChanges = true;
     return memory;
   }
 
@@ -79,12 +91,20 @@ final class MappedMemory implements MachineMemory, Closeable {
 
   @Override
   public void setValue(int slotIndex, long value) {
-    boolean needsSync = syncsChanges && value != getValue(slotIndex);
     buffer.putLong(slotIndex * Long.BYTES, value);
     VarHandle.storeStoreFence();
-    if (needsSync && buffer instanceof MappedByteBuffer mapping) {
-      new Thread(mapping::force, "machine-memory-sync").start();
-    }
+  }
+
+  @Override
+  public void sync(Runnable onDurable) {
+    Runnable task =
+        () -> {
+          if (buffer instanceof MappedByteBuffer mapping) {
+            mapping.force();
+          }
+          onDurable.run();
+        };
+    new Thread(task, "machine-memory-sync").start();
   }
 
   @Override

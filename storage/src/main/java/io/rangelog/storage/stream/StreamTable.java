@@ -108,8 +108,10 @@ public final class StreamTable {
   /** Returns the IDs of all streams, sorted. Called on the data loop. */
   public long[] listStreamIds() {
     LongStream.Builder streamIds = LongStream.builder();
-    streams.values().forEach(stream -> streamIds.add(stream.getStreamId()));
-    unloadedStreams.forEachLong((streamId, _) -> streamIds.add(streamId));
+    synchronized (unloadedStreams) {
+      streams.values().forEach(stream -> streamIds.add(stream.getStreamId()));
+      unloadedStreams.forEachLong((streamId, _) -> streamIds.add(streamId));
+    }
     return streamIds.build().sorted().toArray();
   }
 

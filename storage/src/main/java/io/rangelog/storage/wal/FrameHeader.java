@@ -1,5 +1,6 @@
 package io.rangelog.storage.wal;
 
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.storage.ErrorCorrection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -27,14 +28,22 @@ record FrameHeader(
   private static final int PAYLOAD_SIZE_OFFSET = 36;
   private static final int CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
 
-  /** Returns the header at {@code offset} of a little-endian buffer, or null if it is invalid. */
+  /**
+   * Returns the header at {@code offset} of a little-endian buffer, or null if it is invalid.
+   *
+   * @throws MalformedDataException for an unknown version, which must not be treated as damage
+   */
   static @Nullable FrameHeader read(ByteBuffer buffer, int offset, long salt) {
     if (buffer.limit() - offset < SIZE_BYTES
         || buffer.getLong(offset) != salt
-        || buffer.getShort(offset + 8) != VERSION
         || buffer.getInt(offset + CHECKSUM_OFFSET)
             != computeChecksum(buffer, offset, CHECKSUM_OFFSET)) {
       return null;
+    }
+    if (buffer.getShort(offset + 8) != VERSION) {
+      throw new MalformedDataException(
+          "a frame of the write-ahead log has format version %d, but only %d is supported"
+              .formatted(buffer.getShort(offset + 8), VERSION));
     }
     return new FrameHeader(
         buffer.getLong(offset + 12),

@@ -50,6 +50,10 @@ public final class Discovery {
   private final List<String> seeds;
   private final long configurationHash;
   private final Map<String, DiscoveryResponse> answersBySeed = new TreeMap<>();
+
+  /** A new cluster would take the streams of an earlier one for its own, whose IDs it repeats. */
+  private final boolean holdsStreams;
+
   private boolean proposer;
   private int nextSeedIndex;
 
@@ -76,6 +80,7 @@ public final class Discovery {
     this.store = store;
     this.listener = listener;
     this.seeds = local.getConfig().seeds();
+    this.holdsStreams = !store.hasCluster() && !local.getStorage().getRecoveredStreams().isEmpty();
     String configuration = String.join(",", seeds) + "/" + local.getConfig().clusterId();
     this.configurationHash = Hashes.hashKey(configuration.getBytes(StandardCharsets.UTF_8));
   }
@@ -95,6 +100,12 @@ public final class Discovery {
     String prefix = "broker " + local.getBrokerId() + " belongs to no cluster yet: ";
     if (refusalReason != null) {
       return prefix + refusalReason;
+    }
+    if (holdsStreams) {
+      return prefix
+          + "its data directory has lost its membership, and still holds records. It can rejoin their"
+          + " cluster through a running member in its seeds %s. To form a new cluster, empty the directory"
+              .formatted(seeds);
     }
     if (formationRequested) {
       return prefix
@@ -139,7 +150,7 @@ public final class Discovery {
       response.setCluster(store.getCluster());
     } else if (store.hasCluster()) {
       return;
-    } else {
+    } else if (!holdsStreams) {
       if (request.getFromProposer() && request.getRequesterIncarnation() != promisedIncarnation) {
         promisedIncarnation = request.getRequesterIncarnation();
         promisedNanos = local.getLoop().getMonotonicNanos();

@@ -9,6 +9,7 @@ import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.Membership;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.storage.Lineage;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,8 @@ final class GroupWitnesses {
 
   /**
    * Returns the brokers of the group's placement, from which a leader takes new members. A log that
-   * is known to be outdated says nothing about the placement either, so any broker may be a member.
+   * may have been restored says nothing about the placement either, so any broker may be a member,
+   * or know that the log is outdated.
    */
   static List<MemberId> listWitnesses(
       GroupEnvironment environment, int group, Membership membership) {
@@ -35,7 +37,9 @@ final class GroupWitnesses {
       brokerIds.addAll(listRegisteredIds(view));
     }
     RegistryWatermark watermark = environment.store().getWatermark();
-    if ((lineage.isRolledBack() || watermark.isNewerThan(view))
+    long lineageId =
+        membership.findMemberOnDisk(local.getMemberId()).map(MemberId::lineageId).orElse(0L);
+    if ((lineage.getLossSince(lineageId) != WriteLoss.NO_KNOWN_LOSS || watermark.isNewerThan(view))
         && !membership.contains(local.getMemberId())) {
       brokerIds.addAll(listRegisteredIds(view));
       if (watermark.hasMoreDisksThan(view) && !losses.isDamageAccepted(lineage.getIncarnation())) {

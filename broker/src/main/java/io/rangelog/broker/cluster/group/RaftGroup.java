@@ -19,6 +19,7 @@ import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.Lineage;
 import io.rangelog.storage.StateLog;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class RaftGroup<R> implements RaftHost {
   private final int group;
   private final GroupEnvironment environment;
   private final LeaderTable leaders;
+  private final AnnouncedTerms announcedTerms;
   private final GroupService<R> service;
   private final RaftNode<R> node;
   private final CoalescedTask flushTask;
@@ -65,10 +67,12 @@ final class RaftGroup<R> implements RaftHost {
       RaftConfig config,
       GroupEnvironment environment,
       LeaderTable leaders,
+      AnnouncedTerms announcedTerms,
       GroupService<R> service) {
     this.group = group;
     this.environment = environment;
     this.leaders = leaders;
+    this.announcedTerms = announcedTerms;
     this.service = service;
     LocalBroker local = environment.local();
     String logName = RaftGroups.getLogName(group, local.getDiskId());
@@ -179,13 +183,23 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
-  public boolean isDamaged() {
-    return environment.local().getStorage().getLineage().isDamaged();
+  public boolean isRolledBackSince(long lineageId) {
+    return getLossSince(lineageId).compareTo(WriteLoss.RESTORED) >= 0;
   }
 
   @Override
-  public boolean isRolledBack() {
-    return environment.local().getStorage().getLineage().isRolledBack();
+  public boolean isDamagedSince(long lineageId) {
+    return getLossSince(lineageId).compareTo(WriteLoss.TRUNCATED) >= 0;
+  }
+
+  @Override
+  public boolean mayHaveBeenRestored() {
+    return getLossSince(0) != WriteLoss.NO_KNOWN_LOSS;
+  }
+
+  @Override
+  public long getAnnouncedTerm() {
+    return announcedTerms.getTerm(group);
   }
 
   @Override
@@ -232,6 +246,13 @@ final class RaftGroup<R> implements RaftHost {
       announcedVoterIds = voterIds;
       leaders.setOwnHint(group, leadership.term(), false, voterIds);
     }
+  }
+
+  private WriteLoss getLossSince(long lineageId) {
+    Lineage lineage = environment.local().getStorage().getLineage();
+    WriteLoss loss = lineage.getLossSince(lineageId);
+    // The first membership may name a founder's lineage that ended before its first write.
+    return loss == WriteLoss.FORGOTTEN ? lineage.getLossSince(0) : loss;
   }
 
   private static List<Integer> getVoterIds(RaftStatus status) {

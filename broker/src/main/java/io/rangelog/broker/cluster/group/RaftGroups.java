@@ -38,6 +38,7 @@ public final class RaftGroups {
   private final GroupEnvironment environment;
   private final LocalBroker local;
   private final LeaderTable leaders;
+  private final AnnouncedTerms announcedTerms;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final Map<Integer, RaftGroup<?>> groups = new TreeMap<>();
 
@@ -49,6 +50,7 @@ public final class RaftGroups {
     this.local = environment.local();
     this.config = local.getConfig().raft();
     this.leaders = leaders;
+    this.announcedTerms = new AnnouncedTerms(local);
     this.shardFactory = shardFactory;
   }
 
@@ -98,10 +100,7 @@ public final class RaftGroups {
             member.getNode().campaign();
           }
         });
-    local
-        .getLoop()
-        .scheduleRepeating(
-            config.tickIntervalNanos(), () -> groups.values().forEach(RaftGroup::tickNode));
+    local.getLoop().scheduleRepeating(config.tickIntervalNanos(), this::tickGroups);
   }
 
   /** Delivers a Raft message. The first one of a group creates an empty member. */
@@ -191,9 +190,21 @@ public final class RaftGroups {
     return underWay;
   }
 
+  private void tickGroups() {
+    ClusterView view = environment.store().getView();
+    for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
+      announcedTerms.raiseTerm(group, leaders.getTerm(group));
+    }
+    announcedTerms.writeChanges();
+    groups.values().forEach(RaftGroup::tickNode);
+  }
+
   private RaftGroup<?> openGroup(int group) {
     return groups.computeIfAbsent(
-        group, _ -> new RaftGroup<>(group, config, environment, leaders, createService(group)));
+        group,
+        _ ->
+            new RaftGroup<>(
+                group, config, environment, leaders, announcedTerms, createService(group)));
   }
 
   private GroupService<?> createService(int group) {

@@ -142,7 +142,6 @@ public final class MembershipStore {
 
   private void markDurable(ClusterView writtenView) {
     durableView = writtenView;
-    watermark.raise(writtenView);
     durable = true;
   }
 
@@ -172,10 +171,15 @@ public final class MembershipStore {
     log.replace(
         List.of(membership.toByteArray()),
         () -> {
-          writing = false;
-          markDurable(writtenView);
-          onDurable.run();
-          writeNewerState();
+          watermark.raise(writtenView);
+          watermark.sync(() -> local.getLoop().execute(() -> finishWrite(writtenView, onDurable)));
         });
+  }
+
+  private void finishWrite(ClusterView writtenView, Runnable onDurable) {
+    writing = false;
+    markDurable(writtenView);
+    onDurable.run();
+    writeNewerState();
   }
 }

@@ -38,6 +38,14 @@ public final class RegistryWatermark {
   }
 
   void lowerVersion(long version) {
-    memory.setValue(VERSION_SLOT, Math.min(version, memory.getValue(VERSION_SLOT)));
+    if (version < memory.getValue(VERSION_SLOT)) {
+      memory.setValue(VERSION_SLOT, version);
+      sync(() -> {});
+    }
+  }
+
+  /** Runs {@code onDurable} on any thread. */
+  void sync(Runnable onDurable) {
+    memory.sync(onDurable);
   }
 }

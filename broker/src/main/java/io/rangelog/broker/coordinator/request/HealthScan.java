@@ -306,23 +306,22 @@ final class HealthScan {
             && stream.replicaListVersion() == 0
             && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
     List<ReplicaId> counted = isCompleting ? running : complete;
-    // A restored disk keeps its marks until its new lineage has been checked. The first check of a
-    // disk follows within two intervals of the shard's first topic, and is not awaited.
+    // A restored disk keeps its marks until its new lineage has been checked.
     List<ReplicaId> checked =
         counted.stream()
-            .filter(
-                replica ->
-                    services.metadata().getCheckedIncarnation(replica.diskId()) == 0
-                        || LineageCheckDriver.areMarksCurrent(services, replica))
+            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
             .toList();
+    // A stop is safe only if a checked copy remains.
+    List<ReplicaId> available = stoppedIds.isEmpty() ? counted : checked;
     Finding.Kind kind = null;
     // A majority held the end at the closure, so any majority includes a whole copy.
-    if (complete.isEmpty() && 2 * counted.size() <= brokerIds.size()) {
+    if (complete.stream().noneMatch(available::contains)
+        && 2 * available.size() <= brokerIds.size()) {
       kind = Finding.Kind.HISTORY_UNAVAILABLE;
     } else if (checked.size() < cluster.getReplicationFactor()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
-    List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? counted : checked;
+    List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? available : checked;
     return new Verdict(
         isSelected(brokerIds) ? kind : null,
         stream.replicas().stream()

@@ -66,7 +66,7 @@ public final class LineageCheckDriver {
                         brokers.getIncarnation(entry.getKey().brokerId())));
     checksByReplica.forEach(this::continueCheck);
     Map<ReplicaId, Check> started = createDueChecks();
-    if (!starting && !started.isEmpty() && !services.metadata().getTopics().isEmpty()) {
+    if (!starting && !started.isEmpty()) {
       starting = true;
       // The last marks of the previous lineage may not have applied yet.
       services
@@ -105,6 +105,13 @@ public final class LineageCheckDriver {
       }
     }
     checksByReplica.putAll(started);
+    // A disk without closed copies is checked at once, so that its first ones count from the start.
+    started.forEach(
+        (replica, check) -> {
+          if (check.unansweredStreamIds().isEmpty()) {
+            continueCheck(replica, check);
+          }
+        });
   }
 
   private void continueCheck(ReplicaId replica, Check check) {

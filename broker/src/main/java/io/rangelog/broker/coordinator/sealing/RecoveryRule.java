@@ -110,25 +110,25 @@ final class RecoveryRule {
         sortedReplies.isEmpty()
             ? ReplicaStatus.getDefaultInstance()
             : sortedReplies.getLast().status();
-    // If every disk is present, no copy survives outside the replies, and no operator can help.
-    long rolledBackCount =
+    List<Reply> rolledBack =
+        voters.stream()
+            .flatMap(voter -> findReply(voter).stream())
+            .filter(
+                reply -> reply.isIntact() && reply.status().getRolledBack() && !isVerified(reply))
+            .toList();
+    // After a restore of the whole cluster, each backup holds all writes of the named incarnation.
+    boolean isCompleteRestore =
         failed.isEmpty()
-            ? 0
-            : voters.stream()
-                .flatMap(voter -> findReply(voter).stream())
-                .filter(
-                    reply ->
-                        reply.isIntact() && reply.status().getRolledBack() && !isVerified(reply))
-                .count();
+            && rolledBack.stream().allMatch(reply -> reply.status().getRestoredAfterIncarnation());
     boolean possibleLoss =
-        failed.size() + rolledBackCount >= stream.getMajorityCount()
+        (!isCompleteRestore && failed.size() + rolledBack.size() >= stream.getMajorityCount())
             || sortedReplies.stream()
                 .anyMatch(
                     reply -> reply.status().getUnreadablePosition() > longest.getLastPosition());
     List<ReplicaId> awaited =
         Stream.concat(
                 silent.stream(),
-                failed.stream().filter(voter -> possibleLoss && !isLossAccepted(voter, failed)))
+                possibleLoss ? listUnacceptedLosses(failed, rolledBack) : Stream.empty())
             .distinct()
             .toList();
     if (awaited.isEmpty()) {
@@ -139,6 +139,14 @@ final class RecoveryRule {
             .addAllBrokerIds(ReplicaId.getBrokerIds(awaited).stream().sorted().toList())
             .setNeedsDataLoss(possibleLoss)
             .build());
+  }
+
+  private Stream<ReplicaId> listUnacceptedLosses(List<ReplicaId> failed, List<Reply> rolledBack) {
+    List<ReplicaId> suspects =
+        failed.isEmpty()
+            ? rolledBack.stream().map(reply -> ReplicaId.fromIdentity(reply.sender())).toList()
+            : failed;
+    return suspects.stream().filter(voter -> !isLossAccepted(voter, suspects));
   }
 
   /** Each lost disk needs an acceptance. One acceptance also covers the stream's damaged copies. */

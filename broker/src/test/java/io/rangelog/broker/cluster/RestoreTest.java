@@ -1,0 +1,141 @@
+package io.rangelog.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.simulated.SimulatedDisk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A shard continues by itself after a complete restore, and after no other loss of a majority. */
+class RestoreTest {
+  /** What happens to the machine of a restored disk. */
+  enum Machine {
+    KEPT(_ -> {}),
+    REBOOTED(SimulatedDisk::losePower),
+    REPLACED(SimulatedDisk::moveToNewMachine);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Consumer<SimulatedDisk> change;
+
+    Machine(Consumer<SimulatedDisk> change) {
+      this.change = change;
+    }
+  }
+
+  private final TestCluster cluster =
+      new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+  private final List<TestBroker> voters =
+      cluster.getStatus(cluster.getBroker(0)).getShards(0).getMemberBrokerIdsList().stream()
+          .map(cluster::getBroker)
+          .toList();
+  private final Map<TestBroker, SimulatedDisk.Snapshot> backups = new HashMap<>();
+
+  @ParameterizedTest
+  @EnumSource
+  void completeRestoreNeedsNoCommandWhateverBecameOfOneMachine(Machine machine) {
+    takeBackupsAndWriteName();
+    for (TestBroker changed : cluster.brokers) {
+      restoreBackups(cluster.brokers);
+      machine.change.accept(changed.disk);
+
+      assertThat(cluster.startAll().readNames(changed)).containsExactly("saved");
+      cluster.runFor(2_000);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreOfAllVotersNeedsAnAcceptance(Machine machine) {
+    takeBackupsAndWriteName();
+
+    restoreBackups(voters);
+    voters.forEach(voter -> machine.change.accept(voter.disk));
+
+    assertWaitUntilAcceptance(voters.getLast());
+    assertThat(cluster.readNames(voters.getFirst())).containsExactly("saved");
+  }
+
+  @Test
+  void earlierCompleteRestoreDoesNotExcuseAPartialOne() {
+    takeBackupsAndWriteName();
+    restoreBackups(cluster.brokers);
+    cluster.startAll().writeName(voters.getFirst(), "lost");
+    cluster.runFor(1_000);
+
+    restoreBackups(voters);
+
+    assertWaitUntilAcceptance(voters.getLast());
+  }
+
+  @Test
+  void restoredMajorityNeedsAnAcceptanceBesideALaggingVoter() {
+    takeBackupsAndWriteName();
+    voters.getLast().crash();
+    cluster.waitUntilHealthy(3_000);
+    cluster.writeName(voters.getFirst(), "unreplicated");
+    cluster.getHistory(0).remove("unreplicated");
+
+    restoreBackups(voters.subList(0, 2));
+    cluster.getHistory(0).add("lost");
+
+    assertWaitUntilAcceptance(voters.getFirst());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damagedMajorityNeedsAnAcceptance(Machine machine) {
+    cluster.runFor(1_000);
+    voters.getLast().crash();
+    cluster.waitUntilHealthy(3_000);
+    cluster.writeName(voters.getFirst(), "lost");
+    cluster.getHistory(0).remove("lost");
+    cluster.runFor(40_000);
+    List<TestBroker> damaged = voters.subList(0, 2);
+    for (TestBroker voter : damaged) {
+      voter.crash();
+      voter.disk.listFiles().stream()
+          .filter(name -> name.startsWith("state-raft-shard-0"))
+          .forEach(name -> voter.disk.truncateFile(name, 0));
+      voter.startProcess();
+    }
+    cluster.runFor(2_000);
+    damaged.forEach(TestBroker::crash);
+    damaged.forEach(voter -> machine.change.accept(voter.disk));
+
+    assertWaitUntilAcceptance(damaged.getFirst());
+  }
+
+  private void takeBackupsAndWriteName() {
+    cluster.writeName(voters.getFirst(), "saved");
+    cluster.brokers.forEach(TestBroker::crash);
+    cluster.brokers.forEach(broker -> backups.put(broker, broker.disk.takeSnapshot()));
+    cluster.startAll().writeName(voters.getFirst(), "lost");
+    cluster.runFor(1_000);
+  }
+
+  private void restoreBackups(List<TestBroker> restored) {
+    cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::crash);
+    restored.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker)));
+    cluster.getHistory(0).remove("lost");
+  }
+
+  private void assertWaitUntilAcceptance(TestBroker accepted) {
+    cluster.brokers.stream()
+        .filter(broker -> !broker.isRunning())
+        .forEach(TestBroker::startProcess);
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> cluster.findCoordinator(0) != null, TestCluster.toNanos(30_000)))
+        .isFalse();
+
+    assertThat(cluster.declareLost(accepted, accepted.getBrokerId(), true).hasBrokerLost())
+        .isTrue();
+
+    cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 5_000);
+  }
+}

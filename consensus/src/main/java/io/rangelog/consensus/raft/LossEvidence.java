@@ -1,0 +1,90 @@
+package io.rangelog.consensus.raft;
+
+import io.rangelog.consensus.proto.VoteResponse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** What the responses to a {@link Ballot} reveal about committed entries that no log holds. */
+final class LossEvidence {
+  private record LogPosition(long term, long index) implements Comparable<LogPosition> {
+    static final LogPosition START = new LogPosition(0, 0);
+    private static final Comparator<LogPosition> ORDER =
+        Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+
+    @Override
+    public int compareTo(LogPosition other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final Map<MemberId, VoteResponse> responsesByMember = new TreeMap<>();
+  private LogPosition committedPosition = LogPosition.START;
+
+  void addResponse(MemberId responder, VoteResponse response) {
+    responsesByMember.put(responder, response.toBuilder().clearSalvagedRecords().build());
+    for (LogPosition position :
+        List.of(
+            new LogPosition(response.getCommitTerm(), response.getCommitIndex()),
+            new LogPosition(response.getAnnouncedTerm(), 0))) {
+      if (position.compareTo(committedPosition) > 0) {
+        committedPosition = position;
+      }
+    }
+  }
+
+  Set<MemberId> getResponders() {
+    return responsesByMember.keySet();
+  }
+
+  /** Returns the highest term in which some responder knows that an entry was committed. */
+  long getCommittedTerm() {
+    return committedPosition.term();
+  }
+
+  /** Returns whether a responder knows of a committed entry beyond the logs of all responders. */
+  boolean isCommittedEntryMissing() {
+    return !holdsCommittedEntries(_ -> true);
+  }
+
+  /** Returns whether the voter's successor has reported a loss of the voter's writes. */
+  boolean isRolledBack(MemberId voter) {
+    return hasSuccessorResponse(voter, VoteResponse::getRolledBack);
+  }
+
+  /**
+   * Returns whether missing and rolled-back voters are a majority, which may have held the only
+   * copies of an entry. The exception is a restore of the whole cluster: no voter is missing or
+   * damaged, and no disk knows of a committed entry beyond the backups.
+   */
+  boolean hasLostQuorum(Membership membership, Predicate<MemberId> isMissing) {
+    if (!membership.hasMajority(isMissing.or(this::isRolledBack))) {
+      return false;
+    }
+    return membership.voters().stream()
+            .anyMatch(isMissing.or(voter -> hasSuccessorResponse(voter, VoteResponse::getDamaged)))
+        || !holdsCommittedEntries(
+            responder ->
+                membership.findMemberOnDisk(responder).filter(this::isRolledBack).isPresent());
+  }
+
+  private boolean holdsCommittedEntries(Predicate<MemberId> isSelected) {
+    return responsesByMember.entrySet().stream()
+        .filter(entry -> isSelected.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .map(response -> new LogPosition(response.getLastTerm(), response.getLastIndex()))
+        .anyMatch(end -> end.compareTo(committedPosition) >= 0);
+  }
+
+  private boolean hasSuccessorResponse(MemberId voter, Predicate<VoteResponse> condition) {
+    return responsesByMember.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().hasSameDisk(voter)
+                    && !entry.getKey().equals(voter)
+                    && condition.test(entry.getValue()));
+  }
+}

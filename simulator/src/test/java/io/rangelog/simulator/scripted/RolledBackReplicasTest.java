@@ -1,0 +1,79 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.StartPosition;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.history.SentRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Every replica of an open stream loses writes, and all of their disks return. */
+@Execution(ExecutionMode.CONCURRENT)
+class RolledBackReplicasTest {
+  @SeededTest
+  void restoredReplicasOfAStreamThatTheShardKnowsWaitForAnAcceptance(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    List<Integer> memberIds = run.getShardMemberIds();
+    List<Integer> replicaIds =
+        IntStream.range(0, 8).filter(id -> !memberIds.contains(id)).limit(3).boxed().toList();
+    List<BrokerHost> replicas = replicaIds.stream().map(run::getBroker).toList();
+    replicas.forEach(BrokerHost::crash);
+    List<SimulatedDisk.Snapshot> backups =
+        replicas.stream().map(broker -> broker.getDisk().takeSnapshot()).toList();
+    replicas.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(5));
+    run.handOff(Keys.UPPER, replicaIds);
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+    run.getModel().removeListeners();
+
+    replicas.forEach(broker -> broker.restoreDisk(backups.get(replicas.indexOf(broker))));
+    if (seed % 2 == 0) {
+      replicas.forEach(broker -> broker.getDisk().moveToNewMachine());
+    }
+    replicas.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(run.listAwaitedBrokerIds()).isEqualTo(replicaIds);
+    run.declareLost(replicaIds.getFirst(), /* acceptDataLoss= */ true);
+    assertThat(readTopic(run).getLossNoticeCount()).isOne();
+  }
+
+  @SeededTest
+  void completeRestoreServesItsRecordsWithoutALossAndRepeatsNoStreamId(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(4).start();
+    List<BrokerHost> brokers = IntStream.range(0, 4).mapToObj(run::getBroker).toList();
+    SentRecord saved = run.startProducer("producer").sendAndWait(Keys.UPPER);
+    brokers.forEach(BrokerHost::crash);
+    List<SimulatedDisk.Snapshot> backups =
+        brokers.stream().map(broker -> broker.getDisk().takeSnapshot()).toList();
+    // The brokers restart one at a time, so that the shard commits nothing that the model records.
+    for (BrokerHost broker : brokers) {
+      broker.start();
+      run.runFor(Duration.ofSeconds(2));
+      broker.restoreDisk(backups.get(broker.getBrokerId()));
+    }
+    long savedStreamId = run.getOwner(Keys.UPPER).getStreamId();
+
+    brokers.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(10));
+
+    TestConsumer consumer = readTopic(run);
+    assertThat(consumer.getRecords()).containsExactly(saved);
+    assertThat(consumer.getLossNoticeCount()).isZero();
+    assertThat(run.getOwner(Keys.UPPER).getStreamId() - savedStreamId).isGreaterThan(1L << 30);
+  }
+
+  private static TestConsumer readTopic(ScriptedRun run) {
+    TestConsumer consumer =
+        run.startConsumer(
+            0, StartPosition.earliest(), ConsumerOptions.createDefault().withStopAtEnd(true));
+    run.waitUntil("a read to the end", consumer::isAtEnd);
+    return consumer;
+  }
+}
