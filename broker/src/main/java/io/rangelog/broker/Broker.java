@@ -265,7 +265,12 @@ public final class Broker {
           .execute(
               () -> {
                 DataNode node =
-                    new DataNode(context, delivery, flushPolicy, Broker.this::answerHandshake);
+                    new DataNode(
+                        context,
+                        clusterNode.getClock(),
+                        delivery,
+                        flushPolicy,
+                        Broker.this::answerHandshake);
                 if (accessControl != null) {
                   node.setAccessControl(accessControl);
                 }

@@ -2,6 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
@@ -53,6 +54,7 @@ final class DataNode {
 
   DataNode(
       DataContext context,
+      ClusterClock clock,
       DeliveryService delivery,
       FlushPolicy flushPolicy,
       Function<Hello, Network.Admission> channelAcceptor) {
@@ -67,6 +69,7 @@ final class DataNode {
     leaderServices =
         new LeaderServices(
             context,
+            clock,
             new FollowerLinks(context),
             new FlushPacer(context.loop(), flushPolicy, totals),
             producerStates,
@@ -172,6 +175,10 @@ final class DataNode {
     StreamDescriptor stream = command.getStream();
     if (command.hasDelete()) {
       replicas.delete(stream.getStreamId(), command.getDelete());
+      return;
+    }
+    if (command.hasAssign() && leaderServices.clock().isStarting()) {
+      context.loop().schedule(DataPlaneConfig.TICK_NANOS, () -> onCommand(command));
       return;
     }
     if (command.hasFenceShard()) {

@@ -3,6 +3,7 @@ package io.rangelog.broker;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
@@ -73,6 +74,7 @@ final class TestDataNode implements ControlPlane {
     node =
         new DataNode(
             new DataContext(config, loop, network, storage, 1, identity, this),
+            new ClusterClock(),
             delivery,
             flushPolicy,
             _ -> new Network.Refuse(Failure.getDefaultInstance()));

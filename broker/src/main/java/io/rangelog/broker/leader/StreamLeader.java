@@ -82,7 +82,7 @@ public final class StreamLeader implements ReplicaRole {
     this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reporter = new LeaderReporter(services, this, loadMeter);
-    this.endSchedule = new EndSchedule(context.loop(), this);
+    this.endSchedule = new EndSchedule(services.clock().wrapLoop(context.loop()), this);
     this.operations =
         new LeaderOperations(
             services, replica.getTopicId(), this, listener, loadMeter, endSchedule);

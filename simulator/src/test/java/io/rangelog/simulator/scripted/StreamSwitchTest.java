@@ -125,11 +125,18 @@ class StreamSwitchTest {
   @SeededTest
   void clockStepPastThePromisedEndPutsNoRecordAboveIt(long seed) {
     startTraffic(seed);
+    // With two of the four peers that the leader probes, its own step has a majority at once.
+    for (int stride : List.of(1, 2)) {
+      run.getBroker((sourceIds.getFirst() + stride) % 9).stepClock(Duration.ofHours(1).toNanos());
+    }
+    run.runFor(Duration.ofSeconds(2));
     long sealedPosition = startHandoffUntilSealed(listSwitchedIds());
 
     run.getBroker(sourceIds.getFirst()).stepClock(Duration.ofHours(1).toNanos());
     run.waitForOperations();
 
+    assertThat(run.getOwner(Keys.UPPER).computeMajorityPosition())
+        .isGreaterThan(sealedPosition + Duration.ofMinutes(59).toNanos());
     assertThat(source.getEndPosition()).isEqualTo(sealedPosition);
     finishWithin(MAX_DELAY);
   }
