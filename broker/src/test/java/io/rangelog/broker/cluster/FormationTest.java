@@ -280,6 +280,34 @@ class FormationTest {
     assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"102", "120"})
+  void clusterRestartsOnExchangedAddresses(String hostIndexes) {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.writeName(cluster.getBroker(0), "parcels");
+    for (TestBroker broker : cluster.brokers) {
+      broker.crash();
+      int brokerId = broker.getBrokerId();
+      int hostIndex = hostIndexes.charAt(brokerId) - '0';
+      broker.host = "host-" + hostIndex;
+      broker.config =
+          ClusterConfig.createDefault(
+              brokerId, "rack-" + brokerId, TestCluster.getAddress(hostIndex), cluster.seeds);
+    }
+    cluster.startAll();
+    cluster.waitForStatus(
+        status ->
+            status.getBrokersList().stream()
+                .map(ClusterStatus.Broker::getEndpoint)
+                .allMatch(
+                    endpoint ->
+                        endpoint
+                            .getAddress()
+                            .startsWith(cluster.getBroker(endpoint.getBrokerId()).host)),
+        10_000);
+    assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
+  }
+
   @Test
   void refusesFoundersWithOneBrokerId() {
     TestCluster cluster = createCluster(1, 3);

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 /** One host with its disk, and the current process on it: a real control plane, fakes above it. */
 final class TestBroker implements DataPlane {
   private final TestCluster cluster;
-  final String host;
+  String host;
   ClusterConfig config;
   SimulatedDisk disk;
   SimulatedProcess process;

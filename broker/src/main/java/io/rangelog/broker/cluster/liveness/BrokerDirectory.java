@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.liveness;
 
+import java.util.HashMap;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -107,6 +108,9 @@ public final class BrokerDirectory {
 
   /** Omits brokers that are alive by gossip alone and not slow, so a tick does not visit all. */
   private final Map<Integer, Entry> reviewedEntries = new TreeMap<>();
+
+  /** The broker that has last sent from each address. */
+  private final Map<String, Integer> senderIdsByAddress = new HashMap<>();
 
   /**
    * Creates an empty directory.
@@ -247,6 +251,7 @@ public final class BrokerDirectory {
 
   /** Notes the sender of any frame, which may be this broker. */
   public void observeSender(Sender sender) {
+    senderIdsByAddress.put(sender.getAddress(), sender.getIdentity().getBrokerId());
     Entry entry = entries.get(sender.getIdentity().getBrokerId());
     if (entry == null) {
       return;
@@ -449,10 +454,16 @@ public final class BrokerDirectory {
 
   /**
    * The root group needs a moved broker's vote before it can register the move. A copy of a data
-   * directory must not capture the traffic of the original, so the registered address goes first.
+   * directory must not capture the traffic of the original, so the registered address goes first,
+   * unless it is down or another broker has taken it.
    */
   private String getAddress(Entry entry) {
     String registered = entry.getRegisteredAddress();
-    return entry.movedAddress != null && links.isDown(registered) ? entry.movedAddress : registered;
+    if (entry.movedAddress == null) {
+      return registered;
+    }
+    int brokerId = entry.registration.getEndpoint().getBrokerId();
+    boolean isTaken = senderIdsByAddress.getOrDefault(registered, brokerId) != brokerId;
+    return isTaken || links.isDown(registered) ? entry.movedAddress : registered;
   }
 }
