@@ -24,8 +24,12 @@ public final class ScannerGateway {
   private static final long IDLE_DELAY_MILLIS = 20;
   private static final long RETRY_DELAY_MILLIS = 1000;
 
-  /** The lengths keep out records that the cluster would refuse, which would block the outbox. */
-  private static final Pattern SCAN_LINE = Pattern.compile("(\\S{1,64}) (.{1,4096})");
+  /**
+   * The lengths keep out records that the cluster would refuse, which would block the outbox. A
+   * byte order mark is skipped. NUL and U+FFFD show that the input is not UTF-8.
+   */
+  private static final Pattern SCAN_LINE =
+      Pattern.compile("\\uFEFF?([^\\s\\x00\\uFEFF\\uFFFD]{1,64}) ([^\\x00\\uFFFD]{1,4096})");
 
   private ScannerGateway() {}
 
@@ -66,7 +70,7 @@ public final class ScannerGateway {
         System.out.println("accepted");
       } else {
         System.out.println(
-            "rejected: expected 'PARCEL_ID EVENT', of at most 64 and 4096 characters");
+            "rejected: expected 'PARCEL_ID EVENT' in UTF-8, of at most 64 and 4096 characters");
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.rangelog.examples.scanner;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
 import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +84,21 @@ class ScannerGatewayIT {
     ExampleProcess gateway = startGateway("outbox.db");
     gateway.process().getOutputStream().close();
     assertThat(gateway.process().waitFor()).isZero();
+  }
+
+  @Test
+  void skipsAByteOrderMarkAndRejectsOtherEncodings() throws Exception {
+    ExampleProcess gateway = startGateway("outbox.db");
+    try (OutputStream input = gateway.process().getOutputStream()) {
+      input.write("\ufeffparcel-1 sorted\r\n".getBytes(UTF_8));
+      input.write("K\u00d6LN-1 sorted\n".getBytes(StandardCharsets.ISO_8859_1));
+      input.write("parcel-2 sorted\n".getBytes(StandardCharsets.UTF_16BE));
+    }
+    assertThat(gateway.process().waitFor()).isZero();
+    assertThat(gateway.readOutputLines())
+        .map(line -> line.substring(0, 8))
+        .containsExactly("accepted", "rejected", "rejected");
+    assertThat(readTopic()).containsExactly("parcel-1 sorted");
   }
 
   private void killWhileTheClusterIsUnreachable() throws Exception {
