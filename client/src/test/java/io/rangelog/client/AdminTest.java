@@ -4,9 +4,11 @@ import static io.rangelog.client.ClientSimulation.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,27 @@ class AdminTest {
     single.brokers[2].crash();
     assertThat(single.awaitResult(single.client.getAdmin().listTopicsAsync()))
         .containsExactly(TOPIC);
+  }
+
+  @Test
+  void allLoopsOfAClientShareTheLearnedAddresses() {
+    simulation.appendRecord(ClientSimulation.LOWER_KEY, "a");
+    simulation.topic.moveInterval(HashInterval.ALL, 0);
+    SimulatedProcess process = simulation.scheduler.createProcess("two-loops");
+    RangelogClient client =
+        RangelogClient.create(
+            ClientConfig.createBuilder("b2:7400").build(),
+            List.of(process.createLoop("io-0"), process.createLoop("io-1")),
+            simulation.network.attach(process));
+    simulation.awaitResult(client.createProducerAsync(TOPIC));
+    simulation.brokers[2].crash();
+    for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+      Consumer consumer =
+          simulation.awaitResult(
+              client.createConsumerAsync(
+                  TOPIC, StartPosition.earliest(), ConsumerOptions.createDefault()));
+      assertThat(simulation.pollValues(consumer, 1)).containsExactly("a");
+    }
   }
 
   @Test

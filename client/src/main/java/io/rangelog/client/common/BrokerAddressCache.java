@@ -1,13 +1,17 @@
 package io.rangelog.client.common;
 
 import io.rangelog.runtime.EventLoop;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The known broker addresses, and which of them failed recently. All of it is a hint. */
+/**
+ * The known broker addresses, which all loops of a client share, and which of them failed recently
+ * on this loop. All of it is a hint.
+ */
 public final class BrokerAddressCache {
   private static final long SUSPICION_NANOS = 3_000_000_000L;
   private static final int MAX_ADDRESS_COUNT = 4096;
@@ -19,9 +23,21 @@ public final class BrokerAddressCache {
   private long suspicionCount;
 
   BrokerAddressCache(EventLoop loop, List<String> bootstrapAddresses) {
+    this(
+        loop,
+        bootstrapAddresses,
+        Collections.synchronizedSet(new LinkedHashSet<>(bootstrapAddresses)));
+  }
+
+  private BrokerAddressCache(
+      EventLoop loop, List<String> bootstrapAddresses, Set<String> addresses) {
     this.loop = loop;
     this.bootstrapAddresses = bootstrapAddresses;
-    this.addresses = new LinkedHashSet<>(bootstrapAddresses);
+    this.addresses = addresses;
+  }
+
+  BrokerAddressCache createForLoop(EventLoop otherLoop) {
+    return new BrokerAddressCache(otherLoop, bootstrapAddresses, addresses);
   }
 
   public void addAddress(String address) {
@@ -41,7 +57,7 @@ public final class BrokerAddressCache {
   }
 
   public boolean hasOnlyAddresses(Set<String> candidates) {
-    return candidates.containsAll(addresses);
+    return candidates.containsAll(List.copyOf(addresses));
   }
 
   /** Records a failure that may be silent, and may include other brokers such as a rack. */
@@ -75,9 +91,11 @@ public final class BrokerAddressCache {
 
   /** Returns a random address; if possible, one that is neither suspected nor avoided. */
   public String selectAddress(Set<String> avoidedAddresses) {
-    List<String> candidates = addresses.stream().filter(address -> !isSuspected(address)).toList();
+    List<String> knownAddresses = List.copyOf(addresses);
+    List<String> candidates =
+        knownAddresses.stream().filter(address -> !isSuspected(address)).toList();
     if (candidates.isEmpty()) {
-      candidates = List.copyOf(addresses);
+      candidates = knownAddresses;
     }
     if (!avoidedAddresses.containsAll(candidates)) {
       candidates = candidates.stream().filter(each -> !avoidedAddresses.contains(each)).toList();

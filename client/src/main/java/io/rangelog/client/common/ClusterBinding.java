@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class ClusterBinding {
   private final AtomicLong clusterId;
+  private volatile boolean hasAnswer;
 
   public ClusterBinding(ClientConfig config) {
     clusterId =
@@ -26,6 +27,15 @@ public final class ClusterBinding {
 
   /** Binds an unbound client to {@code id}, and returns whether that is the client's cluster. */
   public boolean tryBind(long id) {
-    return clusterId.compareAndSet(ClusterIds.NONE, id) || clusterId.get() == id;
+    if (!clusterId.compareAndSet(ClusterIds.NONE, id) && clusterId.get() != id) {
+      return false;
+    }
+    hasAnswer = true;
+    return true;
+  }
+
+  /** Returns whether the client's cluster has answered a control request. */
+  public boolean hasAnswer() {
+    return hasAnswer;
   }
 }

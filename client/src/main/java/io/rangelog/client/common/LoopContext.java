@@ -22,24 +22,32 @@ public record LoopContext(
     }
     ClusterBinding cluster = new ClusterBinding(config);
     return new LoopContext(
-        config, loop, new ClientNetwork(network, config.security().token(), cluster), cluster);
+        config,
+        loop,
+        new ClientNetwork(network, config.security().token(), cluster),
+        new BrokerAddressCache(loop, config.bootstrapAddresses()),
+        cluster);
   }
 
   private LoopContext(
-      ClientConfig config, EventLoop loop, Network network, ClusterBinding cluster) {
+      ClientConfig config,
+      EventLoop loop,
+      Network network,
+      BrokerAddressCache brokers,
+      ClusterBinding cluster) {
     this(
         config,
         loop,
         network,
         new Ticker(loop),
         new SharedConnectionPool(loop, network),
-        new BrokerAddressCache(loop, config.bootstrapAddresses()),
+        brokers,
         cluster);
   }
 
   /** Returns the context of the same client on {@code otherLoop}. */
   public LoopContext createForLoop(EventLoop otherLoop) {
-    return new LoopContext(config, otherLoop, network, cluster);
+    return new LoopContext(config, otherLoop, network, brokers.createForLoop(otherLoop), cluster);
   }
 
   /**

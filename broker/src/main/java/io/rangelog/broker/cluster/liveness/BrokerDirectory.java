@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.liveness;
 
-import java.util.HashMap;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -14,6 +13,7 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

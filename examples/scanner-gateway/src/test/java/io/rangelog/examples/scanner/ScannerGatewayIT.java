@@ -1,7 +1,5 @@
 package io.rangelog.examples.scanner;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStream;
 import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +14,9 @@ import io.rangelog.examples.testing.ExampleProcess;
 import io.rangelog.localcluster.LocalBrokerProcess;
 import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
