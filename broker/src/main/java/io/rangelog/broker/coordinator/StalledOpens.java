@@ -52,9 +52,19 @@ public final class StalledOpens {
     return Operation.Open.Repair.newBuilder()
         .addAllBrokers(brokers.getEndpoints(queriedIds))
         .addAllRequiredBrokerIds(requiredIds)
+        .setLossAccepted(
+            operation.getOpen().getSourceBrokerIdsList().stream()
+                .anyMatch(id -> isLossAccepted(id, brokers)))
         .addAllDeletedRuns(
             awaitsDisk ? List.of() : listDeletedRuns(stream.getTopic().getSealedRuns(), operation))
         .build();
+  }
+
+  /** An acceptance for a broker's earlier disk or process does not cover a later loss. */
+  private static boolean isLossAccepted(int brokerId, BrokerTracker brokers) {
+    return brokers.areRegistered(List.of(brokerId))
+        && (brokers.isLossAccepted(brokers.getReplicaId(brokerId))
+            || brokers.getLosses().isDamageAccepted(brokers.getIncarnation(brokerId)));
   }
 
   /** Returns the gaps that retention has left in the history before an Open. */

@@ -14,6 +14,7 @@ import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -159,11 +160,18 @@ final class HealthScan {
     }
     countRoles(stream);
     List<Integer> failedIds = detector.getFailedFollowerIds(stream);
-    List<Integer> missingIds =
+    List<Integer> statelessIds = listStatelessBrokerIds(stream);
+    List<Integer> downIds =
         stream.getReplicas().stream()
             .filter(replica -> !isRunning(replica) || failedIds.contains(replica.brokerId()))
             .map(ReplicaId::brokerId)
             .toList();
+    List<Integer> incompleteIds =
+        stream.getBrokerIds().stream()
+            .filter(id -> downIds.contains(id) || statelessIds.contains(id))
+            .toList();
+    // A replica without producer state commits records, but is no copy that a stop may rely on.
+    List<Integer> missingIds = stoppedIds.isEmpty() ? downIds : incompleteIds;
     addFullDisks(scan, stream);
     if (stoppedIds.isEmpty() && assignments.getStatus(stream).getRefusesProducerIds()) {
       scan.getFinding(Finding.Kind.PRODUCER_IDS_EXHAUSTED)
@@ -176,11 +184,22 @@ final class HealthScan {
           .addWait(findWait(stream))
           .addStream(missingIds)
           .addIntervals(stream.getOwnedIntervals());
-    } else if (workingCount < cluster.getReplicationFactor()) {
+    } else if (stream.getReplicas().size() - incompleteIds.size()
+        < cluster.getReplicationFactor()) {
       scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
-          .addStream(missingIds)
+          .addStream(incompleteIds)
           .addIntervals(stream.getOwnedIntervals());
     }
+  }
+
+  /** Before its leader's first status, no replica is known to have the state of a pending Open. */
+  private List<Integer> listStatelessBrokerIds(OpenStream stream) {
+    LeaderStatus status = assignments.getStatus(stream);
+    boolean isUnknown =
+        status.getStreamId() != stream.getStreamId()
+            && stream.getOperations().stream()
+                .anyMatch(operation -> operation.getOpen().getStartPosition() > 0);
+    return isUnknown ? stream.getBrokerIds() : status.getStatelessBrokerIdsList();
   }
 
   /**
@@ -266,8 +285,13 @@ final class HealthScan {
           StalledOpens.listRequiredBrokerIds(operation, services.brokers()).stream()
               .filter(id -> !cluster.isAlive(id) || services.brokers().hasUndeclaredRetiredDisk(id))
               .toList();
+      boolean isLost = awaitedIds.isEmpty() && assignments.getStatus(stream).getProducerStateLost();
       scan.getFinding(Finding.Kind.KEYS_UNAVAILABLE)
-          .addWait(DiskWait.newBuilder().addAllBrokerIds(awaitedIds).build())
+          .addWait(
+              DiskWait.newBuilder()
+                  .addAllBrokerIds(isLost ? sourceIds : awaitedIds)
+                  .setNeedsDataLoss(isLost)
+                  .build())
           .addIntervals(List.of(HashInterval.fromProto(operation.getInterval())));
     }
   }
