@@ -1,5 +1,7 @@
 package io.rangelog.client;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Writes the application's output for one batch, and its checkpoint, to a {@link CheckpointStore}.
  *
@@ -16,4 +18,17 @@ public interface CheckpointTransaction<E extends Exception> {
    * @param next has the generation of {@code expected}
    */
   boolean commit(String topic, String group, Checkpoint expected, Checkpoint next) throws E;
+
+  /**
+   * What a worker calls. No claim fences a replaced worker before another worker has polled, so its
+   * output could otherwise enter a table that is being rebuilt after a reset. Override this to ask
+   * {@code isOwner} last, while the transaction holds its locks, which also covers a pause in it.
+   *
+   * @param isOwner returns false if the cluster may have replaced the worker
+   */
+  default boolean commit(
+      String topic, String group, Checkpoint expected, Checkpoint next, BooleanSupplier isOwner)
+      throws E {
+    return isOwner.getAsBoolean() && commit(topic, group, expected, next);
+  }
 }

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import javax.sql.DataSource;
 
@@ -128,12 +129,22 @@ public final class JdbcCheckpointStore implements CheckpointStore {
    * calls {@code writer} at most once, and not at all if another worker has claimed the keys.
    */
   public CheckpointTransaction<SQLException> createTransaction(OutputWriter writer) {
-    return (topic, group, expected, next) ->
-        runner.runTransaction(
+    return new CheckpointTransaction<>() {
+      @Override
+      public boolean commit(String topic, String group, Checkpoint expected, Checkpoint next)
+          throws SQLException {
+        return commit(topic, group, expected, next, () -> true);
+      }
+
+      @Override
+      public boolean commit(
+          String topic, String group, Checkpoint expected, Checkpoint next, BooleanSupplier isOwner)
+          throws SQLException {
+        return runner.runTransaction(
             connection -> {
               GroupRows rows = new GroupRows(connection, topic, group);
               // The row stays locked, so a claim waits for the outcome of this transaction.
-              if (!rows.replaceCheckpoint(expected, next)) {
+              if (!isOwner.getAsBoolean() || !rows.replaceCheckpoint(expected, next)) {
                 return false;
               }
               writer.writeOutput(connection);
@@ -141,8 +152,10 @@ public final class JdbcCheckpointStore implements CheckpointStore {
               if (!rows.containsCheckpoint(next)) {
                 throw new SQLException("the output writer rolled back the transaction");
               }
-              return true;
+              return isOwner.getAsBoolean();
             });
+      }
+    };
   }
 
   /**

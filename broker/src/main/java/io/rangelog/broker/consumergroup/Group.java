@@ -8,6 +8,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -29,8 +31,17 @@ final class Group {
   /** Covers all keys. */
   IntervalMap<Long> line;
 
+  /**
+   * Where keys start that the checkpoint store does not hold. Null unless {@link #line} has since
+   * become a copy of the store's progress, which a restore of the store may undo.
+   */
+  @Nullable IntervalMap<Long> startLine;
+
   boolean usesCheckpointStore;
+
+  // Both describe a reset that no checkpoint store is known to have applied, or are 0.
   long resetGeneration;
+  long resetId;
 
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
@@ -47,6 +58,10 @@ final class Group {
     Group group = new Group(key, cursor.positions(), generations);
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
     group.resetGeneration = snapshot.getResetGeneration();
+    group.resetId = snapshot.getResetId();
+    if (!snapshot.getStartCursor().isEmpty()) {
+      group.startLine = CursorCodec.decode(snapshot.getStartCursor().toByteArray()).positions();
+    }
     snapshot
         .getWorkersList()
         .forEach(
@@ -62,6 +77,8 @@ final class Group {
         .setCursor(encodeLine(line))
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
+        .setResetId(resetId)
+        .setStartCursor(startLine == null ? ByteString.EMPTY : encodeLine(startLine))
         .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
         .build();
   }
@@ -77,6 +94,26 @@ final class Group {
 
   @Nullable GroupMember findWorker(long workerId) {
     return workers.get(workerId);
+  }
+
+  /** The coordinator's own heartbeats have no join key. */
+  @Nullable GroupMember findSender(GroupRequest.Heartbeat heartbeat) {
+    GroupMember worker = workers.get(heartbeat.getWorkerId());
+    long joinKey = heartbeat.getJoinKey();
+    return worker != null && (joinKey == 0 || joinKey == worker.joinKey()) ? worker : null;
+  }
+
+  /** Returns the steps that count against the limits, which thus bound both lines. */
+  int getStepCount() {
+    return countSteps(line, startLine);
+  }
+
+  static int countSteps(IntervalMap<Long> line, @Nullable IntervalMap<Long> startLine) {
+    return Math.max(line.getStepCount(), startLine == null ? 0 : startLine.getStepCount());
+  }
+
+  IntervalMap<Long> getStartLine() {
+    return startLine == null ? line : startLine;
   }
 
   @Nullable GroupMember findJoinedWorker(long joinKey) {
@@ -106,6 +143,7 @@ final class Group {
             name,
             sessionTimeoutMillis,
             workerId,
+            /* cursorSequence= */ 0,
             IntervalSet.EMPTY,
             IntervalSet.EMPTY));
     grantKeys(GroupMember::targetKeys);
@@ -117,11 +155,28 @@ final class Group {
     grantKeys(GroupMember::targetKeys);
   }
 
-  void releaseKeys(GroupMember worker) {
+  void releaseKeys(long workerId) {
+    GroupMember worker = Objects.requireNonNull(workers.get(workerId));
     IntervalSet keptKeys = worker.ownedKeys().intersect(worker.targetKeys());
     workers.put(
         worker.workerId(), worker.withKeys(generations.getAsLong(), keptKeys, worker.targetKeys()));
     grantKeys(GroupMember::targetKeys);
+  }
+
+  /** Gives the worker a new generation for the same keys. */
+  void renewGeneration(long workerId) {
+    workers.computeIfPresent(
+        workerId,
+        (_, worker) ->
+            worker.withKeys(generations.getAsLong(), worker.ownedKeys(), worker.targetKeys()));
+  }
+
+  void renewGenerations() {
+    List.copyOf(workers.keySet()).forEach(this::renewGeneration);
+  }
+
+  void setCursorSequence(long workerId, long cursorSequence) {
+    workers.computeIfPresent(workerId, (_, worker) -> worker.withCursorSequence(cursorSequence));
   }
 
   void setTargets(Map<Long, IntervalSet> targetsByWorkerId) {
@@ -129,19 +184,26 @@ final class Group {
   }
 
   /** Omits what a worker that has {@code knownGeneration} already knows. */
-  WorkerAssignment createAssignment(GroupMember worker, long knownGeneration) {
+  WorkerAssignment.Builder createAssignment(GroupMember worker, long knownGeneration) {
     WorkerAssignment.Builder assignment =
         WorkerAssignment.newBuilder()
             .setWorkerId(worker.workerId())
+            .setJoinKey(worker.joinKey())
             .setGeneration(worker.generation())
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
     if (knownGeneration != worker.generation()) {
       assignment
           .setCursor(encodeLine(PositionLines.restrictLine(line, worker.ownedKeys())))
-          .addAllRevoked(worker.getRevokedKeys().toProto())
-          .setResetGeneration(resetGeneration);
+          .addAllRevoked(worker.getRevokedKeys().toProto());
+      if (usesCheckpointStore) {
+        IntervalSet startKeys = resetGeneration != 0 ? IntervalSet.ALL : worker.ownedKeys();
+        assignment
+            .setResetGeneration(resetGeneration)
+            .setResetId(resetId)
+            .setStartCursor(encodeLine(PositionLines.restrictLine(getStartLine(), startKeys)));
+      }
     }
-    return assignment.build();
+    return assignment;
   }
 
   GroupSummary createSummary() {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupCoordinator {
   private static final long TICK_INTERVAL_NANOS = 100_000_000;
 
+  /** Stores keep the ID as a generation, and may hold those in a double. */
+  private static final long MAX_RESET_ID = 1L << 53;
+
   private final EventLoop loop;
   private final GroupTable table;
   private final GroupProposer proposer;
@@ -58,7 +61,8 @@ final class GroupCoordinator {
       return;
     }
     GroupKey key = GroupKey.fromRequest(request);
-    if (request.getGroupRequest().hasHeartbeat()) {
+    if (request.getGroupRequest().hasHeartbeat()
+        && findSender(key, request.getGroupRequest().getHeartbeat()) != null) {
       sessions.renewSession(key, request.getGroupRequest().getHeartbeat().getWorkerId());
     }
     if (proposer.isFull()) {
@@ -84,7 +88,12 @@ final class GroupCoordinator {
           proposer.proposeChange(
               change.setJoin(body.getJoin()),
               outcome -> responder.accept(completeJoin(key, outcome)));
-      case RESET -> proposer.proposeChange(change.setReset(body.getReset()), outcomeResponder);
+      case RESET ->
+          proposer.proposeChange(
+              change
+                  .setReset(body.getReset())
+                  .setResetId(loop.getRandom().nextLong(1, MAX_RESET_ID)),
+              outcomeResponder);
       case DELETE -> proposer.proposeChange(change.setDelete(body.getDelete()), outcomeResponder);
       case DESCRIBE -> proposer.confirmLeadership(() -> responder.accept(describeGroup(key)));
       case LIST_GROUPS -> proposer.confirmLeadership(() -> responder.accept(listGroups(key)));
@@ -96,8 +105,10 @@ final class GroupCoordinator {
       GroupKey key, GroupRequest.Heartbeat heartbeat, Consumer<GroupResponse.Builder> responder) {
     long workerId = heartbeat.getWorkerId();
     Runnable assignmentResponder =
-        () -> responder.accept(createAssignment(key, workerId, heartbeat.getGeneration()));
-    if (heartbeat.getCursor().isEmpty() && !heartbeat.getRelease() && !heartbeat.getLeave()) {
+        () ->
+            responder.accept(
+                createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration()));
+    if (!changesState(key, heartbeat)) {
       // A deposed coordinator's answer would extend a session that its successor is ending.
       proposer.confirmLeadership(assignmentResponder);
       return;
@@ -116,6 +127,22 @@ final class GroupCoordinator {
         });
   }
 
+  private boolean changesState(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    GroupMember worker = findSender(key, heartbeat);
+    return !heartbeat.getCursor().isEmpty()
+        || heartbeat.getRelease()
+        || heartbeat.getLeave()
+        || heartbeat.getResetApplied()
+        || (worker != null
+            && (heartbeat.getMaxSeenGeneration() > worker.generation()
+                || table.needsNewGeneration(heartbeat, worker)));
+  }
+
+  private @Nullable GroupMember findSender(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    Group group = table.findGroup(key);
+    return group == null ? null : group.findSender(heartbeat);
+  }
+
   private GroupResponse.Builder completeJoin(GroupKey key, Outcome outcome) {
     if (!outcome.isOk()) {
       return outcome.toResponse();
@@ -128,15 +155,19 @@ final class GroupCoordinator {
       topics.watchTopic(key.topicId());
     }
     scheduleTick();
-    return createAssignment(key, outcome.workerId(), 0);
+    return createAssignment(key, worker, 0);
   }
 
-  private GroupResponse.Builder createAssignment(GroupKey key, long workerId, long generation) {
+  private GroupResponse.Builder createAssignment(
+      GroupKey key, @Nullable GroupMember worker, long generation) {
     Group group = table.findGroup(key);
-    GroupMember worker = group == null ? null : group.findWorker(workerId);
-    return group == null || worker == null || !sessions.isAlive(workerId)
+    return group == null || worker == null || !sessions.isAlive(worker.workerId())
         ? Outcome.FENCED.toResponse()
-        : GroupResponse.newBuilder().setAssignment(group.createAssignment(worker, generation));
+        : GroupResponse.newBuilder()
+            .setAssignment(
+                group
+                    .createAssignment(worker, generation)
+                    .setEpochId(table.getGenerations().getEpochId()));
   }
 
   private GroupResponse.Builder describeGroup(GroupKey key) {

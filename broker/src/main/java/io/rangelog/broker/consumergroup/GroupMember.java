@@ -7,7 +7,8 @@ import io.rangelog.protocol.IntervalSet;
  * A member of a group.
  *
  * @param joinKey the idempotency key of its join request
- * @param generation changes exactly when the owned or the revoked keys do
+ * @param generation changes when the owned or the revoked keys do, or if it may be outdated
+ * @param cursorSequence the number of the latest store cursor that it has reported
  * @param targetKeys the keys that it is to own; the targets of a group are disjoint
  */
 record GroupMember(
@@ -16,6 +17,7 @@ record GroupMember(
     String name,
     int sessionTimeoutMillis,
     long generation,
+    long cursorSequence,
     IntervalSet ownedKeys,
     IntervalSet targetKeys) {
   static GroupMember fromSnapshot(GroupSnapshot.Worker worker) {
@@ -25,6 +27,7 @@ record GroupMember(
         worker.getName(),
         worker.getSessionTimeoutMillis(),
         worker.getGeneration(),
+        worker.getCursorSequence(),
         IntervalSet.fromProto(worker.getOwnedKeysList()),
         IntervalSet.fromProto(worker.getTargetKeysList()));
   }
@@ -36,6 +39,7 @@ record GroupMember(
         .setName(name)
         .setSessionTimeoutMillis(sessionTimeoutMillis)
         .setGeneration(generation)
+        .setCursorSequence(cursorSequence)
         .addAllOwnedKeys(ownedKeys.toProto())
         .addAllTargetKeys(targetKeys.toProto())
         .build();
@@ -47,6 +51,25 @@ record GroupMember(
 
   GroupMember withKeys(long newGeneration, IntervalSet newOwnedKeys, IntervalSet newTargetKeys) {
     return new GroupMember(
-        workerId, joinKey, name, sessionTimeoutMillis, newGeneration, newOwnedKeys, newTargetKeys);
+        workerId,
+        joinKey,
+        name,
+        sessionTimeoutMillis,
+        newGeneration,
+        cursorSequence,
+        newOwnedKeys,
+        newTargetKeys);
+  }
+
+  GroupMember withCursorSequence(long newCursorSequence) {
+    return new GroupMember(
+        workerId,
+        joinKey,
+        name,
+        sessionTimeoutMillis,
+        generation,
+        newCursorSequence,
+        ownedKeys,
+        targetKeys);
   }
 }

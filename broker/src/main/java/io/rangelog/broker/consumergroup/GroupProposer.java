@@ -84,7 +84,7 @@ final class GroupProposer {
     List<Consumer<Outcome>> callbacks = changeCallbacks;
     changeCallbacks = new ArrayList<>();
     context.propose(
-        command.build().toByteArray(),
+        command.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray(),
         outcomes -> {
           for (int i = 0; i < callbacks.size(); i++) {
             callbacks.get(i).accept(outcomes.get(i));

@@ -33,12 +33,13 @@ import org.jspecify.annotations.Nullable;
  * int32 length of the GroupCommand or GroupSnapshot that follows
  * </pre>
  *
- * <p>In a snapshot, the topics' snapshot comes after it. A shard that never had a group writes no
- * envelope, so its log and snapshots are those of its topics alone.
+ * <p>In a snapshot, the topics' snapshot comes after it. A shard that never had a group or an epoch
+ * writes no envelope, so its log and snapshots are those of its topics alone.
  */
 public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<R>> {
   private static final int MAGIC = 0x00475250;
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte MIN_FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
 
   /** The result of a topic command or of a group command. */
@@ -68,22 +69,19 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
     GroupCommand groupCommand =
         Messages.parse(GroupCommand.parser(), command, HEADER_BYTES, readLength(command));
-    return new Result<>(
-        null, groupCommand.getChangesList().stream().map(table::applyChange).toList());
+    return new Result<>(null, table.applyCommand(groupCommand));
   }
 
   @Override
   public void onEpochStarted(long epochId) {
+    table.getGenerations().startEpoch(epochId);
     topics.onEpochStarted(epochId);
   }
 
   @Override
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
-    GroupSnapshot snapshot = table.toSnapshot();
-    long lastGeneration =
-        Math.max(snapshot.getLastGeneration(), RaftNode.countElections(term) << Integer.SIZE);
-    table = new GroupTable(snapshot.toBuilder().setLastGeneration(lastGeneration).build());
+    table.getGenerations().skipLostGenerations(RaftNode.countElections(term));
     topics.onEntriesLost(term);
   }
 
@@ -138,9 +136,10 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   private static int readLength(byte[] envelope) {
     ByteBuffer header = ByteBuffer.wrap(envelope, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
     byte version = header.get();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "group data has format version %d, expected %d".formatted(version, FORMAT_VERSION));
+          "group data has format version %d, expected %d to %d"
+              .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     return header.getInt();
   }

@@ -2,6 +2,7 @@ package io.rangelog.broker.consumergroup;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalMap;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -29,23 +31,23 @@ final class GroupTable {
   /** The idempotency keys of the latest joins, resets and deletions, whose retries do nothing. */
   private final SequencedSet<Long> appliedKeys = new LinkedHashSet<>();
 
-  private long lastGeneration;
+  private final GenerationCounter generations;
 
   // Sums over the groups.
   private int workerCount;
   private int cursorStepCount;
 
   GroupTable(GroupSnapshot snapshot) {
-    lastGeneration = snapshot.getLastGeneration();
+    generations = new GenerationCounter(snapshot);
     appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
     snapshot
         .getGroupsList()
-        .forEach(group -> addGroup(Group.fromSnapshot(group, this::createGeneration)));
+        .forEach(group -> addGroup(Group.fromSnapshot(group, generations::createGeneration)));
   }
 
   GroupSnapshot toSnapshot() {
-    return GroupSnapshot.newBuilder()
-        .setLastGeneration(lastGeneration)
+    return generations
+        .toSnapshot()
         .addAllAppliedIdempotencyKeys(appliedKeys)
         .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
         .build();
@@ -59,7 +61,16 @@ final class GroupTable {
     return groups.get(key);
   }
 
-  Outcome applyChange(GroupChange change) {
+  GenerationCounter getGenerations() {
+    return generations;
+  }
+
+  List<Outcome> applyCommand(GroupCommand command) {
+    generations.observeClock(command.getWallClockMillis());
+    return command.getChangesList().stream().map(this::applyChange).toList();
+  }
+
+  private Outcome applyChange(GroupChange change) {
     GroupKey key = GroupKey.fromChange(change);
     Group group = groups.get(key);
     long idempotencyKey = change.getIdempotencyKey();
@@ -74,7 +85,7 @@ final class GroupTable {
         switch (change.getKindCase()) {
           case JOIN -> joinGroup(key, group, idempotencyKey, change.getJoin());
           case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
-          case RESET -> resetGroup(group, change.getReset());
+          case RESET -> resetGroup(group, change.getReset(), change.getResetId());
           case DELETE -> deleteGroup(group);
           case DROP -> dropGroup(group);
           case TARGETS -> setTargets(group, change.getTargets());
@@ -92,6 +103,7 @@ final class GroupTable {
 
   private Outcome joinGroup(
       GroupKey key, @Nullable Group existing, long joinKey, GroupRequest.Join join) {
+    observeGeneration(existing, join.getMaxSeenGeneration());
     if (existing == null && join.getStartCursor().isEmpty()) {
       return Outcome.NOT_FOUND;
     }
@@ -101,7 +113,7 @@ final class GroupTable {
     Group group =
         existing != null
             ? existing
-            : new Group(key, decodeLine(join.getStartCursor()), this::createGeneration);
+            : new Group(key, decodeLine(join.getStartCursor()), generations::createGeneration);
     Outcome admission = existing == null ? checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
@@ -136,35 +148,68 @@ final class GroupTable {
     return Outcome.OK;
   }
 
+  /** A generation that this history has not issued proves that the members' may be too low. */
+  private void observeGeneration(@Nullable Group group, long generation) {
+    if (generations.skipTo(generation) && group != null) {
+      group.renewGenerations();
+    }
+  }
+
   private Outcome applyHeartbeat(@Nullable Group group, GroupRequest.Heartbeat heartbeat) {
-    GroupMember worker = group == null ? null : group.findWorker(heartbeat.getWorkerId());
+    observeGeneration(group, heartbeat.getMaxSeenGeneration());
+    GroupMember worker = group == null ? null : group.findSender(heartbeat);
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
     if (!heartbeat.getCursor().isEmpty()) {
-      IntervalMap<Long> committed =
-          PositionLines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
-      Outcome outcome = setLine(group, PositionLines.mergeLines(group.line, committed));
+      Outcome outcome = commitCursor(group, worker, heartbeat);
       if (!outcome.isOk()) {
         return outcome;
       }
     }
+    if (heartbeat.getResetApplied()) {
+      group.resetGeneration = 0;
+      group.resetId = 0;
+    }
     if (heartbeat.getLeave()) {
       group.removeWorker(worker.workerId());
       workerCount--;
+    } else if (needsNewGeneration(heartbeat, worker)) {
+      group.renewGeneration(worker.workerId());
     } else if (heartbeat.getRelease() && heartbeat.getGeneration() == worker.generation()) {
-      group.releaseKeys(worker);
+      group.releaseKeys(worker.workerId());
     }
     return Outcome.OK;
   }
 
-  private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset) {
+  /** The generation of another epoch may stand for other keys, or be below a previous owner's. */
+  boolean needsNewGeneration(GroupRequest.Heartbeat heartbeat, GroupMember worker) {
+    return (heartbeat.getJoinKey() != 0 && heartbeat.getEpochId() != generations.getEpochId())
+        || (heartbeat.getClaimRefused() && worker.generation() <= heartbeat.getMaxSeenGeneration());
+  }
+
+  private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {
+    IntervalMap<Long> committed =
+        PositionLines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
+    if (heartbeat.getCursorSequence() == 0) {
+      return setLines(group, PositionLines.mergeLines(group.line, committed), null);
+    }
+    if (heartbeat.getCursorSequence() < worker.cursorSequence()) {
+      return Outcome.OK;
+    }
+    // The store decides, and a restore of it moves the cursor back.
+    group.setCursorSequence(worker.workerId(), heartbeat.getCursorSequence());
+    return setLines(group, PositionLines.overlayLine(group.line, committed), group.getStartLine());
+  }
+
+  private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset, long resetId) {
     if (group == null || !group.getWorkers().isEmpty()) {
       return refuseChange(group);
     }
-    Outcome outcome = setLine(group, decodeLine(reset.getCursor()));
+    Outcome outcome = setLines(group, decodeLine(reset.getCursor()), null);
     if (outcome.isOk()) {
-      group.resetGeneration = createGeneration();
+      group.resetGeneration = generations.createGeneration();
+      group.resetId = resetId;
     }
     return outcome;
   }
@@ -177,7 +222,7 @@ final class GroupTable {
     if (group != null) {
       groups.remove(group.getKey());
       workerCount -= group.getWorkers().size();
-      cursorStepCount -= group.line.getStepCount();
+      cursorStepCount -= group.getStepCount();
     }
     return Outcome.OK;
   }
@@ -205,14 +250,17 @@ final class GroupTable {
   private void addGroup(Group group) {
     groups.put(group.getKey(), group);
     workerCount += group.getWorkers().size();
-    cursorStepCount += group.line.getStepCount();
+    cursorStepCount += group.getStepCount();
   }
 
-  private Outcome setLine(Group group, IntervalMap<Long> line) {
-    Outcome outcome = checkStepCount(group.line.getStepCount(), line.getStepCount());
+  private Outcome setLines(
+      Group group, IntervalMap<Long> line, @Nullable IntervalMap<Long> startLine) {
+    int stepCount = Group.countSteps(line, startLine);
+    Outcome outcome = checkStepCount(group.getStepCount(), stepCount);
     if (outcome.isOk()) {
-      cursorStepCount += line.getStepCount() - group.line.getStepCount();
+      cursorStepCount += stepCount - group.getStepCount();
       group.line = line;
+      group.startLine = startLine;
     }
     return outcome;
   }
@@ -227,10 +275,6 @@ final class GroupTable {
           GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");
     }
     return Outcome.OK;
-  }
-
-  private long createGeneration() {
-    return ++lastGeneration;
   }
 
   private static IntervalMap<Long> decodeLine(ByteString cursor) {

@@ -42,7 +42,7 @@ final class SlicePlanner {
 
   private void planGroup(Group group, boolean isAlignmentDue) {
     TopicWatcher.Topic topic = topics.watchTopic(group.getKey().topicId());
-    if (topic.isDeleted()) {
+    if (topic.isMissing(group.getKey().topicName())) {
       proposePlan(
           group, group.getKey().createChange().setDrop(GroupChange.Drop.getDefaultInstance()));
     } else if (group.needsTargets()) {

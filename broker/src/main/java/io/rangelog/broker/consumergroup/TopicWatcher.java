@@ -7,6 +7,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Polls the topics that have groups on this shard: once per topic, however many groups it has. */
 final class TopicWatcher {
@@ -15,6 +16,7 @@ final class TopicWatcher {
   /** What is known about one topic. */
   static final class Topic {
     private SliceLayout layout = SliceLayout.WITHOUT_ROUTES;
+    private @Nullable String name;
     private boolean deleted;
     private long nextPollNanos;
 
@@ -26,9 +28,12 @@ final class TopicWatcher {
       return !layout.equals(SliceLayout.WITHOUT_ROUTES);
     }
 
-    /** True is final: the topic's coordinator confirms its leadership before it says so. */
-    boolean isDeleted() {
-      return deleted;
+    /**
+     * Returns whether no topic has both this ID and {@code topicName}. True is final: a name never
+     * changes, and the topic's coordinator confirms its leadership before it reports a deletion.
+     */
+    boolean isMissing(String topicName) {
+      return deleted || (name != null && !name.equals(topicName));
     }
   }
 
@@ -66,6 +71,7 @@ final class TopicWatcher {
 
   private static void updateTopic(Topic topic, ControlResponse response) {
     if (response.hasRoutes()) {
+      topic.name = response.getRoutes().getTopicName();
       topic.layout = new SliceLayout(response.getRoutes());
     } else if (response.getFailure().getCode() == StatusCode.TOPIC_NOT_FOUND) {
       topic.deleted = true;

@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
@@ -24,11 +25,13 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,6 +46,7 @@ class GroupShardTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final EventLoop loop = scheduler.createProcess("broker").createLoop("control");
   private StatusCode routesStatus = StatusCode.UNAVAILABLE;
+  private Routes routes = Routes.getDefaultInstance();
   private boolean hasQuorum = true;
   private final GroupShard<Effects> shard = createShard(createTopicShard());
   private final ShardCoordinator coordinator = shard.startCoordinator(new Context());
@@ -151,6 +155,44 @@ class GroupShardTest {
   }
 
   @Test
+  void groupIsDroppedIfItsTopicIdHasAnotherName() {
+    routes = Routes.newBuilder().setTopicId(TOPIC_ID).setTopicName("other").build();
+    joinGroup("group");
+
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
+  }
+
+  @Test
+  void storeCursorMovesBackButNotByADelayedHeartbeat() {
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+
+    sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(9)).setCursorSequence(1));
+    sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(5)).setCursorSequence(2));
+    GroupShard<Effects> restored = createShard(createTopicShard());
+    restored.restoreSnapshot(shard.createSnapshot());
+    sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(9)).setCursorSequence(1));
+
+    assertThat(describeGroup("group").getGroups(0).getCursor()).isEqualTo(createCursor(5));
+    assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
+  }
+
+  @Test
+  void generationAfterALossExceedsThoseOfALostEpochWithAFastClock() {
+    GenerationCounter lost = new GenerationCounter(GroupSnapshot.getDefaultInstance());
+    GenerationCounter present = new GenerationCounter(GroupSnapshot.getDefaultInstance());
+    lost.startEpoch(1);
+    lost.observeClock(Instant.parse("2100-01-01T00:00:00Z").toEpochMilli());
+
+    present.startEpoch(2);
+    present.skipLostGenerations(/* electionCount= */ 2);
+    present.observeClock(0);
+
+    assertThat(present.createGeneration()).isGreaterThan(lost.createGeneration());
+  }
+
+  @Test
   void requestThatNamesAnotherTopicDoesNotReachTheGroup() {
     WorkerAssignment worker = joinGroup("group").getAssignment();
     ControlRequest leave =
@@ -213,7 +255,12 @@ class GroupShardTest {
 
   private GroupShard<Effects> createShard(TopicShard topics) {
     return new GroupShard<>(
-        topics, (_, responder) -> responder.accept(Failures.createResponse(routesStatus, "")));
+        topics,
+        (_, responder) ->
+            responder.accept(
+                routes.getTopicId() == 0
+                    ? Failures.createResponse(routesStatus, "")
+                    : ControlResponse.newBuilder().setRoutes(routes).build()));
   }
 
   private GroupResponse joinGroup(String group) {

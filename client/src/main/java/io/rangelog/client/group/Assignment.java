@@ -3,21 +3,33 @@ package io.rangelog.client.group;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.WorkerAssignment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one generation gives to a worker.
  *
  * @param line the owned keys, at the positions that the cluster had stored
  * @param revokedKeys the owned keys that must be released
- * @param resetGeneration checkpoints of lower generations precede the group's last reset
+ * @param startLine where keys start that the checkpoint store does not hold. It has the owned keys,
+ *     and with a reset all keys.
+ * @param reset moves the store to {@code startLine}, unless the store has applied it before
  */
 record Assignment(
     long workerId,
     long generation,
     IntervalMap<Long> line,
     IntervalSet revokedKeys,
-    long resetGeneration) {
-  static final Assignment NONE = new Assignment(0, 0, new IntervalMap<>(), IntervalSet.EMPTY, 0);
+    IntervalMap<Long> startLine,
+    @Nullable Reset reset) {
+  static final Assignment NONE =
+      new Assignment(0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null);
+
+  /**
+   * A reset of the group.
+   *
+   * @param id random and positive, or 0 if a release without reset IDs has stored the reset
+   */
+  record Reset(long id, long generation) {}
 
   static Assignment fromProto(WorkerAssignment assignment) {
     return new Assignment(
@@ -25,7 +37,10 @@ record Assignment(
         assignment.getGeneration(),
         GroupId.decodeLine(assignment.getCursor()),
         IntervalSet.fromProto(assignment.getRevokedList()),
-        assignment.getResetGeneration());
+        GroupId.decodeLine(assignment.getStartCursor()),
+        assignment.getResetGeneration() == 0
+            ? null
+            : new Reset(assignment.getResetId(), assignment.getResetGeneration()));
   }
 
   boolean isJoined() {

@@ -76,7 +76,8 @@ final class GroupConsumerHandle implements GroupConsumer {
       if (store != null && unclaimed != null) {
         CheckpointClaim claim = new CheckpointClaim(group, unclaimed);
         store.updateCheckpoints(group.topic(), group.name(), claim);
-        worker.completeClaim(unclaimed, claim.getResult());
+        worker.completeClaim(unclaimed, claim);
+        loop.execute(session::sendNextRequest);
       }
       return worker.readBatch(maxRecordCount);
     }
@@ -131,7 +132,9 @@ final class GroupConsumerHandle implements GroupConsumer {
       }
       // After an exception the batch stays current, so that the application can commit a prefix.
       worker.markStoreUncertain(workerBatch);
-      boolean isStored = transaction.commit(group.topic(), group.name(), expected, next);
+      boolean isStored =
+          transaction.commit(
+              group.topic(), group.name(), expected, next, () -> worker.isOwner(workerBatch));
       if (isStored) {
         worker.markStored(workerBatch, expected, next);
       }

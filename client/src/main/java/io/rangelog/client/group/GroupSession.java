@@ -7,10 +7,10 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +43,10 @@ final class GroupSession implements Ticker.Listener {
   /** What the cluster is known to have stored for the owned keys. */
   private IntervalMap<Long> storedLine = new IntervalMap<>();
 
+  /** The latest answer that had an assignment. */
+  private WorkerAssignment membership = WorkerAssignment.getDefaultInstance();
+
+  private long lastCursorSequence;
   private long nextRequestNanos;
   private boolean requesting;
   private boolean closing;
@@ -62,13 +66,15 @@ final class GroupSession implements Ticker.Listener {
 
   /** Joins the group. A {@code startCursor} that is not empty creates it if necessary. */
   void joinGroup(ByteString startCursor, Runnable onJoined, Consumer<RangelogException> onFailure) {
+    Worker.Progress progress = worker.getProgress();
     GroupRequest.Join.Builder join =
         GroupRequest.Join.newBuilder()
             .setWorkerName(options.workerName())
             .setSessionTimeoutMillis((int) options.sessionTimeout().toMillis())
             .setUsesCheckpointStore(options.checkpointStore() != null)
+            .setMaxSeenGeneration(progress.maxSeenGeneration())
             .setStartCursor(startCursor);
-    long sendNanos = loop.getMonotonicNanos();
+    Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setJoin(join),
         response -> {
@@ -79,7 +85,7 @@ final class GroupSession implements Ticker.Listener {
             onFailure.accept(group.toException(response));
           } else {
             context.loopContext().ticker().addListener(this);
-            renewSession(response, sendNanos);
+            renewSession(response, sendTime, progress);
             onJoined.run();
           }
         },
@@ -135,13 +141,13 @@ final class GroupSession implements Ticker.Listener {
     } else if (closing || worker.mustLeave()) {
       if (!closing) {
         LOG.warn(
-            "A worker leaves {}: it exceeded its processing timeout of {} ms, or its checkpoint store has a later generation",
+            "A worker leaves {}: it exceeded its processing timeout of {} ms",
             group,
             options.processingTimeout().toMillis());
       }
       worker.endSession();
       sendHeartbeat(progress, /* leave= */ true);
-    } else if (isDue || progress.canRelease() || !queuedCommits.isEmpty()) {
+    } else if (isDue || worker.needsHeartbeat() || !queuedCommits.isEmpty()) {
       sendHeartbeat(progress, /* leave= */ false);
     }
   }
@@ -163,15 +169,30 @@ final class GroupSession implements Ticker.Listener {
     GroupRequest.Heartbeat.Builder heartbeat =
         GroupRequest.Heartbeat.newBuilder()
             .setWorkerId(progress.assignment().workerId())
+            .setJoinKey(membership.getJoinKey())
+            .setEpochId(membership.getEpochId())
             .setGeneration(progress.assignment().generation())
+            .setMaxSeenGeneration(progress.maxSeenGeneration())
+            .setClaimRefused(progress.claimRefused())
+            .setResetApplied(progress.resetApplied())
             .setRelease(progress.canRelease())
             .setLeave(leave);
     if (!progress.committedLine().equals(storedLine)) {
       heartbeat.setCursor(group.encodeLine(progress.committedLine()));
+      if (options.checkpointStore() != null) {
+        heartbeat.setCursorSequence(++lastCursorSequence);
+      }
+    }
+    if (progress.claimRefused()) {
+      LOG.warn(
+          "The checkpoint store of {} refused generation {}; the worker requests one above {}",
+          group,
+          progress.assignment().generation(),
+          progress.maxSeenGeneration());
     }
     sentCommits.addAll(queuedCommits);
     queuedCommits.clear();
-    long sendNanos = loop.getMonotonicNanos();
+    Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setHeartbeat(heartbeat),
         response -> {
@@ -182,7 +203,7 @@ final class GroupSession implements Ticker.Listener {
           }
           storedLine = progress.committedLine();
           if (isAccepted && !leave) {
-            renewSession(response, sendNanos);
+            renewSession(response, sendTime, progress);
           } else {
             if (!leave) {
               LOG.warn("A worker of {} was replaced after its session timeout", group);
@@ -195,16 +216,16 @@ final class GroupSession implements Ticker.Listener {
         this::stopUnlessTimeout);
   }
 
-  private void renewSession(GroupResponse response, long sendNanos) {
-    long generation = worker.getProgress().assignment().generation();
-    if (response.getAssignment().getGeneration() != generation) {
-      storedLine =
-          PositionLines.raiseLine(
-              GroupId.decodeLine(response.getAssignment().getCursor()), storedLine);
+  private void renewSession(
+      GroupResponse response, Worker.ClockReading sendTime, Worker.Progress sent) {
+    membership = response.getAssignment();
+    if (membership.getGeneration() != sent.assignment().generation()) {
+      // A reset or a restore may have lowered what an earlier heartbeat has stored.
+      storedLine = GroupId.decodeLine(membership.getCursor());
     }
-    worker.renewSession(response.getAssignment(), sendNanos);
+    worker.renewSession(membership, sendTime, sent);
     nextRequestNanos =
-        sendNanos
+        sendTime.monotonicNanos()
             + (response.getAssignment().getAwaitsKeys()
                 ? AWAITING_HEARTBEAT_INTERVAL_NANOS
                 : Math.min(MAX_HEARTBEAT_INTERVAL_NANOS, options.sessionTimeout().toNanos() / 3));

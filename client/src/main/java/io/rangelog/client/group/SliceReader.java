@@ -83,7 +83,8 @@ final class SliceReader {
   void startAtCheckpoint(Checkpoint claimed) {
     checkpoint = claimed;
     startLine = GroupId.toLine(claimed.cursor());
-    committedLine = PositionLines.raiseLine(committedLine, startLine);
+    // A store that was restored is behind the cluster's copy.
+    committedLine = startLine;
     consumer = consumerFactory.apply(startLine);
   }
 

@@ -22,8 +22,32 @@ final class Worker {
    */
   private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
 
-  /** What a heartbeat has to tell the coordinator. */
-  record Progress(Assignment assignment, IntervalMap<Long> committedLine, boolean canRelease) {}
+  /**
+   * What a heartbeat has to tell the coordinator.
+   *
+   * @param maxSeenGeneration of all assignments, and of the checkpoints that refused a claim
+   * @param hasReadToEnd the answer will tell whether keys were moving when the end was reached
+   */
+  record Progress(
+      Assignment assignment,
+      IntervalMap<Long> committedLine,
+      boolean canRelease,
+      long maxSeenGeneration,
+      boolean claimRefused,
+      boolean resetApplied,
+      boolean hasReadToEnd) {}
+
+  /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
+  record ClockReading(long monotonicNanos, long wallClockNanos) {
+    static ClockReading readClocks(EventLoop loop) {
+      return new ClockReading(loop.getMonotonicNanos(), loop.getWallClockNanos());
+    }
+
+    long computeAgeNanos(EventLoop loop) {
+      return Math.max(
+          loop.getMonotonicNanos() - monotonicNanos, loop.getWallClockNanos() - wallClockNanos);
+    }
+  }
 
   private final EventLoop loop;
   private final SliceReader reader;
@@ -36,10 +60,17 @@ final class Worker {
 
   private @Nullable RangelogException failure;
   private boolean awaitsKeys;
-  private long leaseEndNanos;
+  private @Nullable ClockReading leaseStart;
   private long lastPollNanos;
   private long revocationStartNanos;
+  private long maxSeenGeneration;
   private boolean claimRefused;
+
+  /** The store has applied the group's reset, and the coordinator may not know. */
+  private boolean resetApplied;
+
+  /** The coordinator has said, after the reader reached its end, that no key is moving here. */
+  private boolean endConfirmed;
 
   Worker(EventLoop loop, SliceReader reader, GroupOptions options) {
     this.loop = loop;
@@ -49,7 +80,6 @@ final class Worker {
     this.processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
     this.batchSizeLimit = new BatchSizeLimit(processingTimeoutNanos);
     this.lastPollNanos = loop.getMonotonicNanos();
-    this.leaseEndNanos = lastPollNanos;
   }
 
   /** Starts a poll, and returns the assignment that it must first claim in the store, if any. */
@@ -63,14 +93,17 @@ final class Worker {
     return canClaim() ? reader.getAssignment() : null;
   }
 
-  /** Ends a claim, whose {@code checkpoint} is null if the store holds a later generation. */
-  synchronized void completeClaim(Assignment claimed, @Nullable Checkpoint checkpoint) {
+  /** Ends a claim that the store has applied or refused. */
+  synchronized void completeClaim(Assignment claimed, CheckpointClaim claim) {
     if (failure != null || claimed.generation() != reader.getAssignment().generation()) {
       return;
     }
+    Checkpoint checkpoint = claim.getResult();
     if (checkpoint == null) {
       claimRefused = true;
+      maxSeenGeneration = Math.max(maxSeenGeneration, claim.getMaxStoredGeneration());
     } else {
+      resetApplied |= claimed.reset() != null;
       reader.startAtCheckpoint(checkpoint);
     }
   }
@@ -103,6 +136,11 @@ final class Worker {
     return reader.isCurrent(batch);
   }
 
+  /** Returns whether the cluster cannot have replaced the worker that polled {@code batch}. */
+  synchronized boolean isOwner(WorkerBatch batch) {
+    return failure == null && reader.isCurrent(batch) && hasLease();
+  }
+
   /** Adds {@code batch} to the next heartbeat, unless it is outdated. */
   synchronized boolean markCommitted(WorkerBatch batch) {
     boolean isCurrent = isCurrent(batch);
@@ -132,7 +170,7 @@ final class Worker {
   }
 
   synchronized boolean isAtEnd() {
-    return !awaitsKeys && reader.isAtEnd();
+    return endConfirmed && hasLease() && reader.isAtEnd();
   }
 
   synchronized long getPrefetchedBytes() {
@@ -141,22 +179,42 @@ final class Worker {
   }
 
   synchronized Progress getProgress() {
-    return new Progress(reader.getAssignment(), reader.getCommittedLine(), reader.canRelease());
+    return new Progress(
+        reader.getAssignment(),
+        reader.getCommittedLine(),
+        reader.canRelease(),
+        maxSeenGeneration,
+        claimRefused,
+        resetApplied,
+        reader.isAtEnd());
+  }
+
+  /** Returns whether the worker waits for the answer to a heartbeat that is not yet due. */
+  synchronized boolean needsHeartbeat() {
+    return reader.canRelease()
+        || resetApplied
+        || (reader.isAtEnd() && !awaitsKeys && !endConfirmed);
   }
 
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
     long nowNanos = loop.getMonotonicNanos();
     boolean isRevoking = !reader.getAssignment().revokedKeys().isEmpty();
-    return claimRefused
-        || (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
+    return (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
         || (isRevoking && nowNanos - revocationStartNanos > processingTimeoutNanos);
   }
 
-  /** Applies the answer to a request that was first sent at {@code sendNanos}. */
-  synchronized void renewSession(WorkerAssignment assignment, long sendNanos) {
-    leaseEndNanos = sendNanos + leaseNanos;
+  /** Applies the answer to a request that was first sent at {@code sendTime}, with {@code sent}. */
+  synchronized void renewSession(
+      WorkerAssignment assignment, ClockReading sendTime, Progress sent) {
+    leaseStart = sendTime;
     awaitsKeys = assignment.getAwaitsKeys();
+    maxSeenGeneration = Math.max(maxSeenGeneration, assignment.getGeneration());
+    resetApplied &= !sent.resetApplied();
+    endConfirmed =
+        sent.hasReadToEnd()
+            && !awaitsKeys
+            && assignment.getGeneration() == sent.assignment().generation();
     if (failure == null && assignment.getGeneration() != reader.getAssignment().generation()) {
       if (reader.getAssignment().revokedKeys().isEmpty() || reader.canRelease()) {
         revocationStartNanos = loop.getMonotonicNanos();
@@ -173,6 +231,7 @@ final class Worker {
   /** Drops all keys. Earlier batches can no longer be committed. */
   synchronized void endSession() {
     claimRefused = false;
+    resetApplied = false;
     reader.setAssignment(Assignment.NONE);
   }
 
@@ -219,7 +278,7 @@ final class Worker {
   }
 
   private boolean hasLease() {
-    return loop.getMonotonicNanos() - leaseEndNanos < 0;
+    return leaseStart != null && leaseStart.computeAgeNanos(loop) < leaseNanos;
   }
 
   private void checkFailure() {

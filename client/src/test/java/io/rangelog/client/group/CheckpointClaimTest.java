@@ -9,6 +9,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CheckpointClaimTest {
@@ -58,10 +59,65 @@ class CheckpointClaimTest {
         .hasMessageStartingWith("CURSOR_TOPIC_DELETED");
   }
 
+  @Test
+  void resetReplacesAllCheckpointsEvenOfADeletedTopicAndIsAppliedOnce() {
+    Checkpoint stale =
+        new Checkpoint(1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10)));
+    Assignment.Reset reset = new Assignment.Reset(/* id= */ 77, /* generation= */ 2);
+    Checkpoint marker = createCheckpoint(-77, HashInterval.ALL, CLUSTER_POSITION);
+    Checkpoint unclaimed = createCheckpoint(2, LOWER, CLUSTER_POSITION);
+
+    assertThat(createClaim(3, UPPER, reset).apply(List.of(stale)))
+        .containsExactly(marker, unclaimed, createCheckpoint(3, UPPER, CLUSTER_POSITION));
+    assertThat(
+            createClaim(4, UPPER, reset)
+                .apply(List.of(marker, unclaimed, createCheckpoint(3, UPPER, 60))))
+        .containsExactly(marker, unclaimed, createCheckpoint(4, UPPER, 60));
+  }
+
+  @Test
+  void lateClaimDoesNotApplyItsResetOverALaterOne() {
+    List<Checkpoint> stored = List.of(createCheckpoint(9, LOWER, 10));
+    CheckpointClaim claim = createClaim(3, UPPER, new Assignment.Reset(77, 2));
+
+    assertThat(claim.apply(stored)).isEqualTo(stored);
+    assertThat(claim.getResult()).isNull();
+    assertThat(claim.getMaxStoredGeneration()).isEqualTo(9);
+  }
+
+  @Test
+  void resetOfAnEarlierReleaseOverridesOnlyLowerGenerations() {
+    List<Checkpoint> stored =
+        List.of(createCheckpoint(1, LOWER, 10), createCheckpoint(3, UPPER, 20));
+
+    List<Checkpoint> updated =
+        createClaim(4, HashInterval.ALL, new Assignment.Reset(0, 2)).apply(stored);
+
+    IntervalMap<Long> expected =
+        PositionLines.mergeLines(createLine(LOWER, CLUSTER_POSITION), createLine(UPPER, 20));
+    assertThat(updated).containsExactly(new Checkpoint(4, GROUP.toCursor(expected)));
+  }
+
+  @Test
+  void generationThatTheStoreHasForOtherKeysIsRefused() {
+    List<Checkpoint> stored = List.of(createCheckpoint(2, LOWER, 10));
+    CheckpointClaim claim = createClaim(2, UPPER);
+
+    assertThat(claim.apply(stored)).isEqualTo(stored);
+    assertThat(claim.getResult()).isNull();
+  }
+
   private static CheckpointClaim createClaim(long generation, HashInterval keys) {
+    return createClaim(generation, keys, null);
+  }
+
+  private static CheckpointClaim createClaim(
+      long generation, HashInterval keys, Assignment.@Nullable Reset reset) {
+    IntervalMap<Long> startLine =
+        createLine(reset == null ? keys : HashInterval.ALL, CLUSTER_POSITION);
     return new CheckpointClaim(
         GROUP,
-        new Assignment(1, generation, createLine(keys, CLUSTER_POSITION), IntervalSet.EMPTY, 0));
+        new Assignment(1, generation, createLine(keys, 99), IntervalSet.EMPTY, startLine, reset));
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {

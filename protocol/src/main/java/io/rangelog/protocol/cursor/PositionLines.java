@@ -33,6 +33,13 @@ public final class PositionLines {
     return merged;
   }
 
+  /** Returns the positions of {@code other}, and those of {@code line} for all remaining keys. */
+  public static IntervalMap<Long> overlayLine(IntervalMap<Long> line, IntervalMap<Long> other) {
+    IntervalMap<Long> overlaid = new IntervalMap<>(line);
+    other.getEntries().forEach(entry -> overlaid.put(entry.interval(), entry.value()));
+    return overlaid;
+  }
+
   /** Returns the pointwise maximum over the keys of {@code line} only. */
   public static IntervalMap<Long> raiseLine(IntervalMap<Long> line, IntervalMap<Long> other) {
     return mergeLines(line, restrictLine(other, getKeys(line)));

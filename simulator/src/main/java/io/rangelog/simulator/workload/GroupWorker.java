@@ -138,7 +138,9 @@ final class GroupWorker {
     try {
       var _ =
           consumer.commit(
-              polled.batch(), (_, _, expected, next) -> runTransaction(polled, expected, next));
+              polled.batch(),
+              MemoryCheckpointStore.skipLeaseCheck(
+                  (_, _, expected, next) -> runTransaction(polled, expected, next)));
     } catch (StoreException _) {
       // The next poll resumes at the stored checkpoint.
     }

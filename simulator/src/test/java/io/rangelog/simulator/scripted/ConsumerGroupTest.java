@@ -148,14 +148,19 @@ class ConsumerGroupTest {
     assertThat(describeGroup().cursor()).isNotEqualTo(cursorBefore);
   }
 
-  @Test
-  void workersKeepTheirKeysThroughTheLossOfTheCoordinator() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workersKeepTheirKeysThroughTheLossOfTheCoordinator(boolean losesPower) {
     TestWorker worker = new TestWorker(run, DEFAULTS);
     producer.sendAndWait(Keys.LOWER);
     GroupBatch batch = worker.waitForBatch();
 
     for (int brokerId = 0; brokerId < 3; brokerId++) {
-      run.getBroker(brokerId).losePower();
+      if (losesPower) {
+        run.getBroker(brokerId).losePower();
+      } else {
+        run.getBroker(brokerId).crash();
+      }
     }
     run.runFor(Duration.ofSeconds(10));
     for (int brokerId = 0; brokerId < 3; brokerId++) {
@@ -166,7 +171,9 @@ class ConsumerGroupTest {
     SentRecord next = producer.sendAndWait(Keys.LOWER);
     GroupBatch nextBatch = worker.waitForBatch();
     assertThat(worker.toRecords(nextBatch)).containsExactly(next);
-    assertThat(nextBatch.getGeneration()).isEqualTo(batch.getGeneration());
+    // A shard cannot tell a reboot of all its members from a restore, so it renews generations.
+    assertThat(Long.compare(nextBatch.getGeneration(), batch.getGeneration()))
+        .isEqualTo(losesPower ? 1 : 0);
   }
 
   @Test
@@ -290,9 +297,10 @@ class ConsumerGroupTest {
         .getConsumer()
         .commit(
             batch,
-            (_, _, expected, next) ->
-                store.commitCheckpoint(
-                    expected, next, () -> output.addAll(worker.toRecords(batch))));
+            MemoryCheckpointStore.skipLeaseCheck(
+                (_, _, expected, next) ->
+                    store.commitCheckpoint(
+                        expected, next, () -> output.addAll(worker.toRecords(batch)))));
   }
 
   private GroupDescription describeGroup() {

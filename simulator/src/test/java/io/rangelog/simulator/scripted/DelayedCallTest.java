@@ -78,7 +78,7 @@ class DelayedCallTest {
   void pollOfForcedOperationsDoesNotStartThemInARecreatedTopic() {
     createOtherTopic();
     FrameRules.Rule delay =
-        run.getFrameRules().hold(frame -> parseRequest(frame).hasProgressTopicId());
+        run.getFrameRules().hold(frame -> Frames.parseRequest(frame).hasProgressTopicId());
     CompletableFuture<TopicState> split =
         admin.forceOperationsAsync(OTHER_TOPIC, ForceOperations.Kind.SPLIT, 1);
     run.waitUntil("a poll", delay::hasMatched);
@@ -163,8 +163,8 @@ class DelayedCallTest {
     return run.getFrameRules()
         .holdFirst(
             frame ->
-                filter.test(parseRequest(frame))
-                    && hasTicket == (parseRequest(frame).getTicket() != 0));
+                filter.test(Frames.parseRequest(frame))
+                    && hasTicket == (Frames.parseRequest(frame).getTicket() != 0));
   }
 
   private FrameRules.Rule delayOutcome() {
@@ -196,12 +196,6 @@ class DelayedCallTest {
 
   private void assertFails(CompletableFuture<?> call, String code) {
     assertThatThrownBy(() -> run.await(call)).cause().hasMessageStartingWith(code);
-  }
-
-  private static ControlRequest parseRequest(Frame frame) {
-    return frame.type() == FrameType.CONTROL_REQUEST
-        ? Messages.parse(ControlRequest.parser(), frame.payload())
-        : ControlRequest.getDefaultInstance();
   }
 
   private static ControlResponse parseResponse(Frame frame) {

@@ -12,6 +12,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
@@ -54,6 +55,13 @@ final class Frames {
   /** Matches the produce requests that contain {@code record}, also within a channel batch. */
   static Predicate<Frame> produces(SentRecord record) {
     return frame -> containsRecord(frame.type(), frame.payload(), record);
+  }
+
+  /** Returns an empty message for a frame that is not {@code CONTROL_REQUEST}. */
+  static ControlRequest parseRequest(Frame frame) {
+    return frame.type() == FrameType.CONTROL_REQUEST
+        ? Messages.parse(ControlRequest.parser(), frame.payload())
+        : ControlRequest.getDefaultInstance();
   }
 
   /** Returns an empty message for a frame that is not {@code PEER_CONTROL}. */

@@ -78,7 +78,12 @@ public final class RouteRequests {
       cached = new CachedRoutes(topic.getChangeCount(), endpointChangeCount, computeRoutes(topic));
       routesByTopicId.put(topic.getTopicId(), cached);
     }
-    return cached.response;
+    if (!cached.response.hasRoutes()) {
+      return cached.response;
+    }
+    ControlResponse.Builder response = cached.response.toBuilder();
+    response.getRoutesBuilder().setClockNanos(services.loop().getWallClockNanos());
+    return response.build();
   }
 
   private ControlResponse computeRoutes(Topic topic) {
@@ -93,7 +98,10 @@ public final class RouteRequests {
       addresses.put(run.interval(), endpoints.getFirst().getAddress());
     }
     Routes.Builder routes =
-        Routes.newBuilder().setTopicId(topic.getTopicId()).setLossEpoch(topic.getLossEpoch());
+        Routes.newBuilder()
+            .setTopicId(topic.getTopicId())
+            .setTopicName(topic.getName())
+            .setLossEpoch(topic.getLossEpoch());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -88,6 +89,20 @@ class JdbcCheckpointStoreIT {
     assertThat(transaction.commit("topic", "group", STORED, NEXT)).isTrue();
     assertThat(transaction.commit("topic", "group", STORED, NEXT)).isFalse();
     assertState(NEXT, "a");
+  }
+
+  @Test
+  void workerThatLosesItsLeaseInsideTheTransactionCommitsNothing() throws SQLException {
+    AtomicBoolean isOwner = new AtomicBoolean(true);
+    var transaction =
+        store.createTransaction(
+            connection -> {
+              isOwner.set(false);
+              insertLine(connection, "a");
+            });
+
+    assertThat(transaction.commit("topic", "group", STORED, NEXT, isOwner::get)).isFalse();
+    assertState(STORED);
   }
 
   @Test

@@ -1,0 +1,293 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.MemoryCheckpointStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Resets, and restores of a checkpoint store or of the whole cluster, in various orders. */
+class GroupRestoreTest {
+  private static final GroupOptions DEFAULTS = GroupOptions.createDefault();
+  private static final String TOPIC = "topic";
+
+  private final RestorableCluster cluster = new RestorableCluster();
+  private final RangelogClient client = cluster.createClient().getSession().client();
+  private final GroupAdmin admin = client.getGroupAdmin();
+  private final MemoryCheckpointStore store = new MemoryCheckpointStore();
+  private final List<String> produced = new ArrayList<>();
+  private final List<String> output = new ArrayList<>();
+
+  private record Worker(SimulatedProcess process, GroupConsumer consumer) {
+    long getGeneration() {
+      return consumer.pollNow().getGeneration();
+    }
+  }
+
+  @BeforeEach
+  void createTopic() {
+    cluster.await(client.getAdmin().createTopicAsync(TOPIC, 1, TopicSettings.getDefaultInstance()));
+  }
+
+  @Test
+  void storeThatIsRestoredFromBeforeAResetResumesAtItsCursor() {
+    produceAndProcess();
+    Runnable restore = backUpStore();
+    produceAndProcess();
+    resetGroup(StartPosition.latest());
+    produceAndProcess();
+
+    restore.run();
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void storeThatIsRestoredFromBeforeItsFirstClaimStartsWhereTheGroupDid() {
+    Runnable restore = backUpStore();
+    produceAndProcess();
+
+    restore.run();
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void runningWorkerRepeatsAResetWhoseClaimTheStoreHasLost() {
+    produceAndProcess();
+    resetGroup(StartPosition.earliest());
+    output.clear();
+    Runnable failover = backUpStore();
+    Worker worker = startStoreWorker();
+    GroupBatch batch = waitForBatch(worker);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    failover.run();
+
+    assertThat(commitToStore(worker, batch)).isFalse();
+    processRecords(worker);
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void lagFollowsARestoredStore() {
+    produceAndProcess();
+    Runnable restore = backUpStore();
+    produceAndProcess();
+    restore.run();
+
+    waitForBatch(startStoreWorker());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(describeGroup().lag().duration()).isGreaterThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void workerThatWasPausedAcrossAResetWritesNothing() {
+    Worker paused = startStoreWorker();
+    produceRecord();
+    GroupBatch batch = waitForBatch(paused);
+    paused.process().pause();
+    cluster.runFor(Duration.ofSeconds(4));
+    resetGroup(StartPosition.earliest());
+
+    assertThat(commitToStore(paused, batch)).isFalse();
+    assertThat(output).isEmpty();
+  }
+
+  @Test
+  void workerLosesItsLeaseWhenOnlyTheWallClockShowsASuspend() {
+    Worker worker = startStoreWorker();
+    produceRecord();
+    GroupBatch batch = waitForBatch(worker);
+
+    worker.process().setWallClockOffsetNanos(Duration.ofMinutes(1).toNanos());
+
+    assertThat(commitToStore(worker, batch)).isFalse();
+    processRecords(worker);
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -24})
+  void resetOverridesTheStoreAfterAClusterRestore(int clockStepHours) {
+    produceAndProcess();
+    Runnable restore = cluster.takeBackup();
+    for (int count = 0; count < 100; count++) {
+      cluster.await(startStoreWorker().consumer().closeAsync());
+    }
+    processBacklog();
+    cluster.setClockOffset(Duration.ofHours(clockStepHours));
+    restore.run();
+
+    resetGroup(StartPosition.earliest());
+    output.clear();
+    processBacklog();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void resetThatARestoredClusterPresentsAgainIsAppliedOnce() {
+    produceAndProcess();
+    resetGroup(StartPosition.earliest());
+    output.clear();
+    Runnable restore = cluster.takeBackup();
+    processBacklog();
+
+    restore.run();
+    processBacklog();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    // With the clocks behind the counter, both histories issue the same IDs.
+    cluster.takeBackup();
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    cluster.setClockOffset(Duration.ofDays(-1));
+    Runnable restore = cluster.takeBackup();
+    Worker old = startWorker(DEFAULTS);
+    old.process().pause();
+    restore.run();
+    Worker present = startWorker(DEFAULTS);
+    assertThat(present.getGeneration()).isEqualTo(old.getGeneration());
+
+    old.process().resume();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(describeGroup().workers()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -24})
+  void generationOfARunningWorkerRisesAcrossAClusterRestore(int clockStepHours) {
+    Worker worker = startWorker(DEFAULTS);
+    Runnable restore = cluster.takeBackup();
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    cluster.runFor(Duration.ofSeconds(2));
+    long generation = worker.getGeneration();
+    cluster.setClockOffset(Duration.ofHours(clockStepHours));
+
+    restore.run();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(worker.getGeneration()).isGreaterThan(generation);
+  }
+
+  @Test
+  void newWorkerAfterAClusterRestoreHasAHigherGeneration() {
+    Runnable restore = cluster.takeBackup();
+    Worker old = startWorker(DEFAULTS);
+    long generation = old.getGeneration();
+    cluster.await(old.consumer().closeAsync());
+
+    restore.run();
+
+    assertThat(startWorker(DEFAULTS).getGeneration()).isGreaterThan(generation);
+  }
+
+  private Worker startWorker(GroupOptions options) {
+    ClientHost host = cluster.createClient();
+    return new Worker(
+        host.getProcess(),
+        cluster.await(host.getSession().client().joinGroupAsync(TOPIC, GROUP, options)));
+  }
+
+  private GroupBatch waitForBatch(Worker worker) {
+    assertThat(worker.consumer().pollNow()).isEmpty();
+    cluster.runFor(Duration.ofSeconds(1));
+    GroupBatch batch = worker.consumer().pollNow();
+    assertThat(batch).isNotEmpty();
+    return batch;
+  }
+
+  private void produceRecord() {
+    produced.add("record" + produced.size());
+    Producer producer = cluster.await(client.createProducerAsync(TOPIC));
+    cluster.await(producer.trySend(new byte[1], produced.getLast().getBytes(UTF_8)));
+  }
+
+  /** Returns the action that restores the present checkpoints and output. */
+  private Runnable backUpStore() {
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    store.updateCheckpoints(
+        TOPIC,
+        GROUP,
+        stored -> {
+          checkpoints.addAll(stored);
+          return stored;
+        });
+    int outputCount = output.size();
+    return () -> {
+      store.updateCheckpoints(TOPIC, GROUP, _ -> checkpoints);
+      output.subList(outputCount, output.size()).clear();
+    };
+  }
+
+  private void produceAndProcess() {
+    produceRecord();
+    processBacklog();
+  }
+
+  private void processBacklog() {
+    Worker worker = startStoreWorker();
+    processRecords(worker);
+    cluster.await(worker.consumer().closeAsync());
+  }
+
+  private void processRecords(Worker worker) {
+    for (int count = 0; count < 50; count++) {
+      commitToStore(worker, worker.consumer().pollNow());
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private Worker startStoreWorker() {
+    return startWorker(DEFAULTS.withCheckpointStore(store));
+  }
+
+  private boolean commitToStore(Worker worker, GroupBatch batch) {
+    return worker
+        .consumer()
+        .commit(
+            batch,
+            (_, _, expected, next) ->
+                store.commitCheckpoint(
+                    expected,
+                    next,
+                    () ->
+                        batch.forEach(record -> output.add(new String(record.getValue(), UTF_8)))));
+  }
+
+  private void resetGroup(StartPosition start) {
+    cluster.await(admin.resetGroupAsync(TOPIC, GROUP, start));
+  }
+
+  private GroupDescription describeGroup() {
+    return cluster.await(admin.describeGroupAsync(TOPIC, GROUP));
+  }
+}

@@ -1,0 +1,74 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.FrameType;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What a worker may conclude from the coordinator's earlier answers. */
+class GroupSessionTest {
+  private static final GroupOptions DEFAULTS = GroupOptions.createDefault();
+
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+  private final TestProducer producer = run.startProducer("producer");
+  private final GroupAdmin admin =
+      run.createClient(config -> config).getSession().client().getGroupAdmin();
+  private final String topic = run.getTopic().name();
+
+  @Test
+  void commitIsStoredAfterALeaveThatTimedOutAndAReset() {
+    TestWorker worker = new TestWorker(run, DEFAULTS.withProcessingTimeout(Duration.ofSeconds(5)));
+    producer.sendAndWait(Keys.LOWER);
+    assertThat(worker.commit(worker.waitForBatch())).isTrue();
+    FrameRules.Rule heldLeaves =
+        run.getFrameRules()
+            .hold(frame -> Frames.parseRequest(frame).getGroupRequest().getHeartbeat().getLeave());
+    run.runFor(Duration.ofSeconds(40));
+    heldLeaves.release();
+    run.await(admin.resetGroupAsync(topic, GROUP, StartPosition.earliest()));
+
+    assertThat(worker.commit(worker.waitForBatch())).isTrue();
+    run.await(worker.getConsumer().closeAsync());
+
+    assertThat(describeGroup().lag().duration()).isZero();
+  }
+
+  @Test
+  void workerIsNotAtItsEndWhileItHasNotHeardOfKeysThatMovedToIt() {
+    producer.sendAndWait(Keys.LOWER);
+    producer.sendAndWait(Keys.UPPER);
+    GroupOptions options =
+        DEFAULTS.withConsumerOptions(ConsumerOptions.createDefault().withStopAtEnd(true));
+    TestWorker first = new TestWorker(run, options);
+    TestWorker second = new TestWorker(run, options);
+    run.runFor(Duration.ofSeconds(2));
+    FrameRules.Rule heldAnswers =
+        run.getFrameRules()
+            .hold(
+                frame ->
+                    frame.type() == FrameType.CONTROL_RESPONSE
+                        && frame.getDestinationHost().equals(first.getHost().getHost()));
+    run.await(second.getConsumer().closeAsync());
+
+    assertThat(first.waitForBatch()).hasSize(1);
+    assertThat(first.getConsumer().pollNow()).isEmpty();
+    assertThat(first.getConsumer().isAtEnd()).isFalse();
+
+    run.waitUntil("an answer", heldAnswers::hasMatched);
+    heldAnswers.release();
+    assertThat(first.waitForBatch()).hasSize(1);
+    run.pollUntil(
+        "the end", () -> first.getConsumer().pollNow().isEmpty() && first.getConsumer().isAtEnd());
+  }
+
+  private GroupDescription describeGroup() {
+    return run.await(admin.describeGroupAsync(topic, GROUP));
+  }
+}
