@@ -11,8 +11,10 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class ShardMetadata {
   final Map<Long, Topic> topicsById = new HashMap<>();
   final Map<Long, Topic> topicsByStreamId = new Long2ObjectHashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
+  final SequencedSet<Long> appliedCallKeys = new LinkedHashSet<>();
   final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
@@ -162,6 +165,11 @@ public final class ShardMetadata {
   /** Returns the latest deleted topics, the oldest first. */
   public List<DeletedTopic> getDeletedTopics() {
     return List.copyOf(deletedTopics);
+  }
+
+  /** Returns whether a recent alteration or forced request had {@code idempotencyKey}. */
+  public boolean isCallApplied(long idempotencyKey) {
+    return appliedCallKeys.contains(idempotencyKey);
   }
 
   public @Nullable OpenStream findOpenStream(long streamId) {

@@ -47,6 +47,7 @@ public final class SnapshotDecoder {
     metadata.elapsedNanos = snapshot.getElapsedNanos();
     metadata.lastStreamNumber = snapshot.getLastStreamNumber();
     metadata.lastOperationId = snapshot.getLastOperationId();
+    metadata.appliedCallKeys.addAll(snapshot.getAppliedCallKeysList());
     metadata.deletedTopics.addAll(snapshot.getDeletedTopicsList());
     snapshot
         .getPendingDeletionsList()

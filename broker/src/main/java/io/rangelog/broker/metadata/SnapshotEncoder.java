@@ -39,6 +39,7 @@ public final class SnapshotEncoder {
             .setElapsedNanos(metadata.elapsedNanos)
             .setLastStreamNumber(metadata.lastStreamNumber)
             .setLastOperationId(metadata.lastOperationId)
+            .addAllAppliedCallKeys(metadata.appliedCallKeys)
             .addAllDeletedTopics(metadata.deletedTopics)
             .addAllPendingDeletions(metadata.getPendingDeletions())
             .setEpochId(metadata.epochId)

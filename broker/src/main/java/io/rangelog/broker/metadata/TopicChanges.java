@@ -13,6 +13,7 @@ import java.util.List;
 final class TopicChanges {
   private static final int MAX_DELETED_TOPIC_COUNT = 1024;
   private static final int MAX_FORCED_REQUEST_COUNT = 256;
+  private static final int MAX_APPLIED_CALL_COUNT = 4096;
 
   private final ShardMetadata metadata;
   private final StreamEditor editor;
@@ -60,6 +61,7 @@ final class TopicChanges {
   void alterTopic(Change.AlterTopic change) {
     Topic topic = metadata.findTopic(change.getTopicId());
     if (topic != null) {
+      recordAppliedCall(change.getIdempotencyKey());
       topic.settings = topic.settings.toBuilder().mergeFrom(change.getSettings()).build();
       // An assignment carries the retention.
       topic.openStreams.values().forEach(editor::raiseVersion);
@@ -124,6 +126,7 @@ final class TopicChanges {
           .ifPresent(oldest -> topic.forcedRequests.remove(oldest.getIdempotencyKey()));
     }
     if (topic.forcedRequests.size() < MAX_FORCED_REQUEST_COUNT) {
+      recordAppliedCall(change.getIdempotencyKey());
       topic.forcedRequests.put(
           change.getIdempotencyKey(),
           ForcedRequest.newBuilder()
@@ -144,6 +147,14 @@ final class TopicChanges {
       topic.forcedRequests.put(
           request.getIdempotencyKey(), request.toBuilder().setAbandoned(true).build());
       editor.markChanged(topic);
+    }
+  }
+
+  private void recordAppliedCall(long idempotencyKey) {
+    if (idempotencyKey != 0
+        && metadata.appliedCallKeys.add(idempotencyKey)
+        && metadata.appliedCallKeys.size() > MAX_APPLIED_CALL_COUNT) {
+      metadata.appliedCallKeys.removeFirst();
     }
   }
 

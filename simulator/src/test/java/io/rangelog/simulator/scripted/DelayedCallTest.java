@@ -146,6 +146,18 @@ class DelayedCallTest {
   }
 
   @Test
+  void alterationWhoseAnswerIsLostIsAppliedOnce() {
+    FrameRules.Rule delay = delayOutcome();
+    CompletableFuture<TopicState> call = alterRetention(admin, 3_600_000);
+    run.waitUntil("the answer", delay::hasMatched);
+    run.await(alterRetention(run.getAdmin(), 7_200_000));
+
+    run.await(call);
+
+    assertThat(describeTopic(topic).getSettings().getRetentionMillis()).isEqualTo(7_200_000);
+  }
+
+  @Test
   void activationWhoseAnswerIsLostIsAppliedOnce() {
     run.await(admin.drainBrokerAsync(2, _ -> {}));
     FrameRules.Rule delay = delayOutcome();

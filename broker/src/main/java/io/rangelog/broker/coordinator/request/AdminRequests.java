@@ -186,7 +186,7 @@ public final class AdminRequests {
 
   private void alterTopic(ControlRequest request, Consumer<ControlResponse> responder) {
     Topic topic = Responses.findTopic(services.metadata(), request);
-    if (topic == null) {
+    if (topic == null || services.metadata().isCallApplied(request.getIdempotencyKey())) {
       responder.accept(describeTopic(request));
       return;
     }
@@ -196,6 +196,7 @@ public final class AdminRequests {
             Change.newBuilder()
                 .setAlterTopic(
                     Change.AlterTopic.newBuilder()
+                        .setIdempotencyKey(request.getIdempotencyKey())
                         .setTopicId(topic.getTopicId())
                         .setSettings(request.getAlterTopic().getSettings())),
             () -> responder.accept(describeTopic(request)));
@@ -259,7 +260,9 @@ public final class AdminRequests {
       responder.accept(Responses.createTopicNotFound(request));
       return;
     }
-    if (request.hasProgressTopicId() || topic.findForcedRequest(key) != null) {
+    if (request.hasProgressTopicId()
+        || topic.findForcedRequest(key) != null
+        || services.metadata().isCallApplied(key)) {
       sendProgress.run();
       return;
     }
