@@ -2,9 +2,11 @@ package io.rangelog.client.consume;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.BarrierRequester;
 import io.rangelog.protocol.HashInterval;
@@ -20,12 +22,20 @@ import io.rangelog.protocol.proto.Routes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves one {@link StartPosition} to a cursor and, if requested, an end line. */
 public final class StartResolver {
+  /** A time that is at most this far ahead of the brokers' clocks is simply waited for. */
+  private static final long MAX_SKEW_NANOS = 500_000_000;
+
+  private static final long MIN_RETRY_DELAY_NANOS = 1_000_000;
+
+  private final LoopContext context;
   private final ControlClient control;
   private final BarrierRequester barriers;
   private final String topicName;
@@ -34,6 +44,8 @@ public final class StartResolver {
   private final HashInterval keyInterval;
   private final Consumer<ResolvedStart> onResolved;
   private final Consumer<RangelogException> onFailure;
+  private final long startNanos;
+  private boolean isFutureStartRefused;
 
   public StartResolver(
       ControlClient control,
@@ -43,6 +55,8 @@ public final class StartResolver {
       ConsumerOptions options,
       Consumer<ResolvedStart> onResolved,
       Consumer<RangelogException> onFailure) {
+    this.context = barriers.getContext();
+    this.startNanos = context.loop().getMonotonicNanos();
     this.control = control;
     this.barriers = barriers;
     this.topicName = topicName;
@@ -62,9 +76,21 @@ public final class StartResolver {
         onFailure);
   }
 
+  /** Also refuses a start in the future, with which a group would skip records unnoticed. */
+  public void resolvePastStart() {
+    isFutureStartRefused = true;
+    resolveStart();
+  }
+
   private void resolveCursor(Routes routes) {
+    if (options.end() != null && !checkTopic(routes, "end cursor", decodeCursor(options.end()))) {
+      return;
+    }
     if (start instanceof StartPosition.AfterCursor after) {
-      checkCursor(routes, CursorCodec.decode(after.cursor().toBytes()));
+      TopicCursor cursor = decodeCursor(after.cursor());
+      if (checkTopic(routes, "cursor", cursor)) {
+        restrictCursor(routes, cursor);
+      }
     } else if (start instanceof StartPosition.AtTime at) {
       resolveEnd(routes, createCursor(routes, createFlatLine(getPositionBefore(at.time()))));
     } else if (start instanceof StartPosition.Latest) {
@@ -84,21 +110,24 @@ public final class StartResolver {
     }
   }
 
-  private void checkCursor(Routes routes, TopicCursor cursor) {
+  /** Returns whether {@code cursor} belongs to the topic, and otherwise fails the resolution. */
+  private boolean checkTopic(Routes routes, String role, TopicCursor cursor) {
     if (cursor.topicId() == routes.getTopicId()) {
-      restrictCursor(routes, cursor);
-    } else if (cursor.topicNameHash() == TopicCursor.hashTopicName(topicName)) {
+      return true;
+    }
+    if (cursor.topicNameHash() == TopicCursor.hashTopicName(topicName)) {
       String detail =
           String.format(
-              "the cursor belongs to an earlier topic named '%s': its topic ID is %016x, expected %016x",
-              topicName, cursor.topicId(), routes.getTopicId());
+              "the %s belongs to an earlier topic named '%s': its topic ID is %016x, expected %016x",
+              role, topicName, cursor.topicId(), routes.getTopicId());
       onFailure.accept(new RangelogException(ErrorCode.CURSOR_TOPIC_DELETED, detail));
     } else {
       onFailure.accept(
           new RangelogException(
               ErrorCode.CURSOR_WRONG_TOPIC,
-              "the cursor belongs to a topic other than '" + topicName + "'"));
+              "the " + role + " belongs to a topic other than '" + topicName + "'"));
     }
+    return false;
   }
 
   private void restrictCursor(Routes routes, TopicCursor cursor) {
@@ -117,35 +146,109 @@ public final class StartResolver {
   }
 
   private void resolveEnd(Routes routes, TopicCursor cursor) {
+    IntervalMap<Long> pastLine = computePastLine(routes, cursor);
     if (!options.hasEnd()) {
-      onResolved.accept(new ResolvedStart(topicName, cursor, null));
-      return;
-    }
-    TopicCursor end = options.end() == null ? null : CursorCodec.decode(options.end().toBytes());
-    if (end != null && end.topicId() != routes.getTopicId()) {
-      onFailure.accept(
-          new RangelogException(
-              ErrorCode.CURSOR_WRONG_TOPIC,
-              "the end cursor belongs to a topic other than '" + topicName + "'"));
-      return;
+      long maxPosition = findMaxPosition(pastLine);
+      long gapNanos = maxPosition - routes.getClockNanos();
+      if (gapNanos <= 0) {
+        onResolved.accept(new ResolvedStart(topicName, cursor, null));
+        return;
+      }
+      // A barrier needs a quorum for every key, so it is left for gaps that skew does not explain.
+      if (gapNanos <= MAX_SKEW_NANOS && retryResolution(gapNanos)) {
+        return;
+      }
     }
     barriers.resolveEndLine(
-        routes,
-        cursor.getIntervals(),
-        line -> {
-          Instant until = options.until();
-          long maxPosition = until == null ? Long.MAX_VALUE : getPositionBefore(until);
-          IntervalMap<Long> cappedLine = new IntervalMap<>();
-          line.getEntries()
-              .forEach(
-                  entry -> cappedLine.put(entry.interval(), Math.min(entry.value(), maxPosition)));
-          if (end != null) {
-            capLine(cappedLine, end.positions());
-          }
-          IntervalMap<Long> endLine = cursor.merge(cursor.withPositions(cappedLine)).positions();
-          onResolved.accept(new ResolvedStart(topicName, cursor, endLine));
-        },
-        onFailure);
+        routes, cursor.getIntervals(), line -> checkEndLine(cursor, pastLine, line), onFailure);
+  }
+
+  /**
+   * Returns the positions that the caller takes for past. A record that a leader appends at or
+   * below them after this resolution would be skipped, by this consumer or between two windows.
+   */
+  private IntervalMap<Long> computePastLine(Routes routes, TopicCursor cursor) {
+    boolean isChosenByCaller =
+        start instanceof StartPosition.AtTime || start instanceof StartPosition.AfterCursor;
+    if (isFutureStartRefused && isChosenByCaller) {
+      return cursor.positions();
+    }
+    long nowNanos = Math.max(context.loop().getWallClockNanos(), routes.getClockNanos());
+    return createFlatLine(
+        Stream.of(start instanceof StartPosition.AtTime at ? at.time() : null, options.until())
+            .filter(Objects::nonNull)
+            .mapToLong(StartResolver::getPositionBefore)
+            .filter(position -> position <= nowNanos)
+            .max()
+            .orElse(0));
+  }
+
+  /** Each later record lies above {@code line}, so that has to reach {@code pastLine}. */
+  private void checkEndLine(
+      TopicCursor cursor, IntervalMap<Long> pastLine, IntervalMap<Long> line) {
+    long gapNanos = 0;
+    for (IntervalMap.Entry<Long> past : pastLine.getEntries()) {
+      for (IntervalMap.Entry<Long> end : line.getEntries(past.interval())) {
+        gapNanos = Math.max(gapNanos, past.value() - end.value());
+      }
+    }
+    if (gapNanos == 0) {
+      onResolved.accept(
+          new ResolvedStart(
+              topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null));
+    } else if ((isFutureStartRefused && gapNanos > MAX_SKEW_NANOS) || !retryResolution(gapNanos)) {
+      onFailure.accept(createFutureError(findMaxPosition(pastLine), gapNanos));
+    }
+  }
+
+  /** Returns false if the request timeout has passed. A wrong clock may be corrected any time. */
+  private boolean retryResolution(long gapNanos) {
+    long elapsedNanos = context.loop().getMonotonicNanos() - startNanos;
+    if (elapsedNanos >= context.config().requestTimeout().toNanos()) {
+      return false;
+    }
+    context
+        .loop()
+        .schedule(
+            Math.min(Math.max(gapNanos, MIN_RETRY_DELAY_NANOS), MAX_SKEW_NANOS),
+            this::resolveStart);
+    return true;
+  }
+
+  private RangelogException createFutureError(long position, long gapNanos) {
+    Instant time = Instant.ofEpochSecond(0, position).plusNanos(1);
+    return isFutureStartRefused
+        ? new RangelogException(
+            ErrorCode.INVALID_ARGUMENT,
+            String.format(
+                "a group of topic '%s' cannot start at %s, which is in the future: it would skip"
+                    + " every record until then",
+                topicName, time))
+        : new RangelogException(
+            ErrorCode.TIMEOUT,
+            String.format(
+                "%s has passed on this machine's clock, but the append times of topic '%s' are"
+                    + " still %d ms before it: the clock of this machine or of the brokers is wrong",
+                time, topicName, TimeUnit.NANOSECONDS.toMillis(gapNanos)));
+  }
+
+  private IntervalMap<Long> computeEndLine(TopicCursor cursor, IntervalMap<Long> barrierLine) {
+    IntervalMap<Long> line = new IntervalMap<>(barrierLine);
+    if (options.until() != null) {
+      capLine(line, createFlatLine(getPositionBefore(options.until())));
+    }
+    if (options.end() != null) {
+      capLine(line, decodeCursor(options.end()).positions());
+    }
+    return cursor.merge(cursor.withPositions(line)).positions();
+  }
+
+  private static long findMaxPosition(IntervalMap<Long> line) {
+    return line.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElse(0);
+  }
+
+  private static TopicCursor decodeCursor(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes());
   }
 
   private static void capLine(IntervalMap<Long> line, IntervalMap<Long> maxLine) {

@@ -12,9 +12,7 @@ import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.BarrierRequester;
-import io.rangelog.protocol.IntervalMap;
 import io.rangelog.runtime.EventLoop;
-import java.time.Instant;
 import java.util.function.BiFunction;
 
 /**
@@ -40,63 +38,20 @@ public record GroupContext(
       StartPosition start,
       java.util.function.Consumer<ByteString> onResolved,
       java.util.function.Consumer<RangelogException> onFailure) {
-    resolveLine(
-        group,
-        start,
-        line -> {
-          long position = findMaxPosition(line);
-          boolean isChosenByCaller =
-              start instanceof StartPosition.AtTime || start instanceof StartPosition.AfterCursor;
-          if (!isChosenByCaller || position <= getLoop().getWallClockNanos()) {
-            onResolved.accept(group.encodeLine(line));
-            return;
-          }
-          // The brokers' clocks may be ahead of this one, so the end of the topic decides.
-          resolveLine(
-              group,
-              StartPosition.latest(),
-              endLine -> {
-                if (position <= findMaxPosition(endLine)) {
-                  onResolved.accept(group.encodeLine(line));
-                } else {
-                  onFailure.accept(createFutureStartError(group, position));
-                }
-              },
-              onFailure);
-        },
-        onFailure);
-  }
-
-  private static long findMaxPosition(IntervalMap<Long> line) {
-    return line.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElse(0);
-  }
-
-  private static RangelogException createFutureStartError(GroupId group, long position) {
-    return new RangelogException(
-        ErrorCode.INVALID_ARGUMENT,
-        String.format(
-            "%s cannot start at %s, which is in the future: it would skip every record until then",
-            group, Instant.ofEpochSecond(0, position).plusNanos(1)));
-  }
-
-  private void resolveLine(
-      GroupId group,
-      StartPosition start,
-      java.util.function.Consumer<IntervalMap<Long>> onResolved,
-      java.util.function.Consumer<RangelogException> onFailure) {
-    resolveStart(
-        group.topic(),
-        start,
-        resolved -> {
-          if (resolved.cursor().topicId() == group.topicId()) {
-            onResolved.accept(resolved.cursor().positions());
-          } else {
-            onFailure.accept(
-                new RangelogException(
-                    ErrorCode.TOPIC_NOT_FOUND, "topic '" + group.topic() + "' was deleted"));
-          }
-        },
-        onFailure);
+    createResolver(
+            group.topic(),
+            start,
+            resolved -> {
+              if (resolved.cursor().topicId() == group.topicId()) {
+                onResolved.accept(group.encodeLine(resolved.cursor().positions()));
+              } else {
+                onFailure.accept(
+                    new RangelogException(
+                        ErrorCode.TOPIC_NOT_FOUND, "topic '" + group.topic() + "' was deleted"));
+              }
+            },
+            onFailure)
+        .resolvePastStart();
   }
 
   void resolveStart(
@@ -104,8 +59,15 @@ public record GroupContext(
       StartPosition start,
       java.util.function.Consumer<ResolvedStart> onResolved,
       java.util.function.Consumer<RangelogException> onFailure) {
-    new StartResolver(
-            control, barriers, topic, start, ConsumerOptions.createDefault(), onResolved, onFailure)
-        .resolveStart();
+    createResolver(topic, start, onResolved, onFailure).resolveStart();
+  }
+
+  private StartResolver createResolver(
+      String topic,
+      StartPosition start,
+      java.util.function.Consumer<ResolvedStart> onResolved,
+      java.util.function.Consumer<RangelogException> onFailure) {
+    return new StartResolver(
+        control, barriers, topic, start, ConsumerOptions.createDefault(), onResolved, onFailure);
   }
 }

@@ -23,7 +23,6 @@ final class GroupDescriber {
 
   private final GroupContext context;
   private final TopicState topic;
-  private final Duration retention;
   private final long minProbedAgeNanos;
 
   /** Each lane runs one probe at a time; this is the completion of its last one. */
@@ -38,7 +37,6 @@ final class GroupDescriber {
   GroupDescriber(GroupContext context, TopicState topic, long minProbedAgeNanos) {
     this.context = context;
     this.topic = topic;
-    this.retention = Duration.ofMillis(topic.getSettings().getRetentionMillis());
     this.minProbedAgeNanos = minProbedAgeNanos;
   }
 
@@ -57,8 +55,10 @@ final class GroupDescriber {
     long minPosition = PositionLines.findMinPosition(line);
     CompletableFuture<Lag> upperBound =
         CompletableFuture.completedFuture(
-            LagProbe.createLag(minPosition, nowNanos, retention, /* exact= */ false));
-    if (summary.getWorkersCount() > 0 && Math.max(0, nowNanos - minPosition) < minProbedAgeNanos) {
+            LagProbe.createLag(minPosition, nowNanos, topic.getSettings(), /* exact= */ false));
+    Duration cursorAge = LagProbe.computeAge(minPosition, nowNanos, topic.getSettings());
+    if (summary.getWorkersCount() > 0
+        && cursorAge.compareTo(Duration.ofNanos(minProbedAgeNanos)) < 0) {
       return upperBound;
     }
     GroupId group = new GroupId(topic.getName(), topic.getTopicId(), summary.getName());
@@ -71,7 +71,8 @@ final class GroupDescriber {
                 end ->
                     end.isEmpty()
                         ? upperBound
-                        : new LagProbe(context, group, line, end.get(), nowNanos, retention)
+                        : new LagProbe(
+                                context, group, line, end.get(), nowNanos, topic.getSettings())
                             .measureLag());
     lanes.set(lane, lag);
     return lag;
@@ -107,7 +108,8 @@ final class GroupDescriber {
                         worker.getGeneration(),
                         worker.getKeyShare(),
                         worker.hasMinPosition()
-                            ? LagProbe.computeAge(worker.getMinPosition(), nowNanos, retention)
+                            ? LagProbe.computeAge(
+                                worker.getMinPosition(), nowNanos, topic.getSettings())
                             : Duration.ZERO))
             .toList(),
         lag);

@@ -11,6 +11,7 @@ import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,12 +24,20 @@ import java.util.function.Function;
  */
 final class LagProbe {
   static final long TIMEOUT_NANOS = 2_000_000_000;
+
+  /** Exceeds the time from reading the clock to the end line, plus the lead that a seal leaves. */
+  private static final long MAX_LEAD_NANOS = TIMEOUT_NANOS + 2_000_000_000L;
+
   private static final ConsumerOptions OPTIONS =
       ConsumerOptions.createDefault().withStopAtEnd(true).withPrefetchBytes(64 << 10);
 
   private final EventLoop loop;
   private final long nowNanos;
-  private final Duration retention;
+  private final TopicSettings settings;
+
+  /** Whether some append times are ahead of the clock, and so tell neither age nor order. */
+  private final boolean hasFuturePositions;
+
   private final Function<IntervalMap<Long>, Consumer> consumerFactory;
   private final CompletableFuture<Lag> result = new CompletableFuture<>();
   private Consumer consumer;
@@ -41,10 +50,12 @@ final class LagProbe {
       IntervalMap<Long> line,
       IntervalMap<Long> endLine,
       long nowNanos,
-      Duration retention) {
+      TopicSettings settings) {
     this.loop = context.getLoop();
     this.nowNanos = nowNanos;
-    this.retention = retention;
+    this.settings = settings;
+    this.hasFuturePositions =
+        endLine.getEntries().stream().anyMatch(end -> isFuture(end.value(), nowNanos));
     this.consumerFactory =
         startLine ->
             context
@@ -58,15 +69,26 @@ final class LagProbe {
     this.consumer = consumerFactory.apply(line);
   }
 
-  static Duration computeAge(long position, long nowNanos, Duration retention) {
-    // Position 0 is the start of the topic, not a time.
-    return position == 0 ? retention : Duration.ofNanos(Math.max(0, nowNanos - position));
+  /** Returns the retention for a position that is no time: the topic's start, or a future one. */
+  static Duration computeAge(long position, long nowNanos, TopicSettings settings) {
+    return position == 0 || isFuture(position, nowNanos)
+        ? Duration.ofMillis(settings.getRetentionMillis())
+        : Duration.ofNanos(Math.max(0, nowNanos - position));
+  }
+
+  /** Positions stay ahead after most of the brokers' clocks have been ahead. */
+  private static boolean isFuture(long position, long nowNanos) {
+    return position - nowNanos > MAX_LEAD_NANOS;
   }
 
   /** Returns the lag of a record that was appended at {@code appendNanos}. */
-  static Lag createLag(long appendNanos, long nowNanos, Duration retention, boolean exact) {
-    Duration age = computeAge(appendNanos, nowNanos, retention);
-    Duration remaining = age.compareTo(retention) < 0 ? retention.minus(age) : Duration.ZERO;
+  static Lag createLag(long appendNanos, long nowNanos, TopicSettings settings, boolean exact) {
+    Duration age = computeAge(appendNanos, nowNanos, settings);
+    Duration remaining = Duration.ofMillis(settings.getRetentionMillis()).minus(age);
+    // New records can fill a size limit at any moment.
+    if (remaining.isNegative() || settings.getRetentionBytes() > 0) {
+      remaining = Duration.ZERO;
+    }
     return new Lag(age, exact, Optional.of(remaining), /* expired= */ false);
   }
 
@@ -105,19 +127,21 @@ final class LagProbe {
     for (ConsumerRecord record : batch) {
       oldestRecordNanos = Math.min(oldestRecordNanos, record.getAppendTimeNanos());
     }
-    if (!consumer.isAtEnd() && findReadPosition() < oldestRecordNanos) {
+    if (hasFuturePositions && oldestRecordNanos != Long.MAX_VALUE) {
+      result.complete(createUpperBound());
+    } else if (!consumer.isAtEnd() && findReadPosition() < oldestRecordNanos) {
       consumer.notifyWhenReady(() -> loop.execute(this::readRecords));
     } else if (oldestRecordNanos == Long.MAX_VALUE) {
       result.complete(
           new Lag(Duration.ZERO, /* exact= */ true, Optional.empty(), /* expired= */ false));
     } else {
-      result.complete(createLag(oldestRecordNanos, nowNanos, retention, /* exact= */ true));
+      result.complete(createLag(oldestRecordNanos, nowNanos, settings, /* exact= */ true));
     }
   }
 
   private Lag createUpperBound() {
-    return createLag(
-        Math.min(oldestRecordNanos, findReadPosition()), nowNanos, retention, /* exact= */ false);
+    long position = hasFuturePositions ? 0 : Math.min(oldestRecordNanos, findReadPosition());
+    return createLag(position, nowNanos, settings, /* exact= */ false);
   }
 
   private long findReadPosition() {

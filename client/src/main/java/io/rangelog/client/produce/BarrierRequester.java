@@ -41,6 +41,11 @@ public final class BarrierRequester {
     this.connections = connections;
   }
 
+  /** Returns the context of the loop on which barriers are requested and answered. */
+  public LoopContext getContext() {
+    return context;
+  }
+
   /** Resolves the line for {@code intervals}, starting with the leaders of {@code routes}. */
   public void resolveEndLine(
       Routes routes,

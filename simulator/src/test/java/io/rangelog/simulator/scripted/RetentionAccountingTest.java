@@ -2,6 +2,8 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -65,6 +67,20 @@ class RetentionAccountingTest {
     assertThat(stream.isRemoved()).isFalse();
     run.runFor(Duration.ofSeconds(4));
     assertThat(stream.isRemoved()).isTrue();
+  }
+
+  @SeededTest
+  void sizeLimitLeavesNoTimeForWhichAnUncommittedRecordIsCertainToStay(long seed) {
+    ScriptedRun run = startWithSizeLimit(seed);
+    run.await(new TestWorker(run, GroupOptions.createDefault()).getConsumer().closeAsync());
+    run.startProducer("producer").sendAndWait(Keys.LOWER);
+    RangelogClient client = run.createClient(config -> config).getSession().client();
+
+    GroupDescription group =
+        run.await(
+            client.getGroupAdmin().describeGroupAsync(run.getTopic().name(), TestWorker.GROUP));
+
+    assertThat(group.lag().timeUntilExpiry()).contains(Duration.ZERO);
   }
 
   private static ScriptedRun startWithSizeLimit(long seed) {

@@ -1,0 +1,51 @@
+# One wrong clock put records into the wrong time windows, or between two
+
+An independent model tester found this (`reads/09`, `history/06`, `known/K13`, `groups/15`).
+
+## How it showed
+
+- With one broker's clock 5 minutes or 12 hours behind, `--until T` followed by `--from T` missed the records that this
+  leader appended in between. Both commands succeeded.
+- After a leader's clock had been 6 hours ahead for 2 s, its keys' append times stayed ahead, also under later leaders.
+- A `group reset` to a time 3 hours ahead was accepted on a machine whose clock was 6 hours ahead, and the group skipped new records.
+
+## Cause
+
+A single wall clock stood in for a position. A leader took positions from its own. A window ended at the lesser of `until`
+and the barrier, although later records could still enter it. A reset asked only the client's clock whether it was in the future.
+
+## Fix
+
+**Positions come from the median of several clocks** (`ClusterClock`). Each SWIM acknowledgement carries its sender's wall
+clock. With the times of the probe and of the answer, that bounds the peer's clock relative to the local monotonic one. A
+broker clamps its own clock to the median of those bounds, so correct clocks are used unchanged, and a local step is outvoted at once. Of two
+middle values the earlier counts, since a position that is behind catches up and one that is ahead stays. A broker that has
+just started defers its first assignment until it has two samples, for at most 1.5 s. Coordinators use the same clock.
+
+**A time counts as past only when the brokers' positions have passed it** (`StartResolver`). If the client's clock or the
+coordinator's says that `from` or `until` has passed, every barrier must reach it. The client waits for that, and fails with
+`TIMEOUT` after its request timeout. This also covers a single broker, and a majority of wrong clocks. A start without an end compares with the
+coordinator's clock first, so that it does not normally need a quorum for every key. A group's start is checked in the same way
+whatever the client's clock says, key by key, and is refused with `INVALID_ARGUMENT`.
+
+## Options that were dropped
+
+- Letting the barrier carry `until`, and raising the position to it. A leader cannot tell a past time from a future one
+  by its own clock, so any reader could have pushed a topic's append times ahead. It would also have left a running
+  consumer from `at(now)` skipping a slow leader's records.
+- One-way samples from heartbeats. A heartbeat that waits out a pause of 20 s in a socket buffer looks like a slow clock.
+
+## Test
+
+`WrongClockTest` and `ClusterClockTest`. `StreamSwitchTest#clockStepPastThePromisedEndPutsNoRecordAboveIt` now steps
+enough clocks for the step to count, and asserts that it did.
+
+## Cost
+
+A read from or until the present waits for as long as the client's clock is ahead of the brokers', and fails if that exceeds its
+request timeout. An HTTP request has the clock of the broker that serves it.
+
+## What remains
+
+If most of the clocks are ahead at once, no broker can tell that from the passing of time. Append times then stay ahead
+until real time reaches them. Windows still have no gap or overlap, but a start by time returns older records too.

@@ -1,0 +1,151 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts, ends and ages by time are right or refused, whatever a wall clock says. */
+class WrongClockTest {
+  private static final ConsumerOptions TO_END = ConsumerOptions.createDefault().withStopAtEnd(true);
+  private static final List<Integer> BROKER_IDS = List.of(0, 1, 2);
+
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+  private final TestProducer producer = run.startProducer("producer");
+  private final ClientHost host = run.createClient(config -> config);
+  private final RangelogClient client = host.getSession().client();
+  private final String topic = run.getTopic().name();
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, -12})
+  void stepOfTheLeadersClockMovesNoRecordToAnotherWindow(int offsetHours) {
+    stepClocks(run.getReplicaIds(Keys.LOWER).subList(0, 1), Duration.ofHours(offsetHours));
+
+    assertWindowsAreExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, -12})
+  void brokerThatStartsWithAWrongClockMovesNoRecordToAnotherWindow(int offsetHours) {
+    BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).crash());
+    stepClocks(List.of(0), Duration.ofHours(offsetHours));
+    BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(5));
+    run.handOff(Keys.LOWER, List.of(0, 2, 1));
+
+    assertWindowsAreExact();
+  }
+
+  @Test
+  void windowWaitsForClocksThatAreSecondsBehind() {
+    stepClocks(BROKER_IDS, Duration.ofSeconds(-5));
+    run.runFor(Duration.ofSeconds(2));
+    producer.sendBacklog(1);
+    Instant boundary = getTime();
+
+    assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(boundary))).isEqualTo(4);
+    producer.sendBacklog(2);
+    assertThat(countRecords(StartPosition.at(boundary), TO_END)).isEqualTo(8);
+  }
+
+  @Test
+  void timeThatTheBrokersClocksAreHoursBeforeIsRefused() {
+    stepClocks(BROKER_IDS, Duration.ofHours(-12));
+    run.runFor(Duration.ofSeconds(2));
+    Instant boundary = getTime();
+
+    assertThatThrownBy(() -> countRecords(StartPosition.earliest(), TO_END.withUntil(boundary)))
+        .hasMessageContainingAll("TIMEOUT", "clock");
+    assertThatThrownBy(
+            () ->
+                run.await(
+                    client.createConsumerAsync(
+                        topic, StartPosition.at(boundary), ConsumerOptions.createDefault())))
+        .hasMessageContainingAll("TIMEOUT", "clock");
+  }
+
+  @Test
+  void resetIntoTheFutureIsRefusedAlthoughTheClientsClockIsAhead() {
+    createGroup();
+    StartPosition future = StartPosition.at(getTime().plus(Duration.ofHours(3)));
+    StartPosition afterFuture =
+        StartPosition.after(run.await(client.resolveCursorAsync(topic, future)));
+    host.getProcess().setWallClockOffsetNanos(Duration.ofHours(6).toNanos());
+
+    for (StartPosition start : List.of(future, afterFuture)) {
+      assertThatThrownBy(
+              () -> run.await(client.getGroupAdmin().resetGroupAsync(topic, GROUP, start)))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "future");
+    }
+  }
+
+  @Test
+  void lagIsAnUpperBoundWhileAppendTimesAreAhead() {
+    createGroup();
+    stepClocks(BROKER_IDS, Duration.ofHours(6));
+    run.runFor(Duration.ofSeconds(2));
+    run.await(client.resolveCursorAsync(topic, StartPosition.latest()));
+    stepClocks(BROKER_IDS, Duration.ofHours(-6));
+    run.runFor(Duration.ofSeconds(2));
+    assertThat(getLag().duration()).isZero();
+
+    producer.sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(getLag().exact()).isFalse();
+    assertThat(getLag().duration()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+  }
+
+  private void assertWindowsAreExact() {
+    producer.sendBacklog(1);
+    run.runFor(Duration.ofSeconds(1));
+    Instant boundary = getTime();
+    run.runFor(Duration.ofSeconds(1));
+    producer.sendBacklog(2);
+
+    assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(boundary))).isEqualTo(4);
+    assertThat(countRecords(StartPosition.at(boundary), TO_END)).isEqualTo(8);
+  }
+
+  private void stepClocks(List<Integer> brokerIds, Duration step) {
+    brokerIds.forEach(brokerId -> run.getBroker(brokerId).stepClock(step.toNanos()));
+  }
+
+  private Instant getTime() {
+    return Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos());
+  }
+
+  private void createGroup() {
+    run.await(new TestWorker(run, GroupOptions.createDefault()).getConsumer().closeAsync());
+  }
+
+  private GroupDescription.Lag getLag() {
+    return run.await(client.getGroupAdmin().describeGroupAsync(topic, GROUP)).lag();
+  }
+
+  private int countRecords(StartPosition start, ConsumerOptions options) {
+    Consumer consumer = run.await(client.createConsumerAsync(topic, start, options));
+    AtomicInteger recordCount = new AtomicInteger();
+    run.pollUntil(
+        "the consumer's end",
+        () -> {
+          recordCount.addAndGet(consumer.pollNow().getRecordCount());
+          return consumer.isAtEnd();
+        });
+    return recordCount.get();
+  }
+}
