@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,10 +93,8 @@ final class DefaultClient implements RangelogClient {
     loops.get(0).execute(sender::start);
   }
 
-  static DefaultClient createWithThreads(ClientConfig config) {
+  static DefaultClient createWithThreads(ClientConfig config, @Nullable TlsContext tls) {
     CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-    TlsContext tls =
-        config.security().tls() ? TlsContext.createForClient(config.security().caFile()) : null;
     NettyRuntime runtime =
         new NettyRuntime(
             "rangelog-client", fatalError::complete, tls, ClientLimits.createDefault());

@@ -4,8 +4,10 @@ import static io.rangelog.client.Futures.awaitResult;
 
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.netty.TlsContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections, threads and send buffer that producers and consumers share. Thread-safe; a
@@ -19,7 +21,18 @@ public interface RangelogClient extends AutoCloseable {
 
   /** Starts the I/O threads. Brokers are first contacted by the first call that needs them. */
   static RangelogClient connect(ClientConfig config) {
-    return DefaultClient.createWithThreads(config);
+    ClientSecurity security = config.security();
+    return connect(config, security.tls() ? TlsContext.createForClient(security.caFile()) : null);
+  }
+
+  /**
+   * Like {@link #connect(ClientConfig)}, but {@code tls} decides which certificates are trusted.
+   */
+  static RangelogClient connect(ClientConfig config, @Nullable TlsContext tls) {
+    if (config.security().tls() != (tls != null)) {
+      throw new IllegalArgumentException("tls must be null exactly if config.security has no TLS");
+    }
+    return DefaultClient.createWithThreads(config, tls);
   }
 
   /**

@@ -61,6 +61,8 @@ public final class Gateway implements AutoCloseable {
     ApiLimits apiLimits =
         new ApiLimits(
             Math.clamp(socketCount / SOCKETS_PER_CLIENT, 1, MAX_CLIENT_COUNT),
+            // Event streams hold up to an eighth of the connections between two requests.
+            connectionCount * 27 / 32,
             Math.clamp(heapBytes >> 22, 16, 4096),
             heapBytes / 8,
             Math.clamp(heapBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
@@ -74,7 +76,8 @@ public final class Gateway implements AutoCloseable {
                         // One token cannot take the whole budget.
                         .setSendBufferBytes(apiLimits.maxUnacknowledgedBytes() / 4)
                         .setSendTimeout(SEND_TIMEOUT)
-                        .build()),
+                        .build(),
+                    tls == null ? null : tls.getAnonymousContext()),
             apiLimits);
     if (tls == null) {
       // A client without TLS sends no token, so all callers share one.

@@ -36,7 +36,7 @@ class OpenApiTest {
           .containsExactlyElementsOf(
               List.of(path.getKey().split("/")).stream().filter(s -> s.startsWith("{")).toList());
     }
-    try (Api api = new Api(RangelogClient::connect, new ApiLimits(1, 1, 1, 1, Duration.ZERO))) {
+    try (Api api = new Api(RangelogClient::connect, new ApiLimits(1, 1, 1, 1, 1, Duration.ZERO))) {
       assertThat(api.createRoutes())
           .map(
               (Route route) ->

@@ -63,6 +63,16 @@ final class ReserveFiles {
     return true;
   }
 
+  /** Deletes one file that has another hard link, since releasing it would free nothing. */
+  void deleteSharedFile() throws IOException {
+    for (ReserveFile file : List.copyOf(files)) {
+      if (disk.isShared(file.name()) && files.remove(file)) {
+        disk.delete(file.name());
+        return;
+      }
+    }
+  }
+
   /** Returns false if there was no file. */
   boolean releaseAllFiles() throws IOException {
     boolean released = false;

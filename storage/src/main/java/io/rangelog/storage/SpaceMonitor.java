@@ -98,6 +98,9 @@ final class SpaceMonitor {
 
   private void measureSpace() throws IOException {
     measurementQueued.set(false);
+    if (refillDue.get() && measurement.level() == DiskSpace.SUFFICIENT) {
+      reserve.deleteSharedFile();
+    }
     long measuredBytes = appendedBytes.get();
     SpaceBudget budget = measureBudget();
     DiskSpace level = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(getLevel());

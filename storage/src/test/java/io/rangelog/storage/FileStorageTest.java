@@ -98,6 +98,22 @@ final class FileStorageTest {
     checkHardLinkedCopy(copyDirectory, /* restartsOriginal= */ true);
   }
 
+  @Test
+  void hardLinkedReserveFileIsReplaced(@TempDir Path copyDirectory) throws Exception {
+    restart(StorageConfig.createForSimulation(32));
+    // The second file is created only after the first is complete.
+    while (!Files.exists(directory.resolve("reserve-1"))) {
+      Thread.sleep(10);
+    }
+
+    Files.createLink(copyDirectory.resolve("reserve-0"), directory.resolve("reserve-0"));
+
+    while (Files.exists(directory.resolve("reserve-0"))) {
+      Thread.sleep(10);
+    }
+    assertThat(copyDirectory.resolve("reserve-0")).isNotEmptyFile();
+  }
+
   private void checkHardLinkedCopy(Path copyDirectory, boolean restartsOriginal)
       throws IOException {
     StorageConfig config = StorageConfig.createForSimulation(32);

@@ -1,8 +1,14 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.protocol.proto.ForceOperations;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,20 +32,74 @@ public final class RangeBudget {
   /** The closed streams that {@link #HEAP_BYTES_PER_STREAM} includes. */
   private static final int CLOSED_STREAMS_PER_OPEN_STREAM = 7 * 24;
 
-  /** The totals over the topics of one shard. */
-  record Usage(long rangeCount, long topicCount, long openStreamCount, long closedStreamCount) {
+  /** A member holds the metadata of each closed stream, however many brokers share the copies. */
+  private static final int CLOSED_STREAM_RECORDS_PER_OPEN_STREAM =
+      2 * CLOSED_STREAMS_PER_OPEN_STREAM;
+
+  /** A seal takes about 90 bytes, so the seal logs fill a twenty-third of the heap. */
+  private static final int HEAP_BYTES_PER_SEAL = 2048;
+
+  /**
+   * Ranges and streams share the heap. The charge of a range is mostly for temporary copies, so
+   * this fraction of the ranges fits beside the limit of streams.
+   */
+  private static final int UNSHARED_RANGE_DIVISOR = 4;
+
+  /**
+   * The coordinators on other brokers see a plan only once it is applied. The unapplied plans of
+   * one broker therefore take at most this fraction of the free ranges.
+   */
+  private static final int UNAPPLIED_RANGE_DIVISOR = 8;
+
+  /**
+   * The totals over the topics of one shard.
+   *
+   * @param rangeCount includes the ranges that pending splits will add
+   * @param closedStreamCount at least a week of hourly rolls for each topic
+   * @param requestedRangeCount the forced splits that are accepted and not pending yet
+   */
+  record Usage(
+      long rangeCount,
+      long topicCount,
+      long openStreamCount,
+      long closedStreamCount,
+      long requestedRangeCount) {
+    Usage(long rangeCount, long topicCount, long openStreamCount, long closedStreamCount) {
+      this(rangeCount, topicCount, openStreamCount, closedStreamCount, 0);
+    }
+
     static Usage countUsage(Collection<Topic> topics) {
+      long rangeCount = 0;
+      long openStreamCount = 0;
+      long closedStreamCount = 0;
+      long requestedRangeCount = 0;
+      for (Topic topic : topics) {
+        long forcedCount = 0;
+        for (ForcedRequest request : topic.getUnfinishedForcedRequests()) {
+          if (request.getOperations().getKind() == ForceOperations.Kind.SPLIT) {
+            forcedCount += request.getRemainingCount();
+          }
+        }
+        for (PendingOperation operation : topic.getPendingOperations()) {
+          int addedCount = Math.max(0, operation.getRepartition().getRangeFirstsCount() - 1);
+          rangeCount += addedCount;
+          forcedCount -= operation.getForcedKey() == 0 ? 0 : addedCount;
+        }
+        rangeCount += topic.getRangeCount();
+        requestedRangeCount += Math.max(0, forcedCount);
+        openStreamCount += topic.getOpenStreams().size();
+        closedStreamCount +=
+            Math.max(CLOSED_STREAMS_PER_OPEN_STREAM, topic.getClosedStreams().size());
+      }
       return new Usage(
-          topics.stream().mapToLong(Topic::getRangeCount).sum(),
-          topics.size(),
-          topics.stream().mapToLong(topic -> topic.getOpenStreams().size()).sum(),
-          topics.stream().mapToLong(topic -> topic.getClosedStreams().size()).sum());
+          rangeCount, topics.size(), openStreamCount, closedStreamCount, requestedRangeCount);
     }
   }
 
   private final long maxRangeCount;
   private final long maxStreamCount;
   private final Map<Integer, Supplier<Usage>> usagesByShard = new TreeMap<>();
+  private final Map<Integer, Supplier<Collection<Topic>>> topicsByShard = new TreeMap<>();
   private final Map<Integer, Long> reservedCountsByShard = new TreeMap<>();
   private final Map<Integer, Long> reservedTopicCountsByShard = new TreeMap<>();
 
@@ -55,6 +115,27 @@ public final class RangeBudget {
   /** Replaces an earlier member of the same shard. */
   void addShard(int shard, Supplier<Usage> usage) {
     usagesByShard.put(shard, usage);
+  }
+
+  /** Subjects the seal logs of a shard to {@link #trimSealLogs}. */
+  void addSealLogs(int shard, Supplier<Collection<Topic>> topics) {
+    topicsByShard.put(shard, topics);
+  }
+
+  /** Shortens the longest seal logs to one length, at which all of them together fit. */
+  void trimSealLogs() {
+    List<SealLog> logs =
+        topicsByShard.values().stream()
+            .flatMap(topics -> topics.get().stream())
+            .map(Topic::getSealLog)
+            .sorted(Comparator.comparingInt(SealLog::getSealCount))
+            .toList();
+    long remainingCount = maxRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_SEAL;
+    for (int index = 0; index < logs.size(); index++) {
+      SealLog log = logs.get(index);
+      log.trimToCount(Math.clamp(remainingCount / (logs.size() - index), 1, Integer.MAX_VALUE));
+      remainingCount -= log.getSealCount();
+    }
   }
 
   /** Counts topics that are proposed but not applied yet. A negative count releases them. */
@@ -73,11 +154,29 @@ public final class RangeBudget {
     reservedTopicCountsByShard.remove(shard);
   }
 
+  /** Returns the ranges that neither exist nor are promised to a plan or a request. */
   public int getFreeRangeCount() {
-    long usedCount =
-        sumUsage(Usage::rangeCount)
-            + reservedCountsByShard.values().stream().mapToLong(Long::longValue).sum();
-    return Math.clamp(maxRangeCount - usedCount, 0, Integer.MAX_VALUE);
+    return Math.clamp(
+        countUnusedRanges() - sumUsage(Usage::requestedRangeCount) - countReservedRanges(),
+        0,
+        Integer.MAX_VALUE);
+  }
+
+  /** Returns how many ranges the next plan may add. Forced splits may use their requested ones. */
+  public int getPlannableRangeCount(boolean isForced) {
+    long unusedCount = countUnusedRanges() - (isForced ? 0 : sumUsage(Usage::requestedRangeCount));
+    return Math.clamp(
+        Math.ceilDiv(unusedCount, UNAPPLIED_RANGE_DIVISOR) - countReservedRanges(),
+        0,
+        Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether the heap is used up, and the topic has all the history that it is charged for.
+   */
+  public boolean isHistoryFull(Topic topic, int brokerCount) {
+    return topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
+        && findTopicShortage(brokerCount).isPresent();
   }
 
   public String describeShortage(int addedRangeCount) {
@@ -94,18 +193,40 @@ public final class RangeBudget {
         Math.max(
             sumUsage(Usage::openStreamCount),
             sumUsage(Usage::closedStreamCount) / CLOSED_STREAMS_PER_OPEN_STREAM);
+    long sharedRangeCount =
+        Math.max(0, sumUsage(Usage::rangeCount) - maxRangeCount / UNSHARED_RANGE_DIVISOR);
     int replicaCount = PlacementView.MAX_REPLICATION_FACTOR;
     long usedCount =
         Math.max(
-                sumUsage(Usage::topicCount),
+                countMetadataStreams(),
                 streamCount * replicaCount / Math.max(replicaCount, brokerCount))
+            + sharedRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM
             + reservedTopicCountsByShard.values().stream().mapToLong(Long::longValue).sum();
     return usedCount < maxStreamCount
         ? Optional.empty()
         : Optional.of(
             ("no further topic fits: a broker's heap allows %d topics or open streams with their history, and %d are in use;"
-                    + " delete topics, shorten their retention or raise the brokers' -Xmx")
+                    + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx")
                 .formatted(maxStreamCount, usedCount));
+  }
+
+  private long countUnusedRanges() {
+    long sharedLimit =
+        maxRangeCount
+            + maxRangeCount / UNSHARED_RANGE_DIVISOR
+            - countMetadataStreams() * HEAP_BYTES_PER_STREAM / HEAP_BYTES_PER_RANGE;
+    return Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount);
+  }
+
+  /** Returns the charge, in open streams, that does not depend on the count of brokers. */
+  private long countMetadataStreams() {
+    return Math.max(
+        sumUsage(Usage::topicCount),
+        sumUsage(Usage::closedStreamCount) / CLOSED_STREAM_RECORDS_PER_OPEN_STREAM);
+  }
+
+  private long countReservedRanges() {
+    return reservedCountsByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private long sumUsage(ToLongFunction<Usage> getCount) {

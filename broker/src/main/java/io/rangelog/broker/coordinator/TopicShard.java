@@ -28,11 +28,15 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   private static final long RESTORE_TASK_INTERVAL_NANOS = 1_000_000;
   private static final int MAX_DEFERRED_COMMAND_COUNT = 1 << 20;
 
+  /** A trim visits every topic of the broker. These commands add a few thousand seals at most. */
+  private static final int COMMAND_BYTES_PER_SEAL_TRIM = 32 << 10;
+
   private final CoordinatorConfig config;
   private final RangeBudget rangeBudget;
   private final PollTimer restoreTimer;
   private final ArrayDeque<byte[]> deferredCommands = new ArrayDeque<>();
   private ShardMetadata metadata;
+  private int commandBytesSinceTrim;
 
   /** Set until the snapshot and all deferred commands are in {@link #metadata}. */
   private @Nullable SnapshotDecoder decoder;
@@ -52,6 +56,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     this.restoreTimer =
         new PollTimer(controlLoop, RESTORE_TASK_INTERVAL_NANOS, this::advanceRestore);
     rangeBudget.addShard(shard, this::getUsage);
+    rangeBudget.addSealLogs(shard, () -> metadata.getTopics());
   }
 
   /** Returns the live state. {@link #restoreSnapshot} replaces the object. */
@@ -69,8 +74,14 @@ public final class TopicShard implements ShardStateMachine<Effects> {
       deferredCommands.add(command);
       return Effects.createEmpty();
     }
+    Effects effects = getMetadata().apply(Messages.parse(Command.parser(), command));
     usage = null;
-    return getMetadata().apply(Messages.parse(Command.parser(), command));
+    commandBytesSinceTrim += command.length;
+    if (commandBytesSinceTrim >= COMMAND_BYTES_PER_SEAL_TRIM) {
+      commandBytesSinceTrim = 0;
+      rangeBudget.trimSealLogs();
+    }
+    return effects;
   }
 
   @Override
@@ -138,6 +149,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
         currentSnapshot = null;
       }
     }
+    rangeBudget.trimSealLogs();
     return decoder != null;
   }
 

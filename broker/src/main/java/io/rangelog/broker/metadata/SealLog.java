@@ -12,7 +12,7 @@ public final class SealLog {
   private static final int MAX_SEAL_COUNT = 1 << 14;
 
   /** Encoded, which takes a third of the heap. */
-  private final ArrayDeque<byte[]> seals = new ArrayDeque<>();
+  private ArrayDeque<byte[]> seals = new ArrayDeque<>();
 
   private final long startWallClockNanos;
   private long lastSealNumber;
@@ -54,6 +54,17 @@ public final class SealLog {
   /** Returns the number of ranges that were sealed by a recovery. */
   public long getRecoveryCount() {
     return recoveryCount;
+  }
+
+  public int getSealCount() {
+    return seals.size();
+  }
+
+  /** Drops the oldest seals. No decision depends on them, so members may keep different counts. */
+  public void trimToCount(int maxCount) {
+    if (seals.size() > maxCount) {
+      seals = new ArrayDeque<>(List.copyOf(seals).subList(seals.size() - maxCount, seals.size()));
+    }
   }
 
   public List<Seal> getSealsAfter(long sealNumber) {
@@ -98,9 +109,9 @@ public final class SealLog {
 
   /** Drops the oldest seals below {@code position}, so that a quiet topic's log stays short. */
   void trimBefore(long position) {
-    while (!seals.isEmpty() && decodeSeal(seals.getFirst()).getPosition() < position) {
-      seals.removeFirst();
-    }
+    long oldCount =
+        seals.stream().takeWhile(seal -> decodeSeal(seal).getPosition() < position).count();
+    trimToCount(seals.size() - (int) oldCount);
   }
 
   Snapshot.SealLog toProto() {

@@ -39,6 +39,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    SystemMessages.disableTranslation();
     ProcessLimits limits = ProcessLimits.readCurrent();
     BrokerConfig config = options.createBrokerConfig(limits);
     ClientLimits clientLimits = security.createLimits(limits, config.storage().tailCacheBytes());

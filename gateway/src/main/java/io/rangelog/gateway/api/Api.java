@@ -19,7 +19,9 @@ public final class Api implements AutoCloseable {
   /** {@code clientFactory} takes a bearer token, which is empty for a request without one. */
   public Api(Function<String, RangelogClient> clientFactory, ApiLimits limits) {
     this.limits = limits;
-    this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
+    this.clients =
+        new ClientPool(
+            clientFactory, limits.maxClientCount(), limits.maxRequestCount(), System::nanoTime);
     this.consumers = new HttpConsumerPool(limits, System::nanoTime);
     this.workers = new WorkerRegistry(consumers, limits, System::nanoTime);
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
  * The bounds of what the API holds for its callers.
  *
  * @param maxClientCount bearer tokens in use at once
+ * @param maxRequestCount running requests, which leave connections to the routes of the process
  * @param maxConsumerCount open consumers, idle ones included
  * @param maxPrefetchedBytes of the consumers that wait for their callers, and again of such workers
  * @param maxUnacknowledgedBytes records of all tokens that wait for their outcome
@@ -13,6 +14,7 @@ import java.time.Duration;
  */
 public record ApiLimits(
     int maxClientCount,
+    int maxRequestCount,
     int maxConsumerCount,
     long maxPrefetchedBytes,
     int maxUnacknowledgedBytes,

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -88,13 +89,18 @@ final class ClientPool implements AutoCloseable {
 
   private final Function<String, RangelogClient> clientFactory;
   private final int maxClientCount;
+  private final Semaphore requestPermits;
   private final LongSupplier clock;
   private final Map<String, Session> sessions = new HashMap<>();
   private final ProducerCache producers = new ProducerCache();
   private volatile UnaryOperator<String> authenticator = UnaryOperator.identity();
 
   ClientPool(
-      Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
+      Function<String, RangelogClient> clientFactory,
+      int maxClientCount,
+      int maxRequestCount,
+      LongSupplier clock) {
+    this.requestPermits = new Semaphore(maxRequestCount);
     this.clientFactory = clientFactory;
     this.maxClientCount = maxClientCount;
     this.clock = clock;
@@ -113,12 +119,17 @@ final class ClientPool implements AutoCloseable {
   Route.Handler wrapHandler(SessionHandler handler) {
     return request -> {
       Session session = acquireSession(authenticator.apply(readToken(request)));
+      if (!requestPermits.tryAcquire()) {
+        session.release();
+        throw HttpException.createOverloaded("waiting requests hold nearly all connections");
+      }
       try {
         return handler.handleRequest(request, session);
       } catch (RangelogException e) {
         session.reportFailure(e.getCode());
         throw ApiErrors.convertException(e);
       } finally {
+        requestPermits.release();
         session.release();
       }
     };

@@ -150,7 +150,7 @@ final class GroupEndpoints {
         workers.useWorker(
             createKey(request, session), worker -> worker.pollBatch(settings, request, body));
     body.writeCharSequence(",\"batchId\":\"" + batchId + "\"}\n", US_ASCII);
-    return Response.create(HttpResponseStatus.OK, Response.JSON_TYPE, body);
+    return Response.create(HttpResponseStatus.OK, Response.JSON_TYPE, body).markRepeatable();
   }
 
   private Response commitBatch(Request request, Session session)

@@ -20,10 +20,14 @@ import java.util.concurrent.TimeUnit;
 final class ProduceEndpoint {
   private static final int OVERHEAD_BYTES_PER_RECORD = 256;
 
+  /** Stands for the connection, so that small requests cannot pin all of them. */
+  private static final int OVERHEAD_BYTES_PER_REQUEST = 32 << 10;
+
   /** Longer than a cached producer takes to learn that its topic was deleted. */
   private static final Duration INPUT_RETENTION = Duration.ofSeconds(1);
 
   private final ProducerCache producers;
+  private final RetainedBodies bodies;
   private final ApiLimits limits;
 
   /** Bounds the unacknowledged records of all tokens together. */
@@ -32,6 +36,7 @@ final class ProduceEndpoint {
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
+    this.bodies = new RetainedBodies(limits.maxUnacknowledgedBytes() / 16, System::nanoTime);
     this.freeBytes = new Semaphore(limits.maxUnacknowledgedBytes());
   }
 
@@ -51,7 +56,13 @@ final class ProduceEndpoint {
             session.getClient(),
             request.getPathParameter("topic"),
             ProduceInput.readProducerId(request));
-    ProduceOutcomes outcomes = sendBody(request, key);
+    ProduceOutcomes outcomes;
+    try (var _ =
+        bodies.addBody(
+            new RetainedBodies.Key(session, key.topic()),
+            request.openBody().available() + OVERHEAD_BYTES_PER_REQUEST)) {
+      outcomes = sendBody(request, key);
+    }
     if (!outcomes.waitForOutcomes(Duration.ZERO)) {
       // Only the unacknowledged records now take memory, so a request that waits for an unavailable
       // key does not keep the requests of other keys from being read.

@@ -53,7 +53,7 @@ final class TopicEndpoints {
 
   private record ForceBody(@Nullable Integer count) {}
 
-  /** A report of 30,000 ranges takes tens of megabytes of the broker's heap while it is built. */
+  /** The description of 300,000 ranges takes tens of megabytes until its report is written. */
   private final Semaphore rangeReportPermits = new Semaphore(2, /* fair= */ true);
 
   List<Route> createRoutes(ClientPool clients) {
@@ -109,9 +109,18 @@ final class TopicEndpoints {
   private Response describeTopic(Request request, Session session) throws InterruptedException {
     String name = request.getPathParameter("topic");
     Admin admin = getAdmin(session);
-    return request.getBoolean("ranges")
-        ? createRangeReport(() -> Reports.describeTopic(admin.describeTopic(name, true), true))
-        : createSummary(admin.describeTopic(name, false));
+    if (!request.getBoolean("ranges")) {
+      return createSummary(admin.describeTopic(name, false));
+    }
+    acquireRangeReportPermit();
+    try {
+      return Response.createStream(
+          Response.JSON_TYPE,
+          new RangeReportStream(admin.describeTopic(name, true), rangeReportPermits::release));
+    } catch (RuntimeException e) {
+      rangeReportPermits.release();
+      throw e;
+    }
   }
 
   private Response describeKeySpace(Request request, Session session) throws InterruptedException {
@@ -164,11 +173,15 @@ final class TopicEndpoints {
             }));
   }
 
-  private Response createRangeReport(Supplier<JsonNode> report) throws InterruptedException {
+  private void acquireRangeReportPermit() throws InterruptedException {
     if (!rangeReportPermits.tryAcquire(RANGE_REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw HttpException.createOverloaded(
           "other reports of ranges took more than " + RANGE_REPORT_TIMEOUT_SECONDS + " s");
     }
+  }
+
+  private Response createRangeReport(Supplier<JsonNode> report) throws InterruptedException {
+    acquireRangeReportPermit();
     try {
       return Response.createJson(report.get());
     } finally {

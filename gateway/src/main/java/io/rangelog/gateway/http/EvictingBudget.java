@@ -28,6 +28,7 @@ final class EvictingBudget {
   final class Share {
     private final Runnable onEviction;
     private long amount;
+    private long activeNanos;
 
     private Share(Runnable onEviction) {
       this.onEviction = onEviction;
@@ -38,10 +39,16 @@ final class EvictingBudget {
      * releases the share if pinned shares leave no room.
      */
     boolean tryReserve(long requestedAmount) {
+      return tryReserve(requestedAmount, /* minIdleNanos= */ 0);
+    }
+
+    /** Evicts only the shares that have not been active for {@code minIdleNanos}. */
+    boolean tryReserve(long requestedAmount, long minIdleNanos) {
       release();
       long newAmount = Math.min(requestedAmount, capacity);
       while (usedAmount + newAmount > capacity) {
-        if (evictableShares.isEmpty()) {
+        if (evictableShares.isEmpty()
+            || System.nanoTime() - evictableShares.getFirst().activeNanos < minIdleNanos) {
           return false;
         }
         Share victim = evictableShares.getFirst();
@@ -57,7 +64,15 @@ final class EvictingBudget {
     /** Makes this the last share to be evicted. */
     void allowEviction() {
       if (amount > 0) {
+        activeNanos = System.nanoTime();
         evictableShares.addLast(this);
+      }
+    }
+
+    /** Makes this the last share to be evicted, unless it is pinned. */
+    void markActive() {
+      if (isEvictable()) {
+        allowEviction();
       }
     }
 

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -58,12 +59,16 @@ final class Exchange implements Request.Source {
         connection.submitLastWrite(
             encodeResponse(response, head.protocolVersion(), keepAlive),
             response.body.readableBytes(),
-            keepAlive);
+            keepAlive,
+            response.isRepeatable || head.method().equals(HttpMethod.GET)
+                ? () -> encodeResponse(createRefusal(), head.protocolVersion(), keepAlive)
+                : null);
       } else {
         try (Response.ChunkSource chunks = response.chunks) {
           writeChunks(response, chunks);
         }
-        connection.submitLastWrite(LastHttpContent.EMPTY_LAST_CONTENT, 0, /* keepAlive= */ false);
+        connection.submitLastWrite(
+            LastHttpContent.EMPTY_LAST_CONTENT, 0, /* keepAlive= */ false, /* refusal= */ null);
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       // An uncaught exception would halt the broker.
@@ -86,6 +91,12 @@ final class Exchange implements Request.Source {
   @Override
   public boolean isConnected() {
     return connection.isConnected();
+  }
+
+  private Response createRefusal() {
+    return router.createRefusal(
+        head,
+        HttpException.createOverloaded("the unsent responses of other requests fill the limit"));
   }
 
   private void writeChunks(Response response, Response.ChunkSource chunks)

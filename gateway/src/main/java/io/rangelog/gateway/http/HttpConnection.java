@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +38,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing during an upload resets the connection, and the peer would not see the refusal. */
   private static final long LINGER_SECONDS = 5;
 
+  /** A peer that has accepted no byte for this long loses its unsent response to another. */
+  private static final long STALL_TIMEOUT_NANOS = 3_000_000_000L;
+
+  /** A smaller part is sent even if the budget is full. A connection has one part at a time. */
+  private static final int MAX_UNRESERVED_PART_BYTES = 16 << 10;
+
   private final SocketChannel channel;
+  private final IdleStateHandler idleHandler;
   private final InetAddress peerAddress;
   private final Router router;
   private final HttpLimits limits;
@@ -61,6 +70,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       SocketChannel channel, Router router, HttpLimits limits, ConnectionBudgets budgets) {
     this.channel = channel;
     this.peerAddress = channel.remoteAddress().getAddress();
+    this.idleHandler =
+        new IdleStateHandler(0, 0, limits.idleTimeout().toNanos(), TimeUnit.NANOSECONDS);
     this.router = router;
     this.limits = limits;
     this.budgets = budgets;
@@ -119,6 +130,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  IdleStateHandler getIdleHandler() {
+    return idleHandler;
+  }
+
+  void onWriteProgress() {
+    idleHandler.resetWriteTimeout();
+    connectionShare.markActive();
+    headShare.markActive();
+    responseShare.markActive();
+  }
+
   HeadMeter getHeadMeter() {
     return headMeter;
   }
@@ -127,20 +149,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return channel.isActive();
   }
 
-  /** Completes with whether the socket has accepted all of {@code part}. */
+  /**
+   * Completes with whether the socket has accepted all of {@code part}, which belongs to a stream.
+   * If active downloads fill the budget, the connection closes, and the peer resumes the stream.
+   */
   CompletableFuture<Boolean> submitWrite(HttpObject part, int sizeBytes) {
     CompletableFuture<Boolean> written = new CompletableFuture<>();
-    if (!submitTask(() -> writePart(part, sizeBytes, written))) {
+    if (!submitTask(() -> writeChunk(part, sizeBytes, written))) {
       written.complete(false);
     }
     return written;
   }
 
-  /** Writes the last part of a response, then continues with the next request or closes. */
-  void submitLastWrite(HttpObject part, int sizeBytes, boolean keepAlive) {
+  /**
+   * Writes the last part of a response, then continues with the next request or closes.
+   *
+   * @param refusal replaces {@code part} if active downloads fill the budget; null unless the
+   *     request had no effect
+   */
+  void submitLastWrite(
+      HttpObject part, int sizeBytes, boolean keepAlive, @Nullable Supplier<HttpObject> refusal) {
     CompletableFuture<Boolean> written = new CompletableFuture<>();
     var _ = written.thenAccept(isWritten -> finishExchange(isWritten && keepAlive));
-    submitTask(() -> writePart(part, sizeBytes, written));
+    submitTask(
+        () -> {
+          if (tryReserveResponse(sizeBytes)) {
+            writePart(part, written);
+          } else if (refusal != null) {
+            writePart(refusal.get(), written);
+          } else {
+            // No response share is ever pinned, so this reservation succeeds.
+            responseShare.tryReserve(sizeBytes);
+            writePart(part, written);
+          }
+        });
   }
 
   /** Closes the connection, so that the peer sees an incomplete response. */
@@ -162,10 +204,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void writePart(HttpObject part, int sizeBytes, CompletableFuture<Boolean> written) {
+  private boolean tryReserveResponse(int sizeBytes) {
+    return responseShare.tryReserve(sizeBytes, STALL_TIMEOUT_NANOS)
+        || sizeBytes <= MAX_UNRESERVED_PART_BYTES;
+  }
+
+  private void writeChunk(HttpObject part, int sizeBytes, CompletableFuture<Boolean> written) {
+    if (tryReserveResponse(sizeBytes)) {
+      writePart(part, written);
+    } else {
+      closeChannel();
+      written.complete(false);
+    }
+  }
+
+  private void writePart(HttpObject part, CompletableFuture<Boolean> written) {
     requestShare.release();
-    // No response share is ever pinned, so the reservation succeeds.
-    responseShare.tryReserve(sizeBytes);
+    idleHandler.resetWriteTimeout();
     connectionShare.allowEviction();
     headShare.allowEviction();
     channel

@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
@@ -111,6 +110,8 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     Transport.limitUnsentBytes(channel);
+    HttpConnection connection = new HttpConnection(channel, router, limits, budgets);
+    channel.pipeline().addLast(new WriteProgressHandler(connection::onWriteProgress));
     if (tls != null) {
       SslHandler handler = tls.createServerHandler(channel.alloc());
       handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
@@ -125,16 +126,10 @@ public final class HttpServer implements AutoCloseable {
                 new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
             .setTrailersFactory(
                 new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()));
-    HttpConnection connection = new HttpConnection(channel, router, limits, budgets);
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(
-                /* observeOutput= */ true,
-                0,
-                0,
-                limits.idleTimeout().toNanos(),
-                TimeUnit.NANOSECONDS),
+            connection.getIdleHandler(),
             connection.getHeadMeter(),
             new HttpServerCodec(decoderConfig),
             connection);

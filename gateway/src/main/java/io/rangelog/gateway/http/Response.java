@@ -27,6 +27,7 @@ public final class Response {
   final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
   final ByteBuf body;
   final @Nullable ChunkSource chunks;
+  boolean isRepeatable;
 
   /** A body of unknown length. The server closes it exactly once, on the handler's thread. */
   public interface ChunkSource extends AutoCloseable {
@@ -88,6 +89,12 @@ public final class Response {
 
   public static Response createStream(String contentType, ChunkSource chunks) {
     return new Response(HttpResponseStatus.OK, contentType, Unpooled.EMPTY_BUFFER, chunks);
+  }
+
+  /** Says that the request had no effect, like a GET, so an overloaded server may refuse it now. */
+  public Response markRepeatable() {
+    isRepeatable = true;
+    return this;
   }
 
   public Response withHeader(CharSequence name, String value) {

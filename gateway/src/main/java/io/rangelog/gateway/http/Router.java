@@ -48,6 +48,10 @@ final class Router {
     return originPolicy.addCorsHeaders(head, response);
   }
 
+  Response createRefusal(HttpRequest head, HttpException error) {
+    return originPolicy.addCorsHeaders(head, Response.createError(error));
+  }
+
   private Response runHandler(HttpRequest head, Request.Source source)
       throws IOException, InterruptedException {
     QueryStringDecoder uri =

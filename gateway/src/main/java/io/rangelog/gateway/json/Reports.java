@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -103,49 +105,66 @@ public final class Reports {
             .put("pendingOperationCount", topic.getPendingOperationCount())
             .put("openStreamCount", topic.getOpenStreamCount());
     ArrayNode losses = report.putArray("possibleLosses");
-    topic.getLostRunsList().forEach(run -> addRun(run, losses));
+    topic.getLostRunsList().forEach(run -> losses.add(describeRun(run)));
     if (includeRanges) {
-      addRanges(topic, report.putArray("ranges"));
-      addSealedRuns(topic, report.putArray("sealedRuns"));
+      describeRangeTables(topic).forEach((name, rows) -> rows.forEach(report.putArray(name)::add));
     }
     return report;
   }
 
-  private static void addRanges(TopicState topic, ArrayNode rows) {
+  /** Returns the arrays that a report with ranges adds, by field name. Rows are built on demand. */
+  public static Map<String, Stream<ObjectNode>> describeRangeTables(TopicState topic) {
     Map<Long, List<Integer>> replicasByStreamId = new HashMap<>();
     for (TopicState.Stream stream : topic.getStreamsList()) {
       replicasByStreamId.put(stream.getStreamId(), stream.getReplicaBrokerIdsList());
     }
-    for (TopicState.Range range : topic.getRangesList()) {
-      ObjectNode row =
-          rows.addObject()
-              .put("interval", formatInterval(range.getInterval()))
-              .put("recordsPerSecond", Math.round(range.getRecordsPerSecond()))
-              .put("segmentStart", formatPosition(range.getSegmentStartPosition()))
-              .put("stream", formatId(range.getStreamId()));
-      replicasByStreamId
-          .getOrDefault(range.getStreamId(), List.of())
-          .forEach(row.putArray("replicas")::add);
-      range.getParentsList().stream()
-          .map(Reports::formatInterval)
-          .forEach(row.putArray("parents")::add);
-    }
+    Map<String, Stream<ObjectNode>> tables = new LinkedHashMap<>();
+    tables.put(
+        "ranges",
+        topic.getRangesList().stream()
+            .map(
+                range ->
+                    describeRange(
+                        range, replicasByStreamId.getOrDefault(range.getStreamId(), List.of()))));
+    tables.put(
+        "sealedRuns",
+        topic.getStreamsList().stream()
+            .flatMap(
+                stream -> stream.getSealedRunsList().stream().map(run -> Map.entry(stream, run)))
+            // An iterator would otherwise buffer the rows of a whole stream.
+            .toList()
+            .stream()
+            .map(entry -> describeSealedRun(entry.getKey(), entry.getValue())));
+    return tables;
   }
 
-  private static void addSealedRuns(TopicState topic, ArrayNode rows) {
-    for (TopicState.Stream stream : topic.getStreamsList()) {
-      for (TopicState.Run run : stream.getSealedRunsList()) {
-        ObjectNode row =
-            addRun(run, rows)
-                .put("stream", formatId(stream.getStreamId()))
-                .put("streamClosed", stream.getClosed());
-        stream.getReplicaBrokerIdsList().forEach(row.putArray("replicas")::add);
-      }
-    }
+  private static ObjectNode describeRange(TopicState.Range range, List<Integer> replicaIds) {
+    ObjectNode row =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("interval", formatInterval(range.getInterval()))
+            .put("recordsPerSecond", Math.round(range.getRecordsPerSecond()))
+            .put("segmentStart", formatPosition(range.getSegmentStartPosition()))
+            .put("stream", formatId(range.getStreamId()));
+    replicaIds.forEach(row.putArray("replicas")::add);
+    range.getParentsList().stream()
+        .map(Reports::formatInterval)
+        .forEach(row.putArray("parents")::add);
+    return row;
   }
 
-  private static ObjectNode addRun(TopicState.Run run, ArrayNode rows) {
-    return rows.addObject()
+  private static ObjectNode describeSealedRun(TopicState.Stream stream, TopicState.Run run) {
+    ObjectNode row =
+        describeRun(run)
+            .put("stream", formatId(stream.getStreamId()))
+            .put("streamClosed", stream.getClosed());
+    stream.getReplicaBrokerIdsList().forEach(row.putArray("replicas")::add);
+    return row;
+  }
+
+  private static ObjectNode describeRun(TopicState.Run run) {
+    return JsonNodeFactory.instance
+        .objectNode()
         .put("interval", formatInterval(run.getInterval()))
         .put("start", formatPosition(run.getStartPosition()))
         .put("end", formatPosition(run.getEndPosition()));

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ClientPoolTest {
   private final List<String> openedTokens = new ArrayList<>();
   private long nowNanos;
-  private final ClientPool pool = new ClientPool(this::openClient, 2, () -> nowNanos);
+  private final ClientPool pool = new ClientPool(this::openClient, 2, 16, () -> nowNanos);
 
   @AfterEach
   void closePool() {
@@ -65,7 +65,7 @@ class ClientPoolTest {
     ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
     RecordSender first = (_, _) -> new CompletableFuture<>();
     RecordSender second = (_, _) -> new CompletableFuture<>();
-    try (ClientPool onePool = new ClientPool(_ -> client, 1, () -> nowNanos)) {
+    try (ClientPool onePool = new ClientPool(_ -> client, 1, 16, () -> nowNanos)) {
       onePool.acquireSession("a").release();
       onePool.getProducers().addSender(key, first);
       assertThat(onePool.getProducers().addSender(key, second)).isSameAs(first);

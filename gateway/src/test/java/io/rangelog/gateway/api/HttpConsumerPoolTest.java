@@ -18,11 +18,11 @@ class HttpConsumerPoolTest {
 
   /** The clients are never called, so they open no connection. */
   private final ClientPool clients =
-      new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, () -> 0);
+      new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, 16, () -> 0);
 
   private final Session session = clients.acquireSession("");
   private final HttpConsumerPool pool =
-      new HttpConsumerPool(new ApiLimits(2, 4, 100, 0, Duration.ZERO), () -> nowNanos);
+      new HttpConsumerPool(new ApiLimits(2, 16, 4, 100, 0, Duration.ZERO), () -> nowNanos);
 
   @AfterEach
   void closeClients() {

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
   private static final int MAX_BODY_BYTES = 1000;
+  private static final int LARGE_BYTES = 64 << 20;
   private static final int MAX_CONNECTION_COUNT = 8;
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
@@ -186,6 +187,30 @@ class HttpServerTest {
   }
 
   @Test
+  void downloadInProgressIsNotEvictedByAnotherRequest() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket downloading = sendText("GET /large HTTP/1.1\r\n\r\n");
+    InputStream input = downloading.getInputStream();
+    input.readNBytes(1);
+
+    assertThat(readResponse(sendText("GET /large HTTP/1.1\r\n\r\n"))).contains("OVERLOADED");
+    assertThat(readResponse(sendText("POST /echo/a HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+
+    assertThat(input.readNBytes(LARGE_BYTES).length).isEqualTo(LARGE_BYTES);
+  }
+
+  @Test
+  void downloadInProgressOutlastsTheIdleTimeout() throws Exception {
+    startServer(Duration.ofSeconds(2), MAX_CONNECTION_COUNT);
+    InputStream input = sendText("GET /large HTTP/1.1\r\n\r\n").getInputStream();
+
+    for (int index = 0; index < 64; index++) {
+      assertThat(input.readNBytes(LARGE_BYTES / 64).length).isEqualTo(LARGE_BYTES / 64);
+      Thread.sleep(60);
+    }
+  }
+
+  @Test
   void idleTimeoutClosesSilentPeersButNotRunningHandlers() throws Exception {
     startServer(Duration.ofMillis(300), MAX_CONNECTION_COUNT);
     Socket running = sendText("POST /block HTTP/1.1\r\n\r\n");
@@ -272,6 +297,10 @@ class HttpServerTest {
         List.of(
             Route.create(HttpMethod.POST, "/echo/{name}", this::echoBody, "id"),
             Route.create(HttpMethod.POST, "/block", this::blockHandler),
+            Route.create(
+                HttpMethod.GET,
+                "/large",
+                _ -> Response.createText(200, "text/plain", "x".repeat(LARGE_BYTES))),
             Route.create(
                 HttpMethod.GET,
                 "/stream",

@@ -37,13 +37,11 @@ final class ChannelFile implements DiskFile {
     this.onClose = onClose;
   }
 
-  /** The JDK reports ENOSPC and EDQUOT only as text, which depends on the locale. */
+  /** The JDK reports ENOSPC and EDQUOT only as text, whose translation a broker turns off. */
   static IOException classifyFailure(Path path, IOException failure) {
     String message = String.valueOf(failure.getMessage());
-    boolean full =
-        message.contains("No space left")
-            || message.contains("quota exceeded")
-            || path.resolveSibling(".").toFile().getUsableSpace() == 0;
+    // The C libraries differ in the first word or letter for EDQUOT.
+    boolean full = message.endsWith("No space left on device") || message.endsWith("uota exceeded");
     return full ? new DiskFullException("no space for " + path + ": " + message) : failure;
   }
 

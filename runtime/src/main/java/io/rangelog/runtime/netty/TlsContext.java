@@ -31,8 +31,12 @@ public final class TlsContext {
 
   private volatile Contexts contexts;
 
-  private TlsContext(Contexts contexts) {
+  /** Null for a client, which is anonymous itself. */
+  private final @Nullable TlsContext anonymousContext;
+
+  private TlsContext(Contexts contexts, @Nullable TlsContext anonymousContext) {
     this.contexts = contexts;
+    this.anonymousContext = anonymousContext;
   }
 
   /**
@@ -42,7 +46,8 @@ public final class TlsContext {
    * @throws IllegalArgumentException if the file is unreadable or invalid
    */
   public static TlsContext createForClient(@Nullable Path caFile) {
-    return new TlsContext(new Contexts(buildContext(SslContextBuilder.forClient(), caFile), null));
+    return new TlsContext(
+        new Contexts(buildContext(SslContextBuilder.forClient(), caFile), null), null);
   }
 
   /**
@@ -62,7 +67,8 @@ public final class TlsContext {
             .clientAuth(ClientAuth.OPTIONAL);
     TlsContext context =
         new TlsContext(
-            new Contexts(buildContext(connecting, caFile), buildContext(listening, caFile)));
+            new Contexts(buildContext(connecting, caFile), buildContext(listening, caFile)),
+            createForClient(caFile));
     try {
       context.runHandshakeInMemory(advertisedAddress);
     } catch (DecoderException e) {
@@ -78,6 +84,12 @@ public final class TlsContext {
   /** Makes new connections use the certificates of {@code source}. Open ones continue. */
   public void replaceCertificates(TlsContext source) {
     contexts = source.contexts;
+    getAnonymousContext().contexts = source.getAnonymousContext().contexts;
+  }
+
+  /** Returns a context that presents no certificate, and always trusts what this one does. */
+  public TlsContext getAnonymousContext() {
+    return Objects.requireNonNullElse(anonymousContext, this);
   }
 
   /** Creates the first handler of an accepted channel, which asks for no certificate. */

@@ -27,8 +27,6 @@ final class ShardService<R> implements GroupService<R> {
   /** Leaves room in a frame for the header fields. */
   private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - (4 << 10);
 
-  private record Call(Sender sender, long requestId) {}
-
   private final int shard;
   private final GroupEnvironment environment;
   private final ShardStateMachine<R> stateMachine;
@@ -121,7 +119,7 @@ final class ShardService<R> implements GroupService<R> {
     private final TermContext context;
     private final ShardCoordinator coordinator;
     private final CallGate gate;
-    private final Set<Call> unansweredCalls = new LinkedHashSet<>();
+    private final Set<Consumer<ControlResponse>> unansweredCalls = new LinkedHashSet<>();
 
     CoordinatorRole(TermContext context, ShardCoordinator coordinator) {
       this.context = context;
@@ -136,11 +134,14 @@ final class ShardService<R> implements GroupService<R> {
       if (message.hasReports()) {
         coordinator.onReports(message.getReports());
       } else if (message.hasRequest()) {
-        Call call = new Call(sender, message.getRequest().getRequestId());
-        unansweredCalls.add(call);
-        gate.onRequest(
-            message.getRequest(),
-            response -> answerCall(call, addRaftHealth(message.getRequest(), response)));
+        ControlRequest request = message.getRequest();
+        environment
+            .local()
+            .getResponseThrottle()
+            .submitRequest(
+                request,
+                responder -> startCall(request, responder),
+                response -> sendResponse(sender, request.getRequestId(), response));
       }
     }
 
@@ -153,9 +154,21 @@ final class ShardService<R> implements GroupService<R> {
     public void stop() {
       context.ended = true;
       coordinator.stop();
-      ControlResponse failure =
-          Failures.createUnavailable(shard, "lost its coordinator during the request");
-      List.copyOf(unansweredCalls).forEach(call -> answerCall(call, failure));
+      List.copyOf(unansweredCalls).forEach(this::failCall);
+    }
+
+    private void startCall(ControlRequest request, Consumer<ControlResponse> call) {
+      unansweredCalls.add(call);
+      if (context.ended) {
+        failCall(call);
+      } else {
+        gate.onRequest(request, response -> answerCall(call, addRaftHealth(request, response)));
+      }
+    }
+
+    private void failCall(Consumer<ControlResponse> call) {
+      answerCall(
+          call, Failures.createUnavailable(shard, "lost its coordinator during the request"));
     }
 
     private ControlResponse addRaftHealth(ControlRequest request, ControlResponse response) {
@@ -168,16 +181,19 @@ final class ShardService<R> implements GroupService<R> {
       return builder.build();
     }
 
-    private void answerCall(Call call, ControlResponse response) {
+    private void answerCall(Consumer<ControlResponse> call, ControlResponse response) {
       if (response.getSerializedSize() > MAX_RESPONSE_BYTES) {
         String message = "the response exceeds " + MAX_RESPONSE_BYTES + " bytes";
         answerCall(call, Failures.createResponse(StatusCode.INVALID_ARGUMENT, message));
       } else if (unansweredCalls.remove(call)) {
-        PeerFrame.Builder frame =
-            PeerFrame.newBuilder()
-                .setControlResponse(response.toBuilder().setRequestId(call.requestId()));
-        environment.directory().sendResponse(call.sender(), frame);
+        call.accept(response);
       }
+    }
+
+    private void sendResponse(Sender recipient, long requestId, ControlResponse response) {
+      PeerFrame.Builder frame =
+          PeerFrame.newBuilder().setControlResponse(response.toBuilder().setRequestId(requestId));
+      environment.directory().sendResponse(recipient, frame);
     }
   }
 }

@@ -20,14 +20,23 @@ final class FrameChannel {
   private Sender sentSender = Sender.getDefaultInstance();
   private Sender peer = Sender.getDefaultInstance();
 
+  /** An upper bound on the clients' share of the connection's queue. */
+  private long queuedClientBytes;
+
   FrameChannel(LocalBroker local, Connection connection) {
     this.local = local;
     this.connection = connection;
   }
 
-  /** Sends {@code body}, or drops it if the queue is full. */
+  /**
+   * Sends {@code body}, or drops it if the queue is full. Only the requests and responses of
+   * clients are dropped because of their own kind, so that they never displace a heartbeat.
+   */
   void send(PeerFrame body) {
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    boolean isClientTraffic = isClientTraffic(body);
+    queuedClientBytes = Math.min(queuedClientBytes, connection.getQueuedBytes());
+    if (connection.getQueuedBytes() - (isClientTraffic ? 0 : queuedClientBytes)
+        > MAX_QUEUED_BYTES) {
       return;
     }
     PeerFrame.Builder builder = stamp(local, body);
@@ -40,7 +49,13 @@ final class FrameChannel {
       return;
     }
     sentSender = local.getSender();
+    queuedClientBytes += isClientTraffic ? payload.length : 0;
     connection.send(FrameType.PEER_CONTROL, payload);
+  }
+
+  private static boolean isClientTraffic(PeerFrame body) {
+    PeerFrame frame = body.hasRelayed() ? body.getRelayed().getFrame() : body;
+    return frame.hasControlResponse() || frame.getLeaderMessage().hasRequest();
   }
 
   static PeerFrame.Builder stamp(LocalBroker local, PeerFrame body) {

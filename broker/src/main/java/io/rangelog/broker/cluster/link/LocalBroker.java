@@ -20,6 +20,7 @@ public final class LocalBroker {
   private final Storage storage;
   private final PeerTrafficMeter trafficMeter;
   private final ClusterClock clock;
+  private final ResponseThrottle responseThrottle;
   private Sender sender;
   private DeclaredLosses losses = DeclaredLosses.NONE;
   private long stateVersion;
@@ -40,6 +41,7 @@ public final class LocalBroker {
     this.loop = loop;
     this.storage = storage;
     this.trafficMeter = trafficMeter;
+    this.responseThrottle = new ResponseThrottle(loop);
     this.clock = clock;
     this.sender =
         Sender.newBuilder()
@@ -75,6 +77,10 @@ public final class LocalBroker {
 
   public Storage getStorage() {
     return storage;
+  }
+
+  public ResponseThrottle getResponseThrottle() {
+    return responseThrottle;
   }
 
   public PeerTrafficMeter getTrafficMeter() {

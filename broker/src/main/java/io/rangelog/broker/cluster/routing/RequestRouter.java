@@ -41,6 +41,8 @@ public final class RequestRouter {
   /** Added to the size of each request, so that the byte limit also bounds their count. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
+  private static final int POSITION_HEAP_BYTES = 96;
+
   private static final class Call {
     final LeaderMessage message;
     final Consumer<ControlResponse> responder;
@@ -56,7 +58,9 @@ public final class RequestRouter {
     }
 
     long getSizeBytes() {
-      return (long) message.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+      return (long) message.getSerializedSize()
+          + (long) message.getRequest().getLocate().getPositionsCount() * POSITION_HEAP_BYTES
+          + REQUEST_OVERHEAD_BYTES;
     }
   }
 

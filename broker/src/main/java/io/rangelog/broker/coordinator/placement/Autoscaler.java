@@ -196,12 +196,11 @@ public final class Autoscaler {
       }
     }
     double splitRate = topic.getSettings().getSplitRecordsPerSecond();
-    long allowedRangeCount =
+    int maxAddedRangeCount =
         Math.min(
-            scaling.maxRangeCount(),
-            (long) topic.getRangeCount() + services.rangeBudget().getFreeRangeCount());
-    Plan splits =
-        ScalingPolicy.planSplits(ranges, splitRate, (int) allowedRangeCount - maxRangeCount);
+            scaling.maxRangeCount() - maxRangeCount,
+            services.rangeBudget().getPlannableRangeCount(/* isForced= */ false));
+    Plan splits = ScalingPolicy.planSplits(ranges, splitRate, maxAddedRangeCount);
     Plan merges =
         mayMerge
             ? ScalingPolicy.planMerges(

@@ -97,7 +97,7 @@ public final class ForcedRequestDriver {
       if (ranges == null) {
         ranges = new ArrayList<>(planner.getPlannableRanges(topic));
       }
-      Plan plan = planRound(ranges, request);
+      Plan plan = planRound(topic, ranges, request);
       planner.submitPlan(topic, plan, request.getIdempotencyKey());
       if (!plan.isEmpty()) {
         retries.put(new RoundKey(topic, request), computeNextRetry(retry));
@@ -156,13 +156,17 @@ public final class ForcedRequestDriver {
     }
   }
 
-  private Plan planRound(List<RangeLoad> ranges, ForcedRequest request) {
+  private Plan planRound(Topic topic, List<RangeLoad> ranges, ForcedRequest request) {
     int count = request.getRemainingCount();
     ForceOperations operations = request.getOperations();
     return switch (operations.getKind()) {
-      case SPLIT -> ForcedPolicy.planSplits(ranges, count);
+      case SPLIT ->
+          ForcedPolicy.planSplits(
+              ranges,
+              Math.min(count, services.rangeBudget().getPlannableRangeCount(/* isForced= */ true)));
       case MERGE -> ForcedPolicy.planMerges(ranges, count);
-      case HANDOFF -> planHandoffs(ranges, count, operations);
+      case HANDOFF ->
+          planner.isHistoryFull(topic) ? Plan.EMPTY : planHandoffs(ranges, count, operations);
       case KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalStateException("unvalidated forced request: " + request);
     };

@@ -53,6 +53,11 @@ public final class Planner {
     estimatorsByTopicId.remove(topicId);
   }
 
+  /** Returns whether the heap has no room for closed streams that the topic can do without. */
+  boolean isHistoryFull(Topic topic) {
+    return services.rangeBudget().isHistoryFull(topic, getView().getLeaderCandidateIds().size());
+  }
+
   boolean isIdle(Topic topic) {
     return getEstimator(topic).isIdle();
   }
@@ -117,6 +122,7 @@ public final class Planner {
     for (Repartition repartition : plan.repartitions()) {
       propose(
           topic,
+          /* addedRangeCount= */ repartition.rangeFirsts().size() - 1,
           Change.newBuilder()
               .setStartRepartition(
                   Change.StartRepartition.newBuilder()
@@ -152,20 +158,24 @@ public final class Planner {
               handoff.setNewStream(services.brokers().createMembers(brokerIds));
             }
           }
-          propose(topic, Change.newBuilder().setStartHandoff(handoff));
+          propose(topic, /* addedRangeCount= */ 0, Change.newBuilder().setStartHandoff(handoff));
         });
   }
 
-  private void propose(Topic topic, Change.Builder change) {
+  private void propose(Topic topic, int addedRangeCount, Change.Builder change) {
+    int shard = services.metadata().getShard();
+    services.rangeBudget().reserveRanges(shard, addedRangeCount);
     long topicId = topic.getTopicId();
     proposalCountsByTopicId.merge(topicId, 1, Integer::sum);
     services
         .proposer()
         .propose(
             change,
-            () ->
-                proposalCountsByTopicId.computeIfPresent(
-                    topicId, (id, count) -> count == 1 ? null : count - 1));
+            () -> {
+              services.rangeBudget().reserveRanges(shard, -addedRangeCount);
+              proposalCountsByTopicId.computeIfPresent(
+                  topicId, (id, count) -> count == 1 ? null : count - 1);
+            });
   }
 
   private LoadEstimator getEstimator(Topic topic) {

@@ -197,10 +197,11 @@ public final class StreamReplacer {
   }
 
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
-    long maxAgeNanos =
-        Math.min(
-            config.rollAgeNanos(), stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION);
     long ageNanos = getAgeNanos(stream);
+    long maxAgeNanos = stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION;
+    if (ageNanos < config.rollAgeNanos() || !planner.isHistoryFull(stream.getTopic())) {
+      maxAgeNanos = Math.min(maxAgeNanos, config.rollAgeNanos());
+    }
     LeaderStatus status = assignments.getStatus(stream);
     boolean hasRecords = status.getLastRecordPosition() > 0;
     // Rolling records because of barriers would free nothing, and multiply the closed streams.

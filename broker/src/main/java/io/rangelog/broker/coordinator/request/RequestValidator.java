@@ -24,6 +24,9 @@ public final class RequestValidator {
   private static final long MAX_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(36_500);
   private static final int MAX_LOCATE_POSITION_COUNT = 1 << 16;
 
+  /** A request cannot be cancelled, and it suspends the topic's automatic moves and merges. */
+  private static final int MAX_REPEATED_HANDOFF_COUNT = 4096;
+
   private RequestValidator() {}
 
   /** Checks everything that does not depend on the metadata. */
@@ -70,6 +73,13 @@ public final class RequestValidator {
       return Optional.of(
           "count %d is impossible: topic '%s' has %d ranges, and the limit is %d"
               .formatted(operations.getCount(), topic.getName(), rangeCount, maxRangeCount));
+    }
+    long maxHandoffCount = rangeCount + MAX_REPEATED_HANDOFF_COUNT;
+    if (operations.getKind() == ForceOperations.Kind.HANDOFF
+        && operations.getCount() > maxHandoffCount) {
+      return Optional.of(
+          "count %d is too large: topic '%s' has %d ranges, which allow at most %d handoffs per request"
+              .formatted(operations.getCount(), topic.getName(), rangeCount, maxHandoffCount));
     }
     return operations.getTargetBrokerIdsList().stream()
         .filter(id -> !cluster.getBrokerIds().contains(id) || cluster.isLeaving(id))

@@ -1,0 +1,155 @@
+package io.rangelog.broker.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.CreateTopic;
+import io.rangelog.protocol.proto.ForceOperations.Kind;
+import io.rangelog.protocol.proto.SealList.Seal;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The metadata of all topics together stays within one broker's {@link RangeBudget}. */
+class HeapBudgetTest {
+  private static final int MAX_RANGE_COUNT = 1_000_000;
+  private static final int MAX_TOPIC_COUNT = 6_696;
+  private static final List<String> NAMES = IntStream.range(0, 8).mapToObj(i -> "t" + i).toList();
+
+  private final FakeCluster cluster = new FakeCluster(3);
+
+  @Test
+  void automaticSplitsOfSeveralTopicsShareTheFreeRanges() {
+    NAMES.forEach(
+        name ->
+            cluster.createTopic(name, 1, TopicSettings.newBuilder().setSplitRecordsPerSecond(1)));
+    addOtherShard(MAX_RANGE_COUNT - 500, 1, 0);
+
+    cluster.setUniformTraffic(100_000);
+    cluster.runForSeconds(120);
+
+    assertThat(countRanges()).isEqualTo(500);
+  }
+
+  @Test
+  void concurrentForcedSplitsShareTheFreeRanges() {
+    createIdleTopics();
+    addOtherShard(MAX_RANGE_COUNT - 500, 1, 0);
+
+    NAMES.forEach(
+        name ->
+            cluster.sendRequest(
+                cluster.createForceRequest(Kind.SPLIT, 400).setTopicName(name), _ -> {}));
+    cluster.runForSeconds(20);
+
+    assertThat(countRanges()).isBetween(400, 500);
+  }
+
+  @Test
+  void acceptedForcedSplitReservesItsRanges() {
+    createIdleTopics();
+    addOtherShard(MAX_RANGE_COUNT - 500, 1, 0);
+    cluster.commandDelayNanos = 100_000_000;
+    ControlRequest.Builder first = cluster.createForceRequest(Kind.SPLIT, 400).setTopicName("t0");
+    cluster.executeRequest(first);
+
+    ControlResponse second =
+        cluster.executeRequest(cluster.createForceRequest(Kind.SPLIT, 400).setTopicName("t1"));
+
+    assertThat(second.getFailure().getMessage()).contains("400 more ranges do not fit");
+    assertThat(cluster.awaitForcedRequest(first).hasForcedProgress()).isTrue();
+  }
+
+  @Test
+  void topicsAndRangesShareTheHeap() {
+    addOtherShard(MAX_RANGE_COUNT * 3 / 4, MAX_TOPIC_COUNT * 3 / 4, 0);
+
+    ControlResponse response =
+        cluster.executeRequest(
+            cluster.createRequest().setCreateTopic(CreateTopic.getDefaultInstance()));
+
+    assertThat(response.getFailure().getMessage()).contains("raise the brokers' -Xmx");
+    assertThat(cluster.rangeBudget.getFreeRangeCount()).isZero();
+  }
+
+  @Test
+  void sealLogsOfAllTopicsShareOneLimit() {
+    createIdleTopics();
+    for (String name : NAMES) {
+      int count = name.equals("t0") ? 3 : 2047;
+      for (Kind kind : List.of(Kind.SPLIT, Kind.MERGE)) {
+        cluster.awaitForcedRequest(cluster.createForceRequest(kind, count).setTopicName(name));
+      }
+    }
+    // The heap of 8,000 ranges allows 6,000 seals.
+    RangeBudget budget = new RangeBudget(8_000);
+    budget.addSealLogs(3, cluster.getMetadata()::getTopics);
+    TopicShard otherShard =
+        new TopicShard(
+            4, CoordinatorConfig.createDefault(), budget, cluster.process.createLoop("other"));
+    Command.Builder command = Command.newBuilder().setFormatVersion(ShardMetadata.FORMAT_VERSION);
+    command.addChangesBuilder().getAdvanceClockBuilder();
+
+    for (int index = 0; index < 10_000; index++) {
+      otherShard.apply(command.build().toByteArray());
+    }
+
+    List<List<Seal>> logs =
+        cluster.getMetadata().getTopics().stream()
+            .map(topic -> topic.getSealLog().getSealsAfter(0))
+            .toList();
+    assertThat(logs.stream().mapToInt(List::size).sum()).isEqualTo(6_000);
+    assertThat(logs.getFirst().getFirst().getSealNumber()).isEqualTo(1);
+    assertThat(logs).allMatch(log -> log.getLast().getInterval().getLast() == -1);
+  }
+
+  @Test
+  void fullBudgetStopsTheHourlyRollsOfATopicWithAWeekOfClosedStreams() {
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME,
+        1,
+        TopicSettings.newBuilder().setAutoscale(false).setRetentionMillis(365 * 86_400_000L));
+    cluster.setUniformTraffic(10);
+    assertThat(
+            cluster.awaitForcedRequest(cluster.createForceRequest(Kind.HANDOFF, 170)).hasFailure())
+        .isFalse();
+    cluster.runForSeconds(3700);
+    int closedCount = cluster.getTopic().getClosedStreams().size();
+    assertThat(closedCount).isGreaterThan(170);
+
+    addOtherShard(1, 1, MAX_TOPIC_COUNT * 168L);
+    cluster.runForSeconds(3700);
+
+    assertThat(cluster.getTopic().getClosedStreams()).hasSize(closedCount);
+  }
+
+  @Test
+  void endlessForcedHandoffIsRefused() {
+    cluster.createTopic(4);
+
+    ControlResponse response =
+        cluster.executeRequest(cluster.createForceRequest(Kind.HANDOFF, Integer.MAX_VALUE));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(StatusCode.INVALID_ARGUMENT);
+  }
+
+  private void createIdleTopics() {
+    NAMES.forEach(
+        name -> cluster.createTopic(name, 1, TopicSettings.newBuilder().setAutoscale(false)));
+  }
+
+  private void addOtherShard(long rangeCount, long topicCount, long closedStreamCount) {
+    cluster.rangeBudget.addShard(
+        4, () -> new RangeBudget.Usage(rangeCount, topicCount, topicCount, closedStreamCount));
+  }
+
+  private int countRanges() {
+    return cluster.getMetadata().getTopics().stream().mapToInt(Topic::getRangeCount).sum();
+  }
+}
