@@ -36,6 +36,7 @@ final class LeaderOperations {
   private final CommitWatcher commitWatcher;
   private final EndSchedule endSchedule;
   private final int localBrokerId;
+  private final StateCopies stateCopies;
   private final ScopeMap scopes = new ScopeMap();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
   private long version = -1;
@@ -98,7 +99,9 @@ final class LeaderOperations {
       StreamLeader leader,
       LeaderListener listener,
       RangeLoadMeter loadMeter,
-      EndSchedule endSchedule) {
+      EndSchedule endSchedule,
+      StateCopies stateCopies) {
+    this.stateCopies = stateCopies;
     this.leader = leader;
     this.listener = listener;
     this.coverageFetcher = services.producerStates().openTopic(topicId);
@@ -149,6 +152,9 @@ final class LeaderOperations {
       Progress known = previous.get(operation.getOperationId());
       Progress progress = known == null ? new Progress(operation) : known;
       progressById.put(operation.getOperationId(), progress);
+      if (known == null && operation.hasOpen()) {
+        stateCopies.addOpen(operation, findPreparedBrokerIds(previous, progress.interval));
+      }
       if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
         requestCoverage(progress);
       }
@@ -179,10 +185,18 @@ final class LeaderOperations {
         follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(progress.operation));
       }
     }
+    for (Operation open : stateCopies.listMissingOpens(follower.getBrokerId())) {
+      Progress progress = progressById.get(open.getOperationId());
+      if (progress == null || progress.stage == Stage.COMPLETE) {
+        follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(open));
+      }
+    }
   }
 
   /** The broker has the producer state of a Prepare or an Open durably. */
   void onCovered(long operationId, int brokerId) {
+    stateCopies.onCovered(operationId, brokerId);
+    leader.reportStateCopies();
     Progress progress = progressById.get(operationId);
     if (progress != null) {
       progress.coveredBrokerIds.add(brokerId);
@@ -201,6 +215,15 @@ final class LeaderOperations {
   boolean hasUnconfirmedMarker() {
     return progressById.values().stream()
         .anyMatch(progress -> progress.isReported() && !progress.operation.hasPrepare());
+  }
+
+  private static Set<Integer> findPreparedBrokerIds(
+      Map<Long, Progress> progressById, HashInterval interval) {
+    return progressById.values().stream()
+        .filter(progress -> progress.operation.hasPrepare() && progress.interval.equals(interval))
+        .map(progress -> progress.coveredBrokerIds)
+        .findFirst()
+        .orElse(Set.of());
   }
 
   private boolean isAssigned(Progress progress) {

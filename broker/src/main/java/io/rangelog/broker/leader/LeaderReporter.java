@@ -44,6 +44,7 @@ final class LeaderReporter {
       LeaderStatus.Builder status = leader.createStatus();
       if (loadMeter.hasLoad()
           || !status.getHasQuorum()
+          || status.getStatelessBrokerIdsCount() > 0
           || status.getFailedFollowerBrokerIdsCount() > 0) {
         sendReport(status.setLoad(loadMeter.takeLoad(durationNanos)));
       }

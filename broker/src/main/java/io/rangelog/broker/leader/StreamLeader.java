@@ -49,6 +49,7 @@ public final class StreamLeader implements ReplicaRole {
   private final ProducerTable producerTable;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final LeaderOperations operations;
+  private final StateCopies stateCopies;
   private final EndSchedule endSchedule;
   private final ScopeRebuilder scopeRebuilder;
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
@@ -59,6 +60,7 @@ public final class StreamLeader implements ReplicaRole {
   private final LeaderReporter reporter;
   private final long[] durablePositions;
   private CommitActions nextBlockActions = new CommitActions();
+  private List<Integer> reportedStatelessIds = List.of();
   private long nextBlockStartNanos;
   private long retentionMillis;
   private long recordSizeBytes;
@@ -83,10 +85,12 @@ public final class StreamLeader implements ReplicaRole {
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reporter = new LeaderReporter(services, this, loadMeter);
     this.endSchedule = new EndSchedule(services.clock().wrapLoop(context.loop()), this);
+    List<Replica> replicas = replica.getDescriptor().getReplicasList();
+    this.stateCopies =
+        new StateCopies(replicas.stream().map(each -> each.getEndpoint().getBrokerId()).toList());
     this.operations =
         new LeaderOperations(
-            services, replica.getTopicId(), this, listener, loadMeter, endSchedule);
-    List<Replica> replicas = replica.getDescriptor().getReplicasList();
+            services, replica.getTopicId(), this, listener, loadMeter, endSchedule, stateCopies);
     this.durablePositions = new long[replicas.size()];
     for (Replica follower : replicas.subList(1, replicas.size())) {
       FollowerLink link = services.links().getLink(follower.getEndpoint());
@@ -234,6 +238,8 @@ public final class StreamLeader implements ReplicaRole {
       refusesProducerIds = !refusesProducerIds;
       requestReport();
     }
+    stateCopies.onTick();
+    reportStateCopies();
     reporter.onTick(operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL);
   }
 
@@ -262,6 +268,12 @@ public final class StreamLeader implements ReplicaRole {
 
   void requestReport() {
     reporter.requestReport();
+  }
+
+  void reportStateCopies() {
+    if (!stateCopies.listLackingBrokerIds().equals(reportedStatelessIds)) {
+      requestReport();
+    }
   }
 
   void flushRecords() {
@@ -489,6 +501,7 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   LeaderStatus.Builder createStatus() {
+    reportedStatelessIds = stateCopies.listLackingBrokerIds();
     LeaderStatus.Builder status =
         LeaderStatus.newBuilder()
             .setStreamId(replica.getStreamId())
@@ -499,6 +512,8 @@ public final class StreamLeader implements ReplicaRole {
             .setLastRecordPosition(replica.getLastRecordPosition())
             .setRefusesProducerIds(refusesProducerIds)
             .setLacksProducerState(scopeRebuilder.lacksProducerState())
+            .setProducerStateLost(scopeRebuilder.isProducerStateLost())
+            .addAllStatelessBrokerIds(reportedStatelessIds)
             .setHasQuorum(!stalled);
     for (FollowerProgress follower : followers) {
       if (follower.isFailed()) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Searches all brokers, one at a time, for the producer state that a stalled Open lacks. If every
  * source has replied without the state of history that retention has deleted, all its copies are
- * destroyed and nothing can rebuild it, so the keys continue without it.
+ * destroyed and nothing can rebuild it. The keys continue without it once that loss is accepted.
  */
 final class CoverageRepair {
   private static final Logger LOG = LoggerFactory.getLogger(CoverageRepair.class);
@@ -34,6 +34,7 @@ final class CoverageRepair {
   private List<Operation> searchedOperations = List.of();
   private int brokerIndex;
   private boolean requiredReplyMissing;
+  private boolean stateLost;
 
   CoverageRepair(
       EventLoop loop,
@@ -60,6 +61,11 @@ final class CoverageRepair {
                     < operation.getOpen().getStartPosition());
   }
 
+  /** Returns whether the last search ended with a loss that no operator has accepted. */
+  boolean isStateLost() {
+    return stateLost;
+  }
+
   /** Starts a search for all stalled Opens among {@code operations}, unless one is running. */
   void startSearch(List<Operation> operations) {
     if (brokerIndex < repair.getBrokersCount()) {
@@ -78,19 +84,32 @@ final class CoverageRepair {
   private void scanNextBroker() {
     if (!budget.canImportProducers() || !lacksCoverage(searchedOperations)) {
       brokerIndex = repair.getBrokersCount();
+      stateLost = false;
     } else if (brokerIndex < repair.getBrokersCount()) {
       scannersByAddress
           .computeIfAbsent(
               getBroker().getAddress(),
               _ -> new RemoteScanner(loop, this::requestPage, fetcher.getWriter(), null))
           .startScan(_ -> finishBroker(/* replied= */ true));
-    } else if (!requiredReplyMissing) {
-      List<SealedRun> lostRuns =
-          repair.getDeletedRunsList().stream().filter(this::isUncovered).toList();
-      if (!lostRuns.isEmpty()) {
-        fetcher.getState().refuseExpiredRetries();
-        lostRuns.forEach(this::coverDeletedRun);
+    } else {
+      stateLost = false;
+      if (!requiredReplyMissing) {
+        searchedOperations.forEach(operation -> finishSearch(operation.getOpen().getRepair()));
       }
+    }
+  }
+
+  private void finishSearch(Operation.Open.Repair openRepair) {
+    List<SealedRun> lostRuns =
+        openRepair.getDeletedRunsList().stream().filter(this::isUncovered).toList();
+    if (lostRuns.isEmpty()) {
+      return;
+    }
+    if (openRepair.getLossAccepted()) {
+      fetcher.getState().refuseExpiredRetries();
+      lostRuns.forEach(this::coverDeletedRun);
+    } else {
+      stateLost = true;
     }
   }
 

@@ -55,6 +55,10 @@ public final class ScopeRebuilder {
     return repair.lacksCoverage(operations);
   }
 
+  public boolean isProducerStateLost() {
+    return repair.isStateLost() && lacksProducerState();
+  }
+
   /** Returns the position up to which retention had deleted sources when a rebuild ended. */
   public long getExpiredPosition() {
     return expiredPosition;
