@@ -45,7 +45,7 @@ byte last_entry[DISK_COUNT];
 byte term[DISK_COUNT];
 byte leaders;
 byte lost_disks;
-byte rolled_back_disks; /* Lineage.isRolledBack. */
+byte rolled_back_disks; /* Lineage.getLossSince, which no reboot clears. */
 byte jump_count;
 byte fault_count;
 /*
@@ -300,9 +300,8 @@ end:
        surviving_entries = surviving_entries | BIT(LAST);
        update_surviving_entries();
        leaders = (HAS(voters[LAST], SELF) -> leaders : leaders & ~BIT(SELF)) }
-  /* A reboot. After a rollback it is the second of the RESTORE_STEPS. */
-  :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT && !HAS(rolled_back_disks, SELF) ->
-       end_lineage() }
+  /* A reboot. The second of the RESTORE_STEPS is a restore that the machine does not detect. */
+  :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT -> end_lineage() }
   :: d_step { IS_RUNNING(SELF) && fault_count < MAX_FAULT_COUNT ->
        lost_disks = lost_disks | BIT(SELF);
        end_lineage() }

@@ -146,8 +146,12 @@ end:
 
   /* A kill, and a reboot. */
   :: d_step { restart_process(INCARNATION_AFTER_KILL) }
+#ifdef BUG_REBOOT_FORGETS_LOSS
+  :: d_step { is_damaged[SELF] = false; restart_process(OTHER_LINEAGE) }
+#else
   :: d_step { restart_process(OTHER_LINEAGE) }
-  /* A rollback drops the fence and the damage flag, and then blocks. */
+#endif
+  /* An undetected rollback drops the fence and the damage flag, and then blocks. */
   :: d_step { has_undetected_rollback = has_undetected_rollback || is_damaged[SELF];
        is_fenced[SELF] = false;
        is_damaged[SELF] = false;
@@ -155,6 +159,11 @@ end:
   :: d_step { durable_count[SELF] > 0 ->
        durable_count[SELF]--;
        has_undetected_rollback = true;
+       restart_process(OTHER_LINEAGE) }
+  /* The disk's history reveals a rollback (Lineage.getLossSince), which then counts like damage. */
+  :: d_step { durable_count[SELF] > 0 ->
+       durable_count[SELF]--;
+       is_damaged[SELF] = true;
        restart_process(OTHER_LINEAGE) }
   /* A checksum reveals damage. */
   :: d_step { durable_count[SELF] > 0 ->
@@ -226,6 +235,9 @@ end:
   :: d_step { is_round_started && COUNT(IS_UNCONFIRMED) == 0 ->
        sealed_count = LONGEST_COUNT;
        is_possible_loss = COUNT(IS_LOST_OR_DAMAGED) >= MAJORITY_COUNT;
+#ifdef BUG_PRESENT_DISKS_EXCUSE_LOSS
+       is_possible_loss = is_possible_loss && COUNT(HAS_REPLIED) < REPLICA_COUNT;
+#endif
        check_seal() }
 #ifdef BUG_TIMEOUT_REPLACES_REPLY
   :: d_step { COUNT(HAS_REPLIED) >= MAJORITY_COUNT ->

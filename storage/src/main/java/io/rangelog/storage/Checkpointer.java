@@ -34,6 +34,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
   private final WriteThroughPolicy writeThroughPolicy;
   private final Manifest manifestHeader;
   private final DiskQueue queue;
+  private final EntryFileScrubber scrubber;
   private final WriteAheadLog log;
   private long appliedGroupNumber;
   private long checkpointGroupNumber;
@@ -56,6 +57,7 @@ final class Checkpointer implements WriteAheadLog.Listener {
     this.writeThroughPolicy = writeThroughPolicy;
     this.manifestHeader = manifest.toBuilder().setEpoch(recoveredLog.getNextEpoch()).build();
     this.queue = disk.createQueue("checkpoint");
+    this.scrubber = new EntryFileScrubber(config, disk);
     this.appliedGroupNumber = recoveredLog.getLastGroupNumber();
     this.checkpointGroupNumber = manifest.getGroupNumber();
     this.log = new WriteAheadLog(config, disk, recoveredLog, this, lineage::onGroupDurable);
@@ -125,9 +127,11 @@ final class Checkpointer implements WriteAheadLog.Listener {
     flusher.startFlush(
         () -> {
           queue.submit(
-              () ->
-                  checkpoint.write(
-                      disk, state.getCatalog(), state.getFileNames(), () -> isUrgent(startNanos)),
+              () -> {
+                checkpoint.write(
+                    disk, state.getCatalog(), state.getFileNames(), () -> isUrgent(startNanos));
+                scrubber.scrubDueFiles();
+              },
               () -> finishCheckpoint(checkpoint));
           finishFlush();
         });

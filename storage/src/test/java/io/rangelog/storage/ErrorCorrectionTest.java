@@ -53,6 +53,23 @@ final class ErrorCorrectionTest {
   }
 
   @Test
+  void scrubCorrectsStateFilesWhileTheStorageRuns() {
+    StorageFixture running = new StorageFixture(1);
+    StateLog log = running.restart().openStateLog("raft-1", running.controlLoop);
+    running.waitForCallback(onDurable -> log.append(new byte[100], onDurable));
+    running.waitForCheckpoint();
+    String fileName = running.listFiles("state-raft-1.*").getFirst();
+
+    for (int byteOffset = 20; byteOffset < 23; byteOffset++) {
+      running.disk.flipBit(fileName, (long) byteOffset * Byte.SIZE);
+      running.writeStream(byteOffset, 1, 10);
+      running.waitForCheckpoint();
+    }
+
+    assertThat(running.restartAfterPowerLoss().getLineage().isDamaged()).isFalse();
+  }
+
+  @Test
   void correctionsAreStoredSoThatFlipsDoNotAccumulate() {
     fixture.restart();
     appendEntries(createEntry(1, 20));

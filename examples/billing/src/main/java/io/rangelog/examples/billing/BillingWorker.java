@@ -1,5 +1,6 @@
 package io.rangelog.examples.billing;
 
+import io.rangelog.client.DataLostException;
 import com.zaxxer.hikari.HikariDataSource;
 import io.rangelog.client.CheckpointStoreException;
 import io.rangelog.client.ErrorCode;
@@ -36,7 +37,7 @@ public final class BillingWorker {
   static HikariDataSource createPool(String jdbcUrl) {
     HikariDataSource pool = new HikariDataSource();
     pool.setJdbcUrl(jdbcUrl);
-    pool.setMaximumPoolSize(1);
+    pool.setMaximumPoolSize(2);
     return pool;
   }
 
@@ -71,6 +72,8 @@ public final class BillingWorker {
       if (!isCommitted) {
         LOG.warn("Discarded an outdated batch of {} records", batch.getRecordCount());
       }
+    } catch (DataLostException e) {
+      LOG.error("Continuing after charges that may be lost: {}", e.getMessage());
     } catch (SQLException | CheckpointStoreException e) {
       LOG.warn("Retrying after a database failure: {}", e.getMessage());
       Thread.sleep(RETRY_DELAY_MILLIS);
