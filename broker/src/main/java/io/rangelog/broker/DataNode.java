@@ -209,7 +209,12 @@ final class DataNode {
       }
       case FENCE -> replica.fenceForRound(command.getFence().getRoundId());
       case COPY -> replica.copyThrough(command.getCopy().getThroughPosition());
-      case CLOSE -> replica.close(stream, command.getClose().getClosure());
+      case CLOSE -> {
+        replica.close(stream, command.getClose().getClosure());
+        if (command.getClose().hasSurplusBrokerId()) {
+          replica.verifyBeforeDeletion(command.getClose().getSurplusBrokerId());
+        }
+      }
       case DELETE, FENCE_SHARD, KIND_NOT_SET -> {}
     }
     replica.reportStatus();

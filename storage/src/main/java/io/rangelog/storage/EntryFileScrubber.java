@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the manifest, the catalog and the state files, which writes corrected entries back before a
- * second error in the same chunk makes them uncorrectable. It runs after each checkpoint and on
- * its queue, because checkpoints alone replace these files.
+ * second error in the same chunk makes them uncorrectable. It runs after each checkpoint and on its
+ * queue, because checkpoints alone replace these files.
  */
 final class EntryFileScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryFileScrubber.class);

@@ -1,6 +1,8 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.cluster.proto.LossDeclarations;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.WireWriter;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,6 +25,17 @@ public record DeclaredLosses(LossDeclarations declarations) {
     return declarations.getAcceptedIncarnationsList().contains(incarnation);
   }
 
+  /** Returns whether the damage with the {@link #computeDamageId} was known at an acceptance. */
+  public boolean isKnownDamage(long damageId) {
+    return declarations.getAcceptedDamageIdsList().contains(damageId);
+  }
+
+  /** A stream that an acceptance has closed or shortened has another {@code endPosition}. */
+  public static long computeDamageId(long streamId, long endPosition) {
+    return Hashes.hashKey(
+        new WireWriter().writeLong(streamId).writeLong(endPosition).toByteArray());
+  }
+
   public DeclaredLosses addDeclarations(LossDeclarations added) {
     return new DeclaredLosses(
         LossDeclarations.newBuilder()
@@ -34,6 +47,8 @@ public record DeclaredLosses(LossDeclarations declarations) {
                 mergeIds(
                     declarations.getAcceptedIncarnationsList(),
                     added.getAcceptedIncarnationsList()))
+            .addAllAcceptedDamageIds(
+                mergeIds(declarations.getAcceptedDamageIdsList(), added.getAcceptedDamageIdsList()))
             .build());
   }
 

@@ -118,6 +118,12 @@ public final class CommandSender {
     sendClose(brokerId, stream, StreamCommand.Close.newBuilder().setOnlyIfPresent(true));
   }
 
+  /** Has a listed replica read its copy, before that of {@code surplusBrokerId} is deleted. */
+  public void sendVerify(int brokerId, ClosedStream stream, int surplusBrokerId) {
+    sendClose(
+        brokerId, stream, StreamCommand.Close.newBuilder().setSurplusBrokerId(surplusBrokerId));
+  }
+
   private void sendClose(int brokerId, ClosedStream stream, StreamCommand.Close.Builder close) {
     StreamClosure.Builder closure =
         StreamClosure.newBuilder()

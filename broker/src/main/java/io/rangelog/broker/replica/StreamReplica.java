@@ -19,6 +19,8 @@ import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,10 @@ public final class StreamReplica {
   private final long streamId;
   private final BlockFetcher fetcher;
   private final ProducerState producerState;
+
+  /** The brokers whose surplus copies are deleted once this one has been read to its end. */
+  private final Set<Integer> surplusBrokerIds = new TreeSet<>();
+
   private StoredStream metadata;
   private ReplicaState state = new Created();
   private @Nullable BlockRepair repair;
@@ -260,6 +266,17 @@ public final class StreamReplica {
     }
   }
 
+  /** Reads a complete copy, and then reports that the one of {@code brokerId} is not needed. */
+  public void verifyBeforeDeletion(int brokerId) {
+    if (!isComplete()) {
+      return;
+    }
+    if (surplusBrokerIds.isEmpty()) {
+      suspectDamage(BlockBoundary.START);
+    }
+    surplusBrokerIds.add(brokerId);
+  }
+
   /** Reports the state of a copy that is not active, now or as soon as that state is durable. */
   public void reportStatus() {
     if (state instanceof Active || isDeleted() || durableStateNumber != stateNumber) {
@@ -285,6 +302,10 @@ public final class StreamReplica {
           .setLastPosition(position)
           .setSizeBytes(lastRecordPosition > getEndPosition() ? 0 : recordSizeBytes)
           .setIdleNanos(context.loop().getMonotonicNanos() - lastRecordNanos);
+    }
+    if (repair == null && isComplete()) {
+      status.addAllSurplusBrokerIds(surplusBrokerIds);
+      surplusBrokerIds.clear();
     }
     nanosSinceReport = 0;
     services.reportSender().send(status.build());
@@ -361,6 +382,9 @@ public final class StreamReplica {
     if (isClosed()) {
       // Restarts a replay that stopped at the unreadable block.
       applyClosure();
+    }
+    if (!surplusBrokerIds.isEmpty()) {
+      reportStatus();
     }
   }
 

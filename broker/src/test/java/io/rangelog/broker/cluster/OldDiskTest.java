@@ -452,9 +452,11 @@ class OldDiskTest {
     cluster.runFor(5_000);
     assertAllGroupsWait(subject, true, 1, 2);
 
-    assertThat(cluster.declareLost(subject, 1, false).hasBrokerLost()).isTrue();
-    assertThat(cluster.declareLost(subject, 2, false).getFailure().getCode())
-        .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
+    for (int brokerId = 1; brokerId <= 2; brokerId++) {
+      assertThat(cluster.declareLost(subject, brokerId, false).getFailure().getCode())
+          .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
+    }
+    cluster.declareLost(subject, 1, true);
     assertNoCoordinatorStarts();
 
     cluster.declareLost(subject, 2, true);
@@ -482,6 +484,39 @@ class OldDiskTest {
 
     cluster.runFor(1_000);
     assertThat(cluster.readNames(bystander)).containsExactly("acknowledged");
+  }
+
+  @Test
+  void declarationAboutAPausedBrokerRetiresOnlyItsEarlierDisk() {
+    subject.crash();
+    subject.disk.wipe();
+    cluster.startAll().runFor(2_000);
+    subject.process.pause();
+    cluster.runFor(5_000);
+
+    assertThat(cluster.declareLost(holder, 0, false).getBrokerLost().getDiskIdsList())
+        .containsExactly(diskId);
+    assertThat(cluster.declareLost(holder, 0, false).getBrokerLost().getDiskIdsList())
+        .containsExactly(diskId, subject.identity.getDiskId());
+  }
+
+  @Test
+  void damagedMembershipIsReadFromItsCopy() {
+    cluster = TestCluster.startFounders(1);
+    TestBroker broker = cluster.getBroker(0);
+    cluster.writeName(broker, "acknowledged");
+    cluster.runFor(40_000);
+    broker.crash();
+    broker.disk.listFiles().stream()
+        .filter(name -> name.startsWith("state-cluster-membership"))
+        .forEach(name -> broker.disk.truncateFile(name, 0));
+    broker.startProcess();
+    cluster.runFor(5_000);
+
+    cluster.declareLost(broker, 0, true);
+
+    cluster.waitUntilHealthy(3_000);
+    assertThat(cluster.readNames(broker)).containsExactly("acknowledged");
   }
 
   @Test

@@ -198,6 +198,11 @@ final class FakeBroker {
     }
     fetchBlocks(copy, command.getCopy().getThroughPosition());
     sendReplicaStatus(copy);
+    if (command.getClose().hasSurplusBrokerId() && copy.isComplete()) {
+      sendStatus(
+          createStatus(copy, ReplicaStatus.State.COMPLETE)
+              .addSurplusBrokerIds(command.getClose().getSurplusBrokerId()));
+    }
   }
 
   private void onTick() {

@@ -111,10 +111,17 @@ public final class BrokerCommand {
               "Disks of broker %d that are declared lost: %s. %s%n",
               brokerId,
               result.getDiskIdsList().stream().map(Long::toHexString).toList(),
-              result.getRunning()
-                  ? "It keeps running on its current disk."
-                  : "It can rejoin with an empty data directory.");
+              describePresentDisk(result));
     }
+  }
+
+  private static String describePresentDisk(BrokerLost result) {
+    if (result.getPresentDiskKept()) {
+      return "These are its earlier disks. To retire its current disk too, repeat the command.";
+    }
+    return result.getRunning()
+        ? "It keeps running on its current disk."
+        : "It can rejoin with an empty data directory.";
   }
 
   @Command(name = "activate", description = "Undoes a drain or decommission.")

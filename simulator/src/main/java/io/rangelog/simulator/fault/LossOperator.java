@@ -186,7 +186,11 @@ public final class LossOperator {
     boolean settled = isSettled();
     session.handleResult(
         session.client().getAdmin().declareBrokerLostAsync(broker.getBrokerId(), acceptDataLoss),
-        _ -> {
+        result -> {
+          if (result.getPresentDiskKept() && broker.isDestroyed()) {
+            declareLost(broker, acceptDataLoss);
+            return;
+          }
           declarationCount++;
           history.endDestruction(broker.getHost(), session.scheduler().getNowNanos());
           schedulePoll();

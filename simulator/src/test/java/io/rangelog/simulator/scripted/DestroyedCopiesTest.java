@@ -100,6 +100,51 @@ class DestroyedCopiesTest {
   }
 
   @SeededTest
+  void acceptanceCoversNoDamageThatIsFoundLater(long seed) {
+    startCluster(seed);
+    StreamModel older = handOffTopic(replicaIds);
+    sendRecord(0);
+    StreamModel newer = handOffTopic(replicaIds.reversed());
+    sendRecord(1);
+    handOffTopic(survivorIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    damageCopies(newer, replicaIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    replicaIds.forEach(this::acceptLossIfAwaited);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST);
+
+    damageCopies(older, replicaIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    damageCopies(older, replicaIds.subList(0, 1));
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+
+    assertThat(readSequences()).containsExactly(0, DATA_LOST);
+  }
+
+  @SeededTest
+  void acceptedLossWaitsForAStoppedBrokerWithAnUnlistedCopy(long seed) {
+    BrokerHost holder = repairStreamAndDamageListedCopies(seed);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    assertThat(listAwaitedBrokerIds()).contains(holder.getBrokerId());
+    IntStream.range(0, BROKER_COUNT)
+        .filter(brokerId -> brokerId != holder.getBrokerId())
+        .forEach(this::acceptLossIfAwaited);
+
+    holder.start();
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+
+    assertThat(readSequences()).containsExactly(0);
+  }
+
+  @SeededTest
+  void surplusCopyIsKeptIfTheListedOnesHaveDamageThatNoReadHasFound(long seed) {
+    repairStreamAndDamageListedCopies(seed).start();
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.multipliedBy(2).toNanos());
+
+    assertThat(readSequences()).containsExactly(0);
+  }
+
+  @SeededTest
   void lostRecordIsStoredAlthoughALaterBlockListsItAsAcknowledged(long seed) {
     startCluster(seed);
     handOffTopic(replicaIds);
@@ -180,6 +225,43 @@ class DestroyedCopiesTest {
         .filter(stream -> stream.owns(Keys.hashKey(Keys.UPPER), Tile.OPEN_END))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns a stopped broker that has the only intact copy of a closed stream. */
+  private BrokerHost repairStreamAndDamageListedCopies(long seed) {
+    startCluster(seed);
+    StreamModel stream = handOffTopic(replicaIds);
+    sendRecord(0);
+    handOffTopic(survivorIds);
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+    BrokerHost holder = cluster.getBroker(replicaIds.getFirst());
+    holder.crash();
+    scheduler.runFor(Duration.ofMinutes(2).toNanos());
+    assertThat(stream.getMetadata().brokerIds()).hasSize(3).doesNotContain(holder.getBrokerId());
+    damageCopies(stream, stream.getMetadata().brokerIds());
+    return holder;
+  }
+
+  /** Flips the same bits of the first block in each copy. A second call undoes that. */
+  private void damageCopies(StreamModel stream, List<Integer> brokerIds) {
+    for (int brokerId : brokerIds) {
+      BrokerHost broker = cluster.getBroker(brokerId);
+      broker.getDisk().flipBurst(DiskFiles.findDataFile(broker, stream), 20 * Byte.SIZE);
+    }
+  }
+
+  private List<Integer> listAwaitedBrokerIds() {
+    return awaitResult(client.getAdmin().getHealthWithoutAsync(List.of()))
+        .getFindingsList()
+        .stream()
+        .flatMap(finding -> finding.getWait().getBrokerIdsList().stream())
+        .toList();
+  }
+
+  private void acceptLossIfAwaited(int brokerId) {
+    if (listAwaitedBrokerIds().contains(brokerId)) {
+      acceptLosses(List.of(brokerId));
+    }
   }
 
   private void acceptLosses(List<Integer> brokerIds) {

@@ -68,15 +68,24 @@ public final class DeclareLostHandler {
               StatusCode.INVALID_ARGUMENT, "broker %d is not registered".formatted(brokerId)));
       return;
     }
-    Optional<Finding> dataLoss =
+    // Another awaited broker that is only down may return without the data, so it excuses nothing.
+    List<Finding> losses =
         health.getFindingsList().stream()
-            .filter(finding -> isLossCaused(finding, brokerId, probeNanos))
-            .findFirst();
-    // The disk on which the broker runs stays in use, whether or not it is the registered one.
+            .filter(finding -> finding.getWait().getNeedsDataLoss())
+            .filter(finding -> finding.getWait().getBrokerIdsList().contains(brokerId))
+            .toList();
+    Optional<Finding> dataLoss = losses.stream().findFirst();
     BrokerIdentity process = environment.directory().findProcess(brokerId, probeNanos);
+    // A silent broker may only be paused, and the command may be meant for its earlier disk.
+    boolean keepsPresentDisk =
+        process == null
+            && !registration.getRetiredDiskIdsList().stream()
+                .allMatch(environment.local().getLosses()::isLost);
+    // The disk on which the broker runs stays in use, whether or not it is the registered one.
     List<Long> diskIds =
         Stream.concat(
-                registration.getRetiredDiskIdsList().stream(), Stream.of(registration.getDiskId()))
+                registration.getRetiredDiskIdsList().stream(),
+                keepsPresentDisk ? Stream.empty() : Stream.of(registration.getDiskId()))
             .filter(diskId -> process == null || diskId != process.getDiskId())
             .toList();
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
@@ -91,9 +100,12 @@ public final class DeclareLostHandler {
                   .formatted(brokerId, brokerId)));
     } else {
       BrokerLost.Builder result =
-          BrokerLost.newBuilder().setRunning(process != null).addAllDiskIds(diskIds);
+          BrokerLost.newBuilder()
+              .setRunning(process != null)
+              .setPresentDiskKept(keepsPresentDisk)
+              .addAllDiskIds(diskIds);
       table.addDeclarations(
-          createDeclarations(request, diskIds, dataLoss.isPresent() ? process : null),
+          createDeclarations(request, diskIds, losses, process),
           () -> {
             getView()
                 .getBrokers()
@@ -103,30 +115,23 @@ public final class DeclareLostHandler {
     }
   }
 
-  /** The acceptance covers the disks that are lost so far, and no later failure. */
+  /** The acceptance covers the disks and the damage that are known so far, and no later failure. */
   private LossDeclarations createDeclarations(
-      DeclareBrokerLost request, List<Long> diskIds, @Nullable BrokerIdentity damagedProcess) {
+      DeclareBrokerLost request,
+      List<Long> diskIds,
+      List<Finding> losses,
+      @Nullable BrokerIdentity process) {
     LossDeclarations.Builder declarations =
         environment.local().getLosses().declarations().toBuilder().addAllLostDiskIds(diskIds);
     if (request.getAcceptDataLoss()) {
       declarations.addAllAcceptedDiskIds(declarations.getLostDiskIdsList());
-      if (damagedProcess != null) {
-        declarations.addAcceptedIncarnations(damagedProcess.getIncarnation());
+      losses.forEach(
+          finding -> declarations.addAllAcceptedDamageIds(finding.getWait().getDamageIdsList()));
+      if (process != null && !losses.isEmpty()) {
+        declarations.addAcceptedIncarnations(process.getIncarnation());
       }
     }
     return declarations.build();
-  }
-
-  /** Returns whether no other awaited broker can still return with the data of {@code finding}. */
-  private boolean isLossCaused(Finding finding, int brokerId, long probeNanos) {
-    return finding.getWait().getNeedsDataLoss()
-        && finding.getWait().getBrokerIdsList().contains(brokerId)
-        && finding.getWait().getBrokerIdsList().stream()
-            .allMatch(
-                id ->
-                    id == brokerId
-                        || environment.directory().findProcess(id, probeNanos) != null
-                        || environment.local().getLosses().isLost(getView().getDiskId(id)));
   }
 
   private static String describeLoss(Finding finding, int brokerId) {

@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
 import io.rangelog.storage.StateLog;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,10 +17,15 @@ import java.util.List;
  */
 public final class MembershipStore {
   private static final String LOG_NAME = "cluster-membership";
+
+  /** The membership at the last start. Without one, no other file of the directory can be used. */
+  private static final String COPY_LOG_NAME = "membership-copy";
+
   private static final int FORMAT_VERSION = 1;
 
   private final LocalBroker local;
   private final StateLog log;
+  private final StateLog copyLog;
   private final RegistryWatermark watermark;
   private ClusterView initialView = ClusterView.EMPTY;
   private ClusterView view = ClusterView.EMPTY;
@@ -38,7 +44,9 @@ public final class MembershipStore {
     this.local = local;
     this.log = local.getStorage().openStateLog(LOG_NAME, local.getLoop());
     this.watermark = new RegistryWatermark(local.getStorage().getPersistentMemory());
-    List<byte[]> entries = log.takeRecoveredEntries();
+    this.copyLog = local.getStorage().openStateLog(COPY_LOG_NAME, local.getLoop());
+    List<byte[]> entries = new ArrayList<>(copyLog.takeRecoveredEntries());
+    entries.addAll(log.takeRecoveredEntries());
     if (!entries.isEmpty()) {
       recover(Messages.parse(LocalMembership.parser(), entries.getLast()));
     }
@@ -137,6 +145,7 @@ public final class MembershipStore {
   /** Writes the membership, and from then on each newer state. */
   public void startWriting(Runnable onDurable) {
     writable = true;
+    copyLog.replace(List.of(encodeMembership()), () -> {});
     write(onDurable);
   }
 
@@ -160,20 +169,23 @@ public final class MembershipStore {
     writing = true;
     ClusterView writtenView = view;
     writtenVersion = view.getVersion();
-    LocalMembership membership =
-        LocalMembership.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setBrokerId(local.getBrokerId())
-            .setStorageDiskId(local.getStorage().getDiskId())
-            .setDiskId(local.getDiskId())
-            .setCluster(getCluster())
-            .build();
     log.replace(
-        List.of(membership.toByteArray()),
+        List.of(encodeMembership()),
         () -> {
           watermark.raise(writtenView);
           watermark.sync(() -> local.getLoop().execute(() -> finishWrite(writtenView, onDurable)));
         });
+  }
+
+  private byte[] encodeMembership() {
+    return LocalMembership.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setBrokerId(local.getBrokerId())
+        .setStorageDiskId(local.getStorage().getDiskId())
+        .setDiskId(local.getDiskId())
+        .setCluster(getCluster())
+        .build()
+        .toByteArray();
   }
 
   private void finishWrite(ClusterView writtenView, Runnable onDurable) {

@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class FindingBuilder {
   private static final int MAX_INTERVAL_COUNT = 256;
 
+  /** Further damaged streams of the topic need another acceptance. */
+  private static final int MAX_DAMAGE_ID_COUNT = 1024;
+
   /** Bounds the time for a long history. The finding then covers all keys. */
   private static final int MAX_ADDED_INTERVAL_COUNT = 1 << 14;
 
   private final SortedSet<Integer> missingBrokerIds = new TreeSet<>();
   private final IntervalMap<Boolean> keys = new IntervalMap<>();
   private final SortedSet<Integer> awaitedBrokerIds = new TreeSet<>();
+  private final SortedSet<Long> damageIds = new TreeSet<>();
   private boolean needsDataLoss;
   private int addedIntervalCount;
   private int streamCount;
@@ -36,6 +40,9 @@ final class FindingBuilder {
   FindingBuilder addWait(@Nullable DiskWait wait) {
     if (wait != null) {
       awaitedBrokerIds.addAll(wait.getBrokerIdsList());
+      if (damageIds.size() < MAX_DAMAGE_ID_COUNT) {
+        damageIds.addAll(wait.getDamageIdsList());
+      }
       needsDataLoss |= wait.getNeedsDataLoss();
     }
     return this;
@@ -66,7 +73,10 @@ final class FindingBuilder {
     }
     return Finding.newBuilder()
         .setWait(
-            DiskWait.newBuilder().addAllBrokerIds(awaitedBrokerIds).setNeedsDataLoss(needsDataLoss))
+            DiskWait.newBuilder()
+                .addAllBrokerIds(awaitedBrokerIds)
+                .setNeedsDataLoss(needsDataLoss)
+                .addAllDamageIds(damageIds))
         .setStreamCount(streamCount)
         .addAllIntervals(intervals.toProto())
         .setStartPosition(Math.min(startPosition, endPosition))

@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
+import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -218,6 +219,7 @@ final class HealthScan {
                 .filter(replica -> !services.brokers().isDeclaredLost(replica))
                 .map(ReplicaId::brokerId)
                 .toList())
+        .setNeedsDataLoss(absent.contains(stream.getReplicas().getFirst()))
         .build();
   }
 
@@ -309,10 +311,7 @@ final class HealthScan {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
         finding.addWait(
-            DiskWait.newBuilder()
-                .addAllBrokerIds(verdict.missingIds())
-                .setNeedsDataLoss(true)
-                .build());
+            TruncationDriver.describeWait(services.brokers(), stream, verdict.missingIds()));
       }
       for (Run run : stream.runs()) {
         finding.addRun(run);

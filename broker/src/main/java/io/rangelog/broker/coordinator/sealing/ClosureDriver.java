@@ -143,9 +143,15 @@ public final class ClosureDriver {
       } else {
         uncommittedMarks.put(copy, isComplete);
       }
+      for (int brokerId : status.getSurplusBrokerIdsList()) {
+        // A deposed coordinator may not know that the broker has become a replica.
+        services.proposer().confirmLeadership(() -> deleteIfRedundant(stream.streamId(), brokerId));
+      }
     } else if (isRedundant(stream.streamId(), sender.brokerId())) {
-      // A deposed coordinator may not know that the broker has become a replica.
-      services.proposer().confirmLeadership(() -> deleteIfRedundant(stream.streamId(), sender));
+      // The marks say nothing about damage that no read has found yet.
+      services
+          .sender()
+          .sendVerify(stream.replicas().getLast().brokerId(), stream, sender.brokerId());
     } else if (isComplete && isRunning(sender) && !hasRunningCompleteReplica(stream)) {
       // Consumers and repair use only listed copies, and this one may be the last.
       services.proposer().propose(Changes.createAddReplica(stream, sender));
@@ -231,12 +237,14 @@ public final class ClosureDriver {
     repeats.forEach(deletions::addFirst);
   }
 
-  private void deleteIfRedundant(long streamId, ReplicaId replica) {
+  private void deleteIfRedundant(long streamId, int brokerId) {
     ClosedStream stream = services.metadata().findClosedStream(streamId);
-    if (stream != null && isRedundant(streamId, replica.brokerId())) {
+    if (stream != null
+        && services.brokers().areRegistered(List.of(brokerId))
+        && isRedundant(streamId, brokerId)) {
       // A mark from an earlier listing must not count for the next one.
-      uncommittedMarks.remove(new Copy(streamId, replica));
-      services.sender().sendRedundantCopyDelete(replica.brokerId(), stream);
+      uncommittedMarks.remove(new Copy(streamId, services.brokers().getReplicaId(brokerId)));
+      services.sender().sendRedundantCopyDelete(brokerId, stream);
     }
   }
 

@@ -120,15 +120,22 @@ final class RecoveryRule {
     boolean isCompleteRestore =
         failed.isEmpty()
             && rolledBack.stream().allMatch(reply -> reply.status().getRestoredAfterIncarnation());
+    List<ReplicaId> unreadable =
+        sortedReplies.stream()
+            .filter(reply -> reply.status().getUnreadablePosition() > longest.getLastPosition())
+            .map(reply -> ReplicaId.fromIdentity(reply.sender()))
+            .toList();
     boolean possibleLoss =
         (!isCompleteRestore && failed.size() + rolledBack.size() >= stream.getMajorityCount())
-            || sortedReplies.stream()
-                .anyMatch(
-                    reply -> reply.status().getUnreadablePosition() > longest.getLastPosition());
+            || !unreadable.isEmpty();
+    // A process finds unreadable blocks at any time, also after its acceptance.
+    long damageId = DeclaredLosses.computeDamageId(stream.getStreamId(), 0);
     List<ReplicaId> awaited =
-        Stream.concat(
+        Stream.of(
                 silent.stream(),
-                possibleLoss ? listUnacceptedLosses(failed, rolledBack) : Stream.empty())
+                unreadable.stream().filter(_ -> !losses.isKnownDamage(damageId)),
+                possibleLoss ? listUnacceptedLosses(failed, rolledBack) : Stream.<ReplicaId>empty())
+            .flatMap(replicas -> replicas)
             .distinct()
             .toList();
     if (awaited.isEmpty()) {
@@ -138,6 +145,7 @@ final class RecoveryRule {
         DiskWait.newBuilder()
             .addAllBrokerIds(ReplicaId.getBrokerIds(awaited).stream().sorted().toList())
             .setNeedsDataLoss(possibleLoss)
+            .addAllDamageIds(unreadable.isEmpty() ? List.of() : List.of(damageId))
             .build());
   }
 

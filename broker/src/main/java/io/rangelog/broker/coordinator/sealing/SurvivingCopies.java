@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,11 +44,13 @@ public final class SurvivingCopies {
    * Repair leaves such copies until it deletes them, and damage can change the ID of a listed disk.
    */
   List<Integer> getUnsearchedBrokerIds() {
-    List<Integer> listedIds = ReplicaId.getBrokerIds(replicas);
     return listUnlistedDisks()
         .filter(disk -> !statusesByReplica.containsKey(disk))
         .map(ReplicaId::brokerId)
-        .filter(id -> brokers.getView().isAlive(id) || listedIds.contains(id))
+        .filter(
+            id ->
+                brokers.getView().isAlive(id)
+                    || brokers.getView().getMode(id) != BrokerMode.DECOMMISSIONED)
         .toList();
   }
 

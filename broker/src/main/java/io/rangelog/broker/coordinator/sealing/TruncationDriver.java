@@ -9,6 +9,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.DiskWait;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Shortens a closed stream to its longest surviving copy, once no copy is complete and an operator
  * has accepted the loss. The stream then stops blocking consumers and producer state. Every listed
  * disk must have replied or be declared lost, so a broker that is only down loses nothing. All
- * other running brokers are searched for a copy too, and a longer one is listed instead.
+ * other brokers are searched for a copy too, and a longer one is listed instead.
  */
 public final class TruncationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
@@ -41,11 +42,31 @@ public final class TruncationDriver {
     this.services = services;
   }
 
+  /**
+   * Describes the wait of a closed stream without a complete copy. Once no listed disk can return,
+   * it includes the other brokers that are down, which may have a copy from before a repair.
+   */
+  public static DiskWait describeWait(
+      BrokerTracker brokers, ClosedStream stream, List<Integer> missingIds) {
+    DiskWait.Builder wait =
+        DiskWait.newBuilder().addAllBrokerIds(missingIds).setNeedsDataLoss(true);
+    SurvivingCopies copies = new SurvivingCopies(brokers, stream.replicas());
+    if (copies.getDeadBrokerIds().isEmpty()) {
+      copies.getUnsearchedBrokerIds().stream()
+          .filter(id -> !brokers.getView().isAlive(id))
+          .forEach(wait::addBrokerIds);
+    }
+    if (brokers.getView().countAlive(missingIds) > 0) {
+      wait.addDamageIds(computeDamageId(stream));
+    }
+    return wait.build();
+  }
+
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     scanIfLossesChanged();
     ReplicaId replica = ReplicaId.fromIdentity(sender);
     ReplicaStatus retained =
-        status.toBuilder().setLastPosition(getRetainedPosition(sender, status)).build();
+        status.toBuilder().setLastPosition(getRetainedPosition(stream, sender, status)).build();
     if (!stream.replicas().contains(replica)) {
       SurvivingCopies copies = copiesByStreamId.get(stream.streamId());
       if (copies != null && SEARCH_REPLY_STATES.contains(status.getState())) {
@@ -55,7 +76,7 @@ public final class TruncationDriver {
       copiesByStreamId.remove(stream.streamId());
     } else if (status.getState() == ReplicaStatus.State.INCOMPLETE
         && status.getReplicaListVersion() == stream.replicaListVersion()
-        && isLossAccepted(stream)) {
+        && (isLossAccepted(stream) || mayBeDeleted(stream))) {
       getCopies(stream).putStatus(replica, retained);
     }
   }
@@ -89,11 +110,19 @@ public final class TruncationDriver {
     }
   }
 
+  private static long computeDamageId(ClosedStream stream) {
+    return DeclaredLosses.computeDamageId(stream.streamId(), stream.endPosition());
+  }
+
   /**
-   * An end at a damaged block also gives up the blocks after it, so it needs its own acceptance.
+   * An end at a damaged block also gives up the blocks after it, so it needs its own acceptance,
+   * from after the damage was found.
    */
-  private long getRetainedPosition(BrokerIdentity sender, ReplicaStatus status) {
-    return services.brokers().getLosses().isDamageAccepted(sender.getIncarnation())
+  private long getRetainedPosition(
+      ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
+    DeclaredLosses losses = services.brokers().getLosses();
+    return losses.isDamageAccepted(sender.getIncarnation())
+            && losses.isKnownDamage(computeDamageId(stream))
         ? status.getLastPosition()
         : Math.max(status.getLastPosition(), status.getUnreadablePosition());
   }
@@ -110,19 +139,23 @@ public final class TruncationDriver {
       return lost.stream().allMatch(brokers::isLossAccepted);
     }
     List<Integer> brokerIds = ReplicaId.getBrokerIds(stream.replicas());
-    // Log entries whose loss was accepted may have deleted the stream.
+    return brokers.areRegistered(brokerIds)
+        && brokerIds.stream()
+            .map(brokers::getIncarnation)
+            .anyMatch(brokers.getLosses()::isDamageAccepted);
+  }
+
+  /** Log entries whose loss was accepted may have deleted the stream, and then every block. */
+  private boolean mayBeDeleted(ClosedStream stream) {
     return stream.streamId() < services.metadata().getLossFloorId()
-        || (brokers.areRegistered(brokerIds)
-            && brokerIds.stream()
-                .map(brokers::getIncarnation)
-                .anyMatch(brokers.getLosses()::isDamageAccepted));
+        && stream.replicas().stream().noneMatch(services.brokers()::isDeclaredLost);
   }
 
   private void truncateIfDecided(ClosedStream stream) {
     SurvivingCopies copies = getCopies(stream);
     long endPosition = copies.getEndPosition();
     if (!copies.getAwaitedBrokerIds().isEmpty()
-        || (endPosition > 0 && endPosition >= stream.endPosition())) {
+        || (endPosition > 0 && (endPosition >= stream.endPosition() || !isLossAccepted(stream)))) {
       return;
     }
     Optional<ReplicaId> longerCopy = copies.findLongerUnlistedCopy();

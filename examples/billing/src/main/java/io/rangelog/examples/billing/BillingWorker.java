@@ -1,8 +1,8 @@
 package io.rangelog.examples.billing;
 
-import io.rangelog.client.DataLostException;
 import com.zaxxer.hikari.HikariDataSource;
 import io.rangelog.client.CheckpointStoreException;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
