@@ -34,7 +34,7 @@ class LostProducerStateTest {
   }
 
   @SeededTest
-  void keysContinueOnceTheLastCopyIsDeclaredLost(long seed) {
+  void keysContinueOnceTheLossOfTheLastCopyIsAccepted(long seed) {
     stallOpen(seed);
 
     run.getBroker(holderId).destroy();
@@ -42,8 +42,26 @@ class LostProducerStateTest {
     run.runFor(Duration.ofSeconds(5));
     assertThat(waitingRecord.isAcknowledged()).isFalse();
     run.declareLost(wipedId, /* acceptDataLoss= */ false);
+    run.runFor(Duration.ofSeconds(5));
+    assertThat(waitingRecord.isAcknowledged()).isFalse();
+    run.declareLost(holderId, /* acceptDataLoss= */ true);
 
     run.waitUntil("the acknowledgement", waitingRecord::isAcknowledged);
+  }
+
+  @SeededTest
+  void acceptedLossOfAnotherSourceStillWaitsForTheLastCopy(long seed) {
+    stallOpen(seed);
+    run.getBroker(wipedId).destroy();
+    run.declareLost(wipedId, /* acceptDataLoss= */ true);
+    run.runFor(Duration.ofSeconds(20));
+    assertThat(waitingRecord.isAcknowledged()).isFalse();
+
+    run.getBroker(holderId).start();
+
+    run.waitForOperations();
+    assertThat(expiredProducer.resendAndWait(expiredProducer.getRecords().getFirst()))
+        .isEqualTo(SentRecord.Outcome.DUPLICATE);
   }
 
   private void stallOpen(long seed) {
