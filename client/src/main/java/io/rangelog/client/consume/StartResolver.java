@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -160,7 +161,7 @@ public final class StartResolver {
       }
     }
     barriers.resolveEndLine(
-        routes, cursor.getIntervals(), line -> checkEndLine(cursor, pastLine, line), onFailure);
+        routes, cursor.getIntervals(), line -> checkEndLine(routes, cursor, pastLine, line), onFailure);
   }
 
   /**
@@ -175,17 +176,21 @@ public final class StartResolver {
     }
     long nowNanos = Math.max(context.loop().getWallClockNanos(), routes.getClockNanos());
     return createFlatLine(
-        Stream.of(start instanceof StartPosition.AtTime at ? at.time() : null, options.until())
-            .filter(Objects::nonNull)
-            .mapToLong(StartResolver::getPositionBefore)
-            .filter(position -> position <= nowNanos)
-            .max()
-            .orElse(0));
+findLatestTimePosition(nowNanos).orElse(0));
+  }
+
+  /** Returns the latest position of the start time and {@code until} that is at most the given. */
+  private OptionalLong findLatestTimePosition(long maxPosition) {
+    return Stream.of(start instanceof StartPosition.AtTime at ? at.time() : null, options.until())
+        .filter(Objects::nonNull)
+        .mapToLong(StartResolver::getPositionBefore)
+        .filter(position -> position <= maxPosition)
+        .max();
   }
 
   /** Each later record lies above {@code line}, so that has to reach {@code pastLine}. */
   private void checkEndLine(
-      TopicCursor cursor, IntervalMap<Long> pastLine, IntervalMap<Long> line) {
+      Routes routes, TopicCursor cursor, IntervalMap<Long> pastLine, IntervalMap<Long> line) {
     long gapNanos = 0;
     for (IntervalMap.Entry<Long> past : pastLine.getEntries()) {
       for (IntervalMap.Entry<Long> end : line.getEntries(past.interval())) {
@@ -193,12 +198,25 @@ public final class StartResolver {
       }
     }
     if (gapNanos == 0) {
-      onResolved.accept(
-          new ResolvedStart(
-              topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null));
+      checkAppendTimes(routes, cursor, line);
     } else if ((isFutureStartRefused && gapNanos > MAX_SKEW_NANOS) || !retryResolution(gapNanos)) {
       onFailure.accept(createFutureError(findMaxPosition(pastLine), gapNanos));
     }
+  }
+
+  private void checkAppendTimes(Routes routes, TopicCursor cursor, IntervalMap<Long> line) {
+    ResolvedStart resolved =
+        new ResolvedStart(
+            topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null);
+    OptionalLong position = findLatestTimePosition(findMaxPosition(line) - 1);
+    if (position.isEmpty()) {
+      onResolved.accept(resolved);
+      return;
+    }
+    long nowNanos = routes.getClockNanos() + context.loop().getMonotonicNanos() - startNanos;
+    new AppendTimeCheck(
+            control, routes.getTopicId(), topicName, () -> onResolved.accept(resolved), onFailure)
+        .checkPosition(position.getAsLong(), line, nowNanos);
   }
 
   /** Returns false if the request timeout has passed. A wrong clock may be corrected any time. */
@@ -243,7 +261,7 @@ public final class StartResolver {
     return cursor.merge(cursor.withPositions(line)).positions();
   }
 
-  private static long findMaxPosition(IntervalMap<Long> line) {
+  static long findMaxPosition(IntervalMap<Long> line) {
     return line.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElse(0);
   }
 

@@ -79,6 +79,30 @@ class WrongClockTest {
   }
 
   @Test
+  void windowIsRefusedIfItsStreamTookAppendTimesThatAreAhead() {
+    producer.sendBacklog(1);
+    run.runFor(Duration.ofSeconds(1));
+    Instant sealedTime = getTime();
+    run.handOff(Keys.LOWER, run.selectReplicas(1));
+    stepClocks(BROKER_IDS, Duration.ofHours(6));
+    run.runFor(Duration.ofSeconds(2));
+    producer.sendBacklog(1);
+    stepClocks(BROKER_IDS, Duration.ofHours(-6));
+    run.runFor(Duration.ofSeconds(2));
+    producer.sendBacklog(1);
+
+    for (Instant time : List.of(getTime().minusSeconds(1), getTime().plusSeconds(3600))) {
+      assertThatThrownBy(() -> countRecords(StartPosition.earliest(), TO_END.withUntil(time)))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
+      assertThatThrownBy(() -> countRecords(StartPosition.at(time), TO_END))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
+    }
+    assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(sealedTime))).isEqualTo(4);
+    assertThat(countRecords(StartPosition.at(sealedTime), TO_END.withUntil(Instant.MAX)))
+        .isEqualTo(8);
+  }
+
+  @Test
   void resetIntoTheFutureIsRefusedAlthoughTheClientsClockIsAhead() {
     createGroup();
     StartPosition future = StartPosition.at(getTime().plus(Duration.ofHours(3)));
