@@ -84,7 +84,7 @@ final class ShardService<R> implements GroupService<R> {
 
     @Override
     public EventLoop getLoop() {
-      return environment.local().getLoop();
+      return environment.local().getClock().wrapLoop(environment.local().getLoop());
     }
 
     @Override
