@@ -28,6 +28,10 @@ coordinator's says that `from` or `until` has passed, every barrier must reach i
 coordinator's clock first, so that it does not normally need a quorum for every key. A group's start is checked in the same way
 whatever the client's clock says, key by key, and is refused with `INVALID_ARGUMENT`.
 
+**A window that the append times cannot answer is refused** (`AppendTimeCheck`). If most of the clocks are ahead at once, no broker
+can tell that from the passing of time, and positions stay ahead after the correction. A read with an end sees that in its
+barriers. It then fails with `INVALID_ARGUMENT`, unless its times lie in streams that were sealed before the jump.
+
 ## Options that were dropped
 
 - Letting the barrier carry `until`, and raising the position to it. A leader cannot tell a past time from a future one
@@ -47,5 +51,8 @@ request timeout. An HTTP request has the clock of the broker that serves it.
 
 ## What remains
 
-If most of the clocks are ahead at once, no broker can tell that from the passing of time. Append times then stay ahead
-until real time reaches them. Windows still have no gap or overlap, but a start by time returns older records too.
+After most of the clocks have been ahead, a start by time without an end takes no barrier, so it is not refused, and returns
+older records too. Once real time has passed the wrong append times, nothing marks them any more: windows then have no gap or overlap, but
+those records are in a later window than they belong to.
+
+The simulator's random clock fault steps one broker, which is now outvoted, so random runs see fewer jumps of positions than before.

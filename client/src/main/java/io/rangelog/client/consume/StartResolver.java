@@ -161,7 +161,10 @@ public final class StartResolver {
       }
     }
     barriers.resolveEndLine(
-        routes, cursor.getIntervals(), line -> checkEndLine(routes, cursor, pastLine, line), onFailure);
+        routes,
+        cursor.getIntervals(),
+        line -> checkEndLine(routes, cursor, pastLine, line),
+        onFailure);
   }
 
   /**
@@ -175,8 +178,7 @@ public final class StartResolver {
       return cursor.positions();
     }
     long nowNanos = Math.max(context.loop().getWallClockNanos(), routes.getClockNanos());
-    return createFlatLine(
-findLatestTimePosition(nowNanos).orElse(0));
+    return createFlatLine(findLatestTimePosition(nowNanos).orElse(0));
   }
 
   /** Returns the latest position of the start time and {@code until} that is at most the given. */
