@@ -1,5 +1,7 @@
 package io.rangelog.client;
 
+import static io.rangelog.client.JdbcTransactionRunner.bindParameters;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -140,14 +142,16 @@ public final class JdbcCheckpointStore implements CheckpointStore {
       public boolean commit(
           String topic, String group, Checkpoint expected, Checkpoint next, BooleanSupplier isOwner)
           throws SQLException {
-        return runner.runTransaction(
+        return runner.runCommit(
+            topic,
+            group,
             connection -> {
               GroupRows rows = new GroupRows(connection, topic, group);
               // The row stays locked, so a claim waits for the outcome of this transaction.
               if (!isOwner.getAsBoolean() || !rows.replaceCheckpoint(expected, next)) {
                 return false;
               }
-              writer.writeOutput(connection);
+              JdbcTransactionRunner.runWriter(connection, writer);
               // After a failed statement, PostgreSQL turns a commit into a silent rollback.
               if (!rows.containsCheckpoint(next)) {
                 throw new SQLException("the output writer rolled back the transaction");
@@ -243,14 +247,6 @@ public final class JdbcCheckpointStore implements CheckpointStore {
 
     private Object[] toParameters(Checkpoint checkpoint) {
       return new Object[] {topic, group, checkpoint.generation(), checkpoint.cursor().encode()};
-    }
-
-    private static PreparedStatement bindParameters(
-        PreparedStatement statement, Object... parameters) throws SQLException {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
-      return statement;
     }
   }
 }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
@@ -24,42 +24,32 @@ import org.slf4j.LoggerFactory;
 final class JdbcTransactionRunner {
   private static final Logger LOG = LoggerFactory.getLogger(JdbcTransactionRunner.class);
   private static final int MAX_ATTEMPT_COUNT = 10;
-  private static final String LOCK_TIMEOUT_STATE = "55P03";
 
-  /** A duplicate key, table or type; a serialization failure; a deadlock; a lock timeout. */
+  /** A lock timeout, and a statement timeout, which ends a wait for a lock if it is shorter. */
+  private static final Set<String> TIMEOUT_STATES = Set.of("55P03", "57014");
+
+  /** A duplicate key, table or type; a serialization failure; a deadlock. */
   private static final Set<String> CONFLICT_STATES =
-      Set.of("23000", "23505", "42P07", "42710", "40001", "40P01", LOCK_TIMEOUT_STATE);
+      Set.of("23000", "23505", "42P07", "42710", "40001", "40P01");
+
+  private static final int BLOCKER_CHECKS_PER_STALL_TIMEOUT = 10;
 
   /**
-   * The idle timeout misses a session whose client stops in the middle of a statement batch or of a
-   * result, because PostgreSQL counts it as active. Only the store's transactions write its tables,
-   * so their locks identify the sessions that may be terminated.
+   * At SERIALIZABLE, a sequential scan of the store's small tables locks all their rows, so that a
+   * transaction fails whenever any other worker commits first.
    */
-  private static final String TERMINATE_STALLED_SESSIONS =
+  private static final String DISABLE_SEQUENTIAL_SCANS =
       """
-      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-      WHERE datname = current_database() AND usename = session_user
-        AND wait_event_type = 'Client'
-        AND state_change < clock_timestamp() - ? * INTERVAL '1 millisecond'
-        AND pid IN (
-          SELECT pid FROM pg_locks
-          WHERE mode = 'RowExclusiveLock'
-            AND relation IN (to_regclass('rangelog_groups'), to_regclass('rangelog_checkpoints')))
+      SELECT set_config('rangelog.enable_seqscan', current_setting('enable_seqscan'), true),
+        set_config('enable_seqscan', 'off', true)
+      WHERE current_setting('transaction_isolation') = 'serializable'
       """;
 
-  private static final String TERMINATE_STALLED_BLOCKERS =
-      TERMINATE_STALLED_SESSIONS + "AND pid = ANY (pg_blocking_pids(?))";
-
-  /** The column xmax of a locked row is the ID of the transaction that has changed it. */
-  private static final String TERMINATE_STALLED_WORKERS =
-      TERMINATE_STALLED_SESSIONS
-          + """
-          AND backend_xid IN (
-            SELECT row_xmax FROM (
-              SELECT xmax AS row_xmax, topic, group_name FROM rangelog_groups
-              UNION ALL SELECT xmax, topic, group_name FROM rangelog_checkpoints) AS store_rows
-            WHERE topic = ? AND group_name = ?)
-          """;
+  private static final String RESTORE_SEQUENTIAL_SCANS =
+      """
+      SELECT set_config('enable_seqscan', current_setting('rangelog.enable_seqscan'), true)
+      WHERE current_setting('transaction_isolation') = 'serializable'
+      """;
 
   /** Returns true to commit, and false to roll back. */
   interface TransactionBody {
@@ -69,8 +59,12 @@ final class JdbcTransactionRunner {
   private final DataSource dataSource;
   private final long stallTimeoutMillis;
 
-  /** The lock timeouts whose retries are yet to be watched for a stalled blocker. */
-  private final Semaphore lockTimeouts = new Semaphore(0);
+  private final StalledSessionTerminator terminator;
+
+  /** The groups whose last commit timed out. The next one is watched for a stalled blocker. */
+  private final Set<BlockedGroup> blockedGroups = ConcurrentHashMap.newKeySet();
+
+  private record BlockedGroup(String topic, String group) {}
 
   JdbcTransactionRunner(DataSource dataSource, Duration stallTimeout) {
     // PostgreSQL reads a timeout of 0 ms as no timeout.
@@ -81,23 +75,24 @@ final class JdbcTransactionRunner {
     }
     this.dataSource = Objects.requireNonNull(dataSource, "dataSource");
     this.stallTimeoutMillis = stallTimeout.toMillis();
+    this.terminator = new StalledSessionTerminator(stallTimeout);
   }
 
   /** Runs {@code body} once, and returns whether it was committed. */
   boolean runTransaction(TransactionBody body) throws SQLException {
     try (Connection connection = dataSource.getConnection()) {
-      boolean isPostgres = connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
       boolean wasAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(false);
-      AtomicBoolean isOpen = new AtomicBoolean(true);
       boolean isCommitted;
       try {
-        if (isPostgres) {
-          setTimeouts(connection);
-          if (lockTimeouts.tryAcquire()) {
-            scheduleBlockerCheck(queryProcessId(connection), isOpen);
-          }
-        }
+        executeOnPostgres(
+            connection,
+            "SET LOCAL idle_in_transaction_session_timeout = "
+                + stallTimeoutMillis
+                + "; SET LOCAL lock_timeout = "
+                + stallTimeoutMillis
+                + "; "
+                + DISABLE_SEQUENTIAL_SCANS);
         isCommitted = body.executeStatements(connection);
         if (isCommitted) {
           connection.commit();
@@ -107,21 +102,46 @@ final class JdbcTransactionRunner {
       } catch (Throwable failure) {
         try {
           connection.rollback();
-          if (isLockTimeout(failure)) {
-            lockTimeouts.release();
-          }
           // Only after a successful rollback: enabling auto-commit commits an open transaction.
           connection.setAutoCommit(wasAutoCommit);
         } catch (SQLException cleanupFailure) {
           failure.addSuppressed(cleanupFailure);
         }
         throw failure;
-      } finally {
-        isOpen.set(false);
       }
       connection.setAutoCommit(wasAutoCommit);
       return isCommitted;
     }
+  }
+
+  /** As {@link #runTransaction}, for a commit, which may wait for the output rows of any group. */
+  boolean runCommit(String topic, String group, TransactionBody body) throws SQLException {
+    BlockedGroup key = new BlockedGroup(topic, group);
+    AtomicBoolean isOpen = new AtomicBoolean(true);
+    try {
+      return runTransaction(
+          connection -> {
+            if (blockedGroups.remove(key)) {
+              scheduleBlockerCheck(queryProcessId(connection), isOpen);
+            }
+            return body.executeStatements(connection);
+          });
+    } catch (SQLException e) {
+      if (isTimeout(e)) {
+        blockedGroups.add(key);
+      }
+      throw e;
+    } finally {
+      isOpen.set(false);
+    }
+  }
+
+  /** Runs the application's statements with its own planner settings. */
+  static void runWriter(Connection connection, JdbcCheckpointStore.OutputWriter writer)
+      throws SQLException {
+    executeOnPostgres(connection, RESTORE_SEQUENTIAL_SCANS);
+    writer.writeOutput(connection);
+    executeOnPostgres(connection, DISABLE_SEQUENTIAL_SCANS);
   }
 
   void runUntilCommitted(TransactionBody body) throws SQLException {
@@ -137,38 +157,43 @@ final class JdbcTransactionRunner {
           return;
         }
       } catch (SQLException e) {
-        if (!CONFLICT_STATES.contains(String.valueOf(e.getSQLState()))) {
+        if (!isTimeout(e) && !CONFLICT_STATES.contains(String.valueOf(e.getSQLState()))) {
           throw e;
         }
         lastConflict = e;
-        if (isLockTimeout(e)) {
+        if (isTimeout(e)) {
           runTransaction(onLockTimeout);
         }
       }
     }
     throw new SQLTransientException(
-        "the transaction conflicted with others in " + MAX_ATTEMPT_COUNT + " attempts",
+        "the transaction conflicted with others in "
+            + MAX_ATTEMPT_COUNT
+            + " attempts"
+            + (lastConflict == null ? "" : ": " + lastConflict.getMessage()),
         lastConflict);
-  }
-
-  private void setTimeouts(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          "SET LOCAL idle_in_transaction_session_timeout = "
-              + stallTimeoutMillis
-              + "; SET LOCAL lock_timeout = "
-              + stallTimeoutMillis);
-    }
   }
 
   /** Terminates the stalled transactions that hold rows of one group. */
   boolean terminateStalledWorkers(Connection connection, String topic, String group)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_WORKERS)) {
-      statement.setLong(1, stallTimeoutMillis);
-      statement.setString(2, topic);
-      statement.setString(3, group);
-      return statement.execute();
+    terminator.terminateWorkers(connection, topic, group);
+    return true;
+  }
+
+  static PreparedStatement bindParameters(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
+  }
+
+  private static void executeOnPostgres(Connection connection, String sql) throws SQLException {
+    if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(sql);
+      }
     }
   }
 
@@ -176,7 +201,8 @@ final class JdbcTransactionRunner {
    * PostgreSQL names a session's blockers only while it waits, so this takes a second connection.
    */
   private void scheduleBlockerCheck(int processId, AtomicBoolean isOpen) {
-    CompletableFuture.delayedExecutor(stallTimeoutMillis / 2 + 1, TimeUnit.MILLISECONDS)
+    CompletableFuture.delayedExecutor(
+            stallTimeoutMillis / BLOCKER_CHECKS_PER_STALL_TIMEOUT + 1, TimeUnit.MILLISECONDS)
         .execute(
             () -> {
               if (isOpen.get()) {
@@ -195,18 +221,18 @@ final class JdbcTransactionRunner {
   }
 
   private void terminateStalledBlockers(int processId) {
-    try (Connection connection = dataSource.getConnection();
-        PreparedStatement statement = connection.prepareStatement(TERMINATE_STALLED_BLOCKERS)) {
-      statement.setLong(1, stallTimeoutMillis);
-      statement.setInt(2, processId);
-      statement.execute();
+    try {
+      runTransaction(
+          connection -> {
+            terminator.terminateBlockers(connection, processId);
+            return true;
+          });
     } catch (SQLException e) {
       LOG.warn("Cannot terminate the stalled blockers of PostgreSQL process {}", processId, e);
     }
   }
 
-  private static boolean isLockTimeout(Throwable failure) {
-    return failure instanceof SQLException sqlFailure
-        && LOCK_TIMEOUT_STATE.equals(sqlFailure.getSQLState());
+  private static boolean isTimeout(SQLException failure) {
+    return TIMEOUT_STATES.contains(String.valueOf(failure.getSQLState()));
   }
 }

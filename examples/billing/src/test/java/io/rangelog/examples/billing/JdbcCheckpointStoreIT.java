@@ -18,9 +18,12 @@ import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,7 +43,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The store's contract on PostgreSQL, with each race arranged explicitly. */
@@ -168,21 +175,63 @@ class JdbcCheckpointStoreIT {
     assertState(createCheckpoint(2, 10));
   }
 
-  @Test
-  void claimTerminatesAWorkerThatIsPausedInsideAStatementBatch() throws Exception {
+  /** The user "member" has the default role "billing". */
+  @ParameterizedTest
+  @CsvSource({"billing, 0", "member, 0", "billing, 200"})
+  void claimTerminatesAWorkerThatIsPausedInsideAStatementBatch(
+      String user, int statementTimeoutMillis) throws Exception {
+    dataSource.setUser(user);
     JdbcCheckpointStore pausedStore = new JdbcCheckpointStore(dataSource, Duration.ofSeconds(1));
     Future<Boolean> commit = startPausedCommit(pausedStore, this::pauseInsideStatementBatch);
     try (Connection unrelated = dataSource.getConnection()) {
       unrelated.setAutoCommit(false);
       insertLine(unrelated, "unrelated");
 
+      dataSource.setOptions("-c statement_timeout=" + statementTimeoutMillis);
       JdbcCheckpointStore successorStore = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT);
       assertThatCode(() -> claimAllKeys(successorStore)).doesNotThrowAnyException();
 
+      dataSource.setOptions("");
       unrelated.commit();
     }
     assertFailsAfterPause(commit);
     assertState(createCheckpoint(2, 10), "unrelated");
+  }
+
+  @Test
+  void claimTerminatesACopyOnlyOnceItReceivesNoData() throws Exception {
+    AtomicBoolean isSending = new AtomicBoolean(true);
+    Future<Boolean> commit =
+        startPausedCommit(store, connection -> copyLines(connection, isSending));
+    JdbcCheckpointStore successorStore = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT);
+
+    assertThatThrownBy(() -> claimAllKeys(successorStore)).hasMessageContaining("lock timeout");
+    isSending.set(false);
+    claimAllKeys(successorStore);
+
+    assertFailsAfterPause(commit);
+    assertState(createCheckpoint(2, 10));
+  }
+
+  @Test
+  void serializableCommitsOfDifferentGroupsDoNotConflict() throws Exception {
+    dataSource.setOptions("-c default_transaction_isolation=serializable");
+    store.updateCheckpoints("topic", "other", _ -> List.of(STORED));
+    executeStatement(jdbcUrl, "ANALYZE rangelog_checkpoints");
+    Future<Boolean> slowCommit = startPausedCommit(store, _ -> pauseThread());
+
+    OutputWriter checkSettings =
+        connection -> {
+          try (Statement statement = connection.createStatement();
+              ResultSet rows = statement.executeQuery("SHOW enable_seqscan")) {
+            assertThat(rows.next() && rows.getBoolean(1)).isTrue();
+          }
+        };
+    assertThat(store.createTransaction(checkSettings).commit("topic", "other", STORED, NEXT))
+        .isTrue();
+    pauseEnd.complete(null);
+
+    assertThat(slowCommit.get()).isTrue();
   }
 
   @Test
@@ -221,15 +270,17 @@ class JdbcCheckpointStoreIT {
   void commitTerminatesAPausedWorkerThatLocksTheSameOutputRow() throws Exception {
     store.updateCheckpoints("topic", "other", _ -> List.of(STORED));
     Future<Boolean> commit = startPausedCommit(store, this::pauseInsideStatementBatch);
+    JdbcCheckpointStore blockedStore = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT);
     var transaction =
-        new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT)
-            .createTransaction(connection -> insertLine(connection, "paused"));
+        blockedStore.createTransaction(connection -> insertLine(connection, "paused"));
 
     assertThatThrownBy(() -> transaction.commit("topic", "other", STORED, NEXT))
         .hasMessageContaining("lock timeout");
     waitUntil(
         "a retry commits",
         () -> {
+          // The poll after a failed commit claims its keys again.
+          blockedStore.updateCheckpoints("topic", "other", stored -> stored);
           Future<Boolean> retry =
               executor.submit(() -> transaction.commit("topic", "other", STORED, NEXT));
           waitUntil("the retry ends", retry::isDone);
@@ -311,6 +362,27 @@ class JdbcCheckpointStoreIT {
       statement.setBinaryStream(1, payload, payloadBytes);
       statement.addBatch();
       statement.executeBatch();
+    }
+  }
+
+  /** Sends one line after another while {@code isSending} holds, and then pauses. */
+  private void copyLines(Connection connection, AtomicBoolean isSending) throws SQLException {
+    CopyIn copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY output (line) FROM STDIN");
+    pauseStart.complete(null);
+    for (int index = 0; isSending.get() && !pauseEnd.isDone(); index++) {
+      byte[] line = (index + "\n").getBytes(StandardCharsets.UTF_8);
+      copy.writeToCopy(line, 0, line.length);
+      copy.flushCopy();
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
+    pauseThread();
+    try {
+      copy.endCopy();
+    } catch (SQLException e) {
+      // The driver keeps a connection locked during a COPY, which would block the rollback.
+      connection.abort(Runnable::run);
+      throw e;
     }
   }
 

@@ -58,6 +58,11 @@ final class PostgresServer implements BeforeAllCallback, AfterAllCallback {
     runProgram("pg_ctl start -D data -l server.log");
     executeStatement(
         createUrl("postgres"), "CREATE ROLE billing LOGIN PASSWORD '" + password + "'");
+    executeStatement(
+        createUrl("postgres"),
+        "CREATE ROLE member LOGIN IN ROLE billing PASSWORD '"
+            + password
+            + "'; ALTER ROLE member SET role = billing");
   }
 
   @Override

@@ -1,0 +1,9 @@
+# At SERIALIZABLE, the slower worker never committed
+
+Found by an independent model tester: `clients1/04`.
+
+Once PostgreSQL had analyzed `rangelog_checkpoints`, one group stored 1,817 records in 30 s and a slower one none. The table has one page, so
+the planner scanned it, and a scan takes a predicate lock on the whole table. Any two overlapping commits then conflicted, and the first won.
+
+At `SERIALIZABLE`, the store's own statements now run with `enable_seqscan` off. The application's writer gets its own setting back.
+`JdbcCheckpointStoreIT.serializableCommitsOfDifferentGroupsDoNotConflict` fails without that. It costs two short statements per commit on PostgreSQL.
