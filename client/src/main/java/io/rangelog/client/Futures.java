@@ -18,10 +18,14 @@ public final class Futures {
 
   /** Blocks until a future of this client completes, and throws its failure unwrapped. */
   public static <T> T awaitResult(CompletableFuture<T> future) {
-    checkMayBlock(future);
     try {
+      checkMayBlock(future);
       return future.get();
+    } catch (IllegalStateException e) {
+      closeAbandonedResult(future);
+      throw e;
     } catch (InterruptedException e) {
+      closeAbandonedResult(future);
       throw restoreInterrupt(e);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {
@@ -49,6 +53,19 @@ public final class Futures {
       throw new IllegalStateException(
           "a blocking call on a client I/O thread would deadlock; use its non-blocking form");
     }
+  }
+
+  /** The caller gets no handle, so a worker would keep its keys, and a consumer its connections. */
+  private static void closeAbandonedResult(CompletableFuture<?> future) {
+    var unused =
+        future.thenAccept(
+            result -> {
+              if (result instanceof GroupConsumer worker) {
+                var unusedClose = worker.closeAsync();
+              } else if (result instanceof Consumer consumer) {
+                consumer.close();
+              }
+            });
   }
 
   private static RangelogException restoreInterrupt(InterruptedException cause) {

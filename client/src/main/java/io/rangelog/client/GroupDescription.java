@@ -27,8 +27,8 @@ public record GroupDescription(
    * A current worker.
    *
    * @param keyShare the fraction of all keys that it owns, from 0 to 1
-   * @param cursorAge the age of the oldest committed position of its keys, which is an upper bound
-   *     of its lag. A stuck worker has the highest.
+   * @param cursorAge an upper bound of the age of its oldest uncommitted record. A stuck worker has
+   *     the highest.
    */
   public record Worker(String name, long generation, double keyShare, Duration cursorAge) {}
 

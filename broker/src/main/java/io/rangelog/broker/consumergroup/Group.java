@@ -214,16 +214,12 @@ final class Group {
             .setUsesCheckpointStore(usesCheckpointStore)
             .setRebalancing(isRebalancing());
     for (GroupMember worker : workers.values()) {
-      GroupSummary.Worker.Builder row =
-          summary
-              .addWorkersBuilder()
-              .setName(worker.name())
-              .setGeneration(worker.generation())
-              .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()));
-      if (!worker.ownedKeys().isEmpty()) {
-        row.setMinPosition(
-            PositionLines.findMinPosition(PositionLines.restrictLine(line, worker.ownedKeys())));
-      }
+      summary
+          .addWorkersBuilder()
+          .setName(worker.name())
+          .setGeneration(worker.generation())
+          .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()))
+          .addAllOwnedKeys(worker.ownedKeys().toProto());
     }
     return summary.build();
   }

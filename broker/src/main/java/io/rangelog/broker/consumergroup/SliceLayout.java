@@ -42,8 +42,7 @@ final class SliceLayout {
 
   /**
    * Returns equal slices that cover all keys. Only keys outside the disjoint {@code slices}, and
-   * the excess of slices that are too large, change their index, unless that leaves the slices so
-   * fragmented that the cursor would grow without bound.
+   * the excess of slices that are too large, change their index.
    */
   List<IntervalSet> rebalanceSlices(List<IntervalSet> slices) {
     List<IntervalSet> balanced = new ArrayList<>();
@@ -63,10 +62,20 @@ final class SliceLayout {
         balanced.set(i, balanced.get(i).union(added));
       }
     }
+    return balanced;
+  }
+
+  /**
+   * Returns {@code slices}, or aligned ones if they are so fragmented that the cursor would grow
+   * without bound.
+   *
+   * @param toleratedIntervalCount a count of intervals up to which nothing moves in any case
+   */
+  List<IntervalSet> defragmentSlices(List<IntervalSet> slices, int toleratedIntervalCount) {
     int maxIntervalCount = 4 * (leaderAddresses.getStepCount() + slices.size());
-    return countIntervals(balanced) > maxIntervalCount
+    return countIntervals(slices) > Math.max(maxIntervalCount, toleratedIntervalCount)
         ? matchSlices(createAlignedSlices(slices.size()), slices)
-        : balanced;
+        : slices;
   }
 
   /** Returns slices that follow the brokers, or {@code slices} if those are nearly as good. */

@@ -18,6 +18,8 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -30,11 +32,15 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Requests that the client library never sends, against a shard with one Raft member. */
@@ -165,6 +171,34 @@ class GroupShardTest {
   }
 
   @Test
+  void rollingDeploymentMovesKeysBetweenRemainingWorkersOnlyOnceInFifteenSeconds() {
+    ControlRequest.Builder join = createJoin("group").toBuilder();
+    join.getGroupRequestBuilder().getJoinBuilder().setSessionTimeoutMillis(60_000);
+    ArrayDeque<WorkerAssignment> workers = new ArrayDeque<>();
+    for (int count = 0; count < 16; count++) {
+      workers.add(sendRequest(join.build()).getAssignment());
+    }
+    int alignmentCount = 0;
+
+    for (int step = 0; step < 20; step++) {
+      runFor(Duration.ofMillis(200));
+      Map<Long, IntervalSet> before = getTargetsByWorkerId();
+      workers.add(sendRequest(join.build()).getAssignment());
+      runFor(Duration.ofMillis(200));
+      Map<Long, IntervalSet> between = getTargetsByWorkerId();
+      sendHeartbeat(createHeartbeat(workers.remove()).setLeave(true));
+      runFor(Duration.ofMillis(200));
+      Map<Long, IntervalSet> after = getTargetsByWorkerId();
+      if (before.keySet().stream().anyMatch(id -> !before.get(id).containsAll(between.get(id)))
+          || after.keySet().stream().anyMatch(id -> !after.get(id).containsAll(between.get(id)))) {
+        alignmentCount++;
+      }
+    }
+
+    assertThat(alignmentCount).isEqualTo(1);
+  }
+
+  @Test
   void storeCursorMovesBackButNotByADelayedHeartbeat() {
     WorkerAssignment worker = joinGroup("group").getAssignment();
 
@@ -247,6 +281,17 @@ class GroupShardTest {
         .extracting(request -> sendRequest(coordinator, request).getFailure().getCode())
         .containsOnly(StatusCode.INVALID_ARGUMENT);
     assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
+  }
+
+  private Map<Long, IntervalSet> getTargetsByWorkerId() {
+    ByteBuffer envelope = ByteBuffer.wrap(shard.createSnapshot()).position(Integer.BYTES + 1);
+    byte[] groupBytes = new byte[envelope.getInt()];
+    envelope.get(groupBytes);
+    return Messages.parse(GroupSnapshot.parser(), groupBytes).getGroups(0).getWorkersList().stream()
+        .collect(
+            Collectors.toMap(
+                GroupSnapshot.Worker::getWorkerId,
+                worker -> IntervalSet.fromProto(worker.getTargetKeysList())));
   }
 
   private TopicShard createTopicShard() {

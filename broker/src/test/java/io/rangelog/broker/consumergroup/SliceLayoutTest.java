@@ -65,7 +65,7 @@ class SliceLayoutTest {
       } else {
         slices.add(IntervalSet.EMPTY);
       }
-      slices = new ArrayList<>(layout.rebalanceSlices(slices));
+      slices = new ArrayList<>(layout.defragmentSlices(layout.rebalanceSlices(slices), 0));
 
       assertPartition(slices, 0.13);
       assertPartition(layout.alignSlices(slices), 0.13);

@@ -5,7 +5,10 @@ import io.rangelog.client.DataLostException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Prints batches, and saves the cursor of the last batch that was written completely. */
 final class ConsumeLoop {
@@ -23,7 +26,7 @@ final class ConsumeLoop {
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
   private boolean dataLost;
-  private boolean saveFailed;
+  private volatile @Nullable Exception saveFailure;
 
   ConsumeLoop(RecordSource source, StandardStreams streams, boolean includeAppendTime) {
     this.source = source;
@@ -36,11 +39,18 @@ final class ConsumeLoop {
     try (source) {
       // Fixes the meaning of "latest", and detects an unwritable file before anything is printed.
       saveProgress();
+      checkSaveFailure();
       streams.terminatePartialLine();
-      try {
+      // A write to a slow reader may block for much longer than the interval.
+      try (ScheduledExecutorService saver = Executors.newSingleThreadScheduledExecutor()) {
+        long intervalMillis = SAVE_INTERVAL.toMillis();
+        var _ =
+            saver.scheduleWithFixedDelay(
+                this::saveProgress, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
         printBatches(maxRecordCount);
       } finally {
         saveProgress();
+        checkSaveFailure();
       }
     } finally {
       finished.countDown();
@@ -58,6 +68,7 @@ final class ConsumeLoop {
     try {
       if (!finished.await(SIGNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         saveProgress();
+        checkSaveFailure();
       }
     } catch (IOException e) {
       streams.error().println("IO_ERROR: " + e.getMessage());
@@ -70,17 +81,26 @@ final class ConsumeLoop {
    * A failure is final. Linux reports a write-back error once and drops the unsynced bytes, so the
    * next sync would succeed, and the cursor would pass records that the output lacks.
    */
-  private synchronized void saveProgress() throws IOException {
-    if (!saveFailed) {
-      saveFailed = true;
-      source.saveProgress();
-      saveFailed = false;
+  private synchronized void saveProgress() {
+    if (saveFailure == null) {
+      try {
+        source.saveProgress();
+      } catch (IOException | RuntimeException e) {
+        saveFailure = e;
+      }
+    }
+  }
+
+  private void checkSaveFailure() throws IOException {
+    if (saveFailure instanceof IOException failure) {
+      throw failure;
+    } else if (saveFailure instanceof RuntimeException failure) {
+      throw failure;
     }
   }
 
   private void printBatches(long maxRecordCount) throws IOException {
     long remainingCount = maxRecordCount;
-    long lastSaveNanos = System.nanoTime();
     while (remainingCount > 0 && !stopRequested && !source.isAtEnd()) {
       int maxBatchCount = (int) Math.min(remainingCount, MAX_BATCH_RECORD_COUNT);
       try {
@@ -89,10 +109,7 @@ final class ConsumeLoop {
         streams.error().println(e.getMessage());
         dataLost = true;
       }
-      if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL.toNanos()) {
-        saveProgress();
-        lastSaveNanos = System.nanoTime();
-      }
+      checkSaveFailure();
     }
   }
 }

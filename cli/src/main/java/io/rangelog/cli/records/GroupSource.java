@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker of a consumer group, whose progress is committed to the cluster. */
 final class GroupSource implements RecordSource {
+  /**
+   * A pipe accepts the first batches at once and then blocks, so their times do not show how large
+   * a batch its reader can take within the processing timeout.
+   */
+  private static final int MAX_BATCH_RECORD_COUNT = 16;
+
   private final GroupConsumer consumer;
   private final StandardStreams streams;
   private volatile @Nullable GroupBatch printedBatch;
@@ -20,7 +26,7 @@ final class GroupSource implements RecordSource {
 
   @Override
   public int printBatch(Duration timeout, int maxRecordCount, Printer printer) throws IOException {
-    GroupBatch batch = consumer.poll(timeout, maxRecordCount);
+    GroupBatch batch = consumer.poll(timeout, Math.min(maxRecordCount, MAX_BATCH_RECORD_COUNT));
     printer.printRecords(batch);
     printedBatch = batch;
     return batch.getRecordCount();

@@ -2,12 +2,18 @@ package io.rangelog.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.GroupConsumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,6 +42,62 @@ class ConsumeLoopTest {
 
     @Override
     public void close() {}
+  }
+
+  /** Its only write blocks until the earlier progress has been saved. */
+  private static final class BlockedSource implements RecordSource {
+    private final Semaphore saves = new Semaphore(0);
+
+    @Override
+    public int printBatch(Duration timeout, int maxRecordCount, Printer printer) {
+      saves.drainPermits();
+      saves.acquireUninterruptibly();
+      return 1;
+    }
+
+    @Override
+    public boolean isAtEnd() {
+      return false;
+    }
+
+    @Override
+    public void saveProgress() {
+      saves.release();
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void progressIsSavedWhileAWriteIsBlocked() {
+    StandardStreams streams =
+        new StandardStreams(
+            InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
+    ConsumeLoop loop =
+        new ConsumeLoop(new BlockedSource(), streams, /* includeAppendTime= */ false);
+
+    assertTimeoutPreemptively(Duration.ofSeconds(30), () -> loop.printRecords(1));
+  }
+
+  @Test
+  void workerPollsOnlySmallBatches() {
+    List<Object> limits = new ArrayList<>();
+    GroupConsumer worker =
+        (GroupConsumer)
+            Proxy.newProxyInstance(
+                GroupConsumer.class.getClassLoader(),
+                new Class<?>[] {GroupConsumer.class},
+                (_, _, arguments) -> {
+                  limits.add(arguments[1]);
+                  throw new IllegalStateException("no batch");
+                });
+    GroupSource source = new GroupSource(worker, StandardStreams.openProcessStreams());
+
+    assertThatThrownBy(() -> source.printBatch(Duration.ZERO, 1024, _ -> {}))
+        .hasMessage("no batch");
+
+    assertThat(limits).containsExactly(16);
   }
 
   @Test

@@ -11,6 +11,9 @@ final class BatchSizeLimit {
   /** The first records of a backlog may be cheaper than the rest. */
   private static final int MAX_GROWTH_FACTOR = 16;
 
+  /** Bounds the time in small batches after a timeout, in processing timeouts. */
+  private static final int MAX_REPLAY_TIMEOUT_COUNT = 10;
+
   private final long processingTimeoutNanos;
   private int maxRecordCount = INITIAL_RECORD_COUNT;
 
@@ -21,6 +24,11 @@ final class BatchSizeLimit {
   private int batchRecordCount;
 
   private long batchStartNanos;
+  private long uncommittedRecordCount;
+
+  // What is left of the records that are read again after a timeout, and of the time for them.
+  private long replayRecordCount;
+  private double replayNanos;
 
   BatchSizeLimit(long processingTimeoutNanos) {
     this.processingTimeoutNanos = processingTimeoutNanos;
@@ -33,6 +41,11 @@ final class BatchSizeLimit {
   void startBatch(int recordCount, long nowNanos) {
     batchRecordCount = recordCount;
     batchStartNanos = nowNanos;
+    uncommittedRecordCount += recordCount;
+  }
+
+  void markCommitted() {
+    uncommittedRecordCount = 0;
   }
 
   /** Adapts the limit when the application asks for more records. */
@@ -52,6 +65,22 @@ final class BatchSizeLimit {
     double recordCount = batchRecordCount * targetNanos / elapsedNanos;
     maxRecordCount =
         (int) Math.max(1, Math.min(recordCount, (double) maxRecordCount * MAX_GROWTH_FACTOR));
+    limitReplay(elapsedNanos);
     batchRecordCount = 0;
+  }
+
+  /** The slow records may follow many cheap ones, whose batches must not raise the limit again. */
+  private void limitReplay(long elapsedNanos) {
+    if (elapsedNanos > processingTimeoutNanos) {
+      replayRecordCount = Math.max(replayRecordCount, uncommittedRecordCount);
+      replayNanos = (double) MAX_REPLAY_TIMEOUT_COUNT * processingTimeoutNanos;
+      uncommittedRecordCount = 0;
+    } else {
+      replayRecordCount -= batchRecordCount;
+      replayNanos -= elapsedNanos;
+    }
+    if (replayRecordCount > 0 && replayNanos > 0) {
+      maxRecordCount = Math.min(maxRecordCount, INITIAL_RECORD_COUNT);
+    }
   }
 }

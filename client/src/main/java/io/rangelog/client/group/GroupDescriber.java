@@ -2,9 +2,10 @@ package io.rangelog.client.group;
 
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupDescription;
-import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.group.LagProbe.Measurement;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
@@ -46,24 +47,29 @@ final class GroupDescriber {
             summary ->
                 measureLag(summary, response.getWallClockNanos())
                     .thenApply(
-                        lag -> createDescription(summary, lag, response.getWallClockNanos())))
+                        measurement ->
+                            createDescription(summary, measurement, response.getWallClockNanos())))
         .toList();
   }
 
-  private CompletableFuture<Lag> measureLag(GroupSummary summary, long nowNanos) {
+  private CompletableFuture<Measurement> measureLag(GroupSummary summary, long nowNanos) {
     IntervalMap<Long> line = GroupId.decodeLine(summary.getCursor());
     long minPosition = PositionLines.findMinPosition(line);
-    CompletableFuture<Lag> upperBound =
+    CompletableFuture<Measurement> upperBound =
         CompletableFuture.completedFuture(
-            LagProbe.createLag(minPosition, nowNanos, topic.getSettings(), /* exact= */ false));
+            new Measurement(
+                LagProbe.createLag(minPosition, nowNanos, topic.getSettings(), /* exact= */ false),
+                line));
     Duration cursorAge = LagProbe.computeAge(minPosition, nowNanos, topic.getSettings());
     if (summary.getWorkersCount() > 0
         && cursorAge.compareTo(Duration.ofNanos(minProbedAgeNanos)) < 0) {
       return upperBound;
     }
     GroupId group = new GroupId(topic.getName(), topic.getTopicId(), summary.getName());
+    List<IntervalSet> slices =
+        summary.getWorkersList().stream().map(GroupDescriber::toSlice).toList();
     int lane = probeCount++ % MAX_CONCURRENT_PROBES;
-    CompletableFuture<Lag> lag =
+    CompletableFuture<Measurement> lag =
         lanes
             .get(lane)
             .thenCombine(resolveEndLine(), (previous, end) -> end)
@@ -72,7 +78,13 @@ final class GroupDescriber {
                     end.isEmpty()
                         ? upperBound
                         : new LagProbe(
-                                context, group, line, end.get(), nowNanos, topic.getSettings())
+                                context,
+                                group,
+                                line,
+                                end.get(),
+                                slices,
+                                nowNanos,
+                                topic.getSettings())
                             .measureLag());
     lanes.set(lane, lag);
     return lag;
@@ -93,7 +105,8 @@ final class GroupDescriber {
     return endLine;
   }
 
-  private GroupDescription createDescription(GroupSummary summary, Lag lag, long nowNanos) {
+  private GroupDescription createDescription(
+      GroupSummary summary, Measurement measurement, long nowNanos) {
     return new GroupDescription(
         topic.getName(),
         summary.getName(),
@@ -107,11 +120,20 @@ final class GroupDescriber {
                         worker.getName(),
                         worker.getGeneration(),
                         worker.getKeyShare(),
-                        worker.hasMinPosition()
-                            ? LagProbe.computeAge(
-                                worker.getMinPosition(), nowNanos, topic.getSettings())
-                            : Duration.ZERO))
+                        computeCursorAge(worker, measurement.unreadLine(), nowNanos)))
             .toList(),
-        lag);
+        measurement.lag());
+  }
+
+  private Duration computeCursorAge(
+      GroupSummary.Worker worker, IntervalMap<Long> unreadLine, long nowNanos) {
+    IntervalMap<Long> line = PositionLines.restrictLine(unreadLine, toSlice(worker));
+    return line.isEmpty()
+        ? Duration.ZERO
+        : LagProbe.computeAge(PositionLines.findMinPosition(line), nowNanos, topic.getSettings());
+  }
+
+  private static IntervalSet toSlice(GroupSummary.Worker worker) {
+    return IntervalSet.fromProto(worker.getOwnedKeysList());
   }
 }

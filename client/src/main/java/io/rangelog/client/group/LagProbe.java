@@ -9,11 +9,16 @@ import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,6 +36,13 @@ final class LagProbe {
   private static final ConsumerOptions OPTIONS =
       ConsumerOptions.createDefault().withStopAtEnd(true).withPrefetchBytes(64 << 10);
 
+  /**
+   * A group's lag.
+   *
+   * @param unreadLine no worker's keys have an uncommitted record below their lowest position in it
+   */
+  record Measurement(Lag lag, IntervalMap<Long> unreadLine) {}
+
   private final EventLoop loop;
   private final long nowNanos;
   private final TopicSettings settings;
@@ -40,6 +52,12 @@ final class LagProbe {
 
   private final Function<IntervalMap<Long>, Consumer> consumerFactory;
   private final CompletableFuture<Lag> result = new CompletableFuture<>();
+  private final IntervalMap<Long> line;
+
+  /** The slice of each worker, and the oldest record that was found in it. */
+  private final IntervalMap<IntervalSet> slices = new IntervalMap<>();
+
+  private final Map<IntervalSet, Long> oldestNanosBySlice = new LinkedHashMap<>();
   private Consumer consumer;
   private long oldestRecordNanos = Long.MAX_VALUE;
 
@@ -49,9 +67,12 @@ final class LagProbe {
       GroupId group,
       IntervalMap<Long> line,
       IntervalMap<Long> endLine,
+      List<IntervalSet> workerSlices,
       long nowNanos,
       TopicSettings settings) {
     this.loop = context.getLoop();
+    this.line = line;
+    workerSlices.forEach(slice -> slices.put(slice, slice));
     this.nowNanos = nowNanos;
     this.settings = settings;
     this.hasFuturePositions =
@@ -92,14 +113,16 @@ final class LagProbe {
     return new Lag(age, exact, Optional.of(remaining), /* expired= */ false);
   }
 
-  CompletableFuture<Lag> measureLag() {
+  CompletableFuture<Measurement> measureLag() {
     EventLoop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> result.complete(createUpperBound()));
     readRecords();
-    return result.whenComplete(
-        (lag, error) -> {
-          timer.cancel();
-          consumer.close();
-        });
+    return result
+        .thenApply(lag -> new Measurement(lag, createUnreadLine()))
+        .whenComplete(
+            (measurement, error) -> {
+              timer.cancel();
+              consumer.close();
+            });
   }
 
   private void readRecords() {
@@ -126,6 +149,10 @@ final class LagProbe {
     }
     for (ConsumerRecord record : batch) {
       oldestRecordNanos = Math.min(oldestRecordNanos, record.getAppendTimeNanos());
+      IntervalSet slice = slices.get(Hashes.hashKey(record.getKey()));
+      if (slice != null) {
+        oldestNanosBySlice.merge(slice, record.getAppendTimeNanos(), Math::min);
+      }
     }
     if (hasFuturePositions && oldestRecordNanos != Long.MAX_VALUE) {
       result.complete(createUpperBound());
@@ -137,6 +164,19 @@ final class LagProbe {
     } else {
       result.complete(createLag(oldestRecordNanos, nowNanos, settings, /* exact= */ true));
     }
+  }
+
+  /** A cursor does not advance on an idle stream, so its age alone would blame an idle worker. */
+  private IntervalMap<Long> createUnreadLine() {
+    if (hasFuturePositions) {
+      return line;
+    }
+    IntervalMap<Long> unread = PositionLines.raiseLine(line, GroupId.toLine(consumer.getCursor()));
+    oldestNanosBySlice.forEach(
+        (slice, nanos) ->
+            slice.forEach(
+                interval -> unread.update(interval, nanos, read -> Math.min(read, nanos))));
+    return unread;
   }
 
   private Lag createUpperBound() {

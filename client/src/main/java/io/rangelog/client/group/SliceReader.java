@@ -3,17 +3,23 @@ package io.rangelog.client.group;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the keys of a worker's current assignment, and tracks what was polled and committed. A
  * change of keys replaces the plain consumer. Not thread-safe.
  */
 final class SliceReader {
+  private static final Logger LOG = LoggerFactory.getLogger(SliceReader.class);
+
   private final Function<IntervalMap<Long>, Consumer> consumerFactory;
   private final boolean usesStore;
   private Assignment assignment = Assignment.NONE;
@@ -103,6 +109,17 @@ final class SliceReader {
       startLine = PositionLines.raiseLine(startLine, resumeLine);
       consumer = consumerFactory.apply(resumeLine);
       throw e;
+    } catch (RangelogException e) {
+      if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
+        throw e;
+      }
+      // Only this consumer is new. The worker is running, so it waits for a free connection.
+      LOG.warn("A worker retries its reads after a refusal: {}", e.getMessage());
+      IntervalMap<Long> line = GroupId.toLine(consumer.getCursor());
+      closeConsumer();
+      startLine = PositionLines.raiseLine(startLine, line);
+      consumer = consumerFactory.apply(line);
+      return createEmptyBatch();
     }
     if (!batch.isEmpty()) {
       lastBatch = batch;

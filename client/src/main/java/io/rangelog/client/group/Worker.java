@@ -146,6 +146,7 @@ final class Worker {
     boolean isCurrent = isCurrent(batch);
     if (isCurrent) {
       reader.markCommitted(batch.computeLine());
+      batchSizeLimit.markCommitted();
     }
     return isCurrent;
   }
@@ -159,6 +160,7 @@ final class Worker {
   synchronized void markStored(WorkerBatch batch, Checkpoint expected, Checkpoint next) {
     if (reader.isCurrent(batch)) {
       reader.markStored(expected, next);
+      batchSizeLimit.markCommitted();
     }
   }
 

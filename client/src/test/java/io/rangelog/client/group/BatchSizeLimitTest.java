@@ -45,6 +45,27 @@ class BatchSizeLimitTest {
     assertThat(limit.getMaxRecordCount()).isGreaterThan(PREFETCHED_RECORD_COUNT);
   }
 
+  @Test
+  void slowRecordsBehindCheapOnesExceedTheTimeoutOnlyOnce() {
+    int cheapCount = 20_000;
+    int totalCount = cheapCount + 800;
+    int timeoutCount = 0;
+    for (int committedCount = 0; committedCount < totalCount; ) {
+      int endCount = Math.min(totalCount, committedCount + limit.getMaxRecordCount());
+      double seconds = 0.02 + 0.15 * Math.max(0, endCount - Math.max(cheapCount, committedCount));
+      limit.startBatch(endCount - committedCount, 0);
+      if (seconds > TIMEOUT_SECONDS) {
+        timeoutCount++;
+      } else {
+        limit.markCommitted();
+        committedCount = endCount;
+      }
+      limit.finishBatch((long) (seconds * 1e9));
+    }
+
+    assertThat(timeoutCount).isEqualTo(1);
+  }
+
   /** Returns the processing time of the last batch, in seconds. */
   private double processBatches(int batchCount, double fixedSeconds, double secondsPerRecord) {
     double seconds = 0;

@@ -2,11 +2,13 @@ package io.rangelog.simulator.scripted;
 
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import java.time.Duration;
@@ -66,6 +68,34 @@ class GroupSessionTest {
     assertThat(first.waitForBatch()).hasSize(1);
     run.pollUntil(
         "the end", () -> first.getConsumer().pollNow().isEmpty() && first.getConsumer().isAtEnd());
+  }
+
+  @Test
+  void workerOfAnInterruptedJoinLeavesItsGroup() {
+    RangelogClient client = run.createClient(config -> config).getSession().client();
+    run.await(new TestWorker(run, DEFAULTS).getConsumer().closeAsync());
+
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> client.joinGroup(topic, GROUP)).hasMessageStartingWith("INTERRUPTED");
+    assertThat(Thread.interrupted()).isTrue();
+    run.runFor(Duration.ofSeconds(1));
+
+    assertThat(describeGroup().workers()).isEmpty();
+  }
+
+  @Test
+  void workerWithoutUncommittedRecordsIsNotBehindAlthoughItsCursorIsOld() {
+    TestWorker blocked = new TestWorker(run, DEFAULTS.withWorkerName("blocked"));
+    var _ = new TestWorker(run, DEFAULTS.withWorkerName("idle"));
+    run.runFor(Duration.ofSeconds(20));
+    producer.sendAndWait(Keys.LOWER);
+    blocked.commit(blocked.waitForBatch());
+    producer.sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(12));
+
+    assertThat(describeGroup().workers())
+        .map(worker -> worker.name() + " " + worker.cursorAge().plusMillis(500).toSeconds())
+        .containsExactly("blocked 12", "idle 0");
   }
 
   private GroupDescription describeGroup() {

@@ -1,0 +1,46 @@
+package io.rangelog.client.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SliceReaderTest {
+  private static final GroupId GROUP = new GroupId("topic", 1, "group");
+
+  private final List<IntervalMap<Long>> startLines = new ArrayList<>();
+
+  @Test
+  void consumerThatTheBrokersRefuseIsReplacedAtItsCursor() {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, 10L);
+    SliceReader reader = new SliceReader(this::createRefusedConsumer, /* usesStore= */ false);
+    reader.setAssignment(new Assignment(1, 1, line, IntervalSet.EMPTY, new IntervalMap<>(), null));
+
+    assertThat(reader.readBatch(1).isEmpty()).isTrue();
+
+    assertThat(startLines).containsExactly(line, line);
+  }
+
+  private Consumer createRefusedConsumer(IntervalMap<Long> line) {
+    startLines.add(line);
+    return (Consumer)
+        Proxy.newProxyInstance(
+            Consumer.class.getClassLoader(),
+            new Class<?>[] {Consumer.class},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getCursor" -> GROUP.toCursor(line);
+                  case "close" -> null;
+                  default -> throw new RangelogException(ErrorCode.RESOURCE_EXHAUSTED, "no socket");
+                });
+  }
+}
