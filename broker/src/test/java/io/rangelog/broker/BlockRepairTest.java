@@ -46,6 +46,40 @@ class BlockRepairTest extends DataPlaneFixture {
   }
 
   @Test
+  void unreadableSectorsOfDataFileAndIndexAreRepaired() {
+    writeClosedStream();
+    for (long offset : new long[] {0, 5000, getDataFileBytes(b) - 1}) {
+      b.disk.makeSectorUnreadable(findFile(b, ".*\\.data"), offset);
+    }
+    b.disk.makeSectorUnreadable(findFile(b, ".*\\.index"), 0);
+
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    assertThat(stream.getStatuses(b, State.INCOMPLETE)).isNotEmpty();
+    assertThat(getLastState(b)).isEqualTo(State.COMPLETE);
+    stream.replicas.forEach(TestDataNode::losePower);
+    b.start();
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void blockIsRebuiltIfOneCopyHasADamagedSize() {
+    writeClosedStream();
+    flipDataBit(a, 3);
+    flipDataBit(b, 20);
+    flipDataBit(c, 30);
+    a.disk.flipBurst(findFile(a, ".*\\.data"), 8 * Byte.SIZE);
+    b.disk.flipBurst(findFile(b, ".*\\.data"), 21 * Byte.SIZE);
+    c.disk.flipBurst(findFile(c, ".*\\.data"), 31 * Byte.SIZE);
+
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    assertThat(getLastState(a)).isEqualTo(State.COMPLETE);
+    a.restart();
+    assertServesAllRecords(a);
+  }
+
+  @Test
   void failedDeliveryReadStartsRepairThatSkipsCorruptSource() {
     writeClosedStream();
     flipDataBit(c, 5000);

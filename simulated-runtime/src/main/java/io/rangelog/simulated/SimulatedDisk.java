@@ -159,6 +159,11 @@ public final class SimulatedDisk {
     return name;
   }
 
+  /** Makes the sector that holds byte {@code offset} unreadable until it is written whole. */
+  public void makeSectorUnreadable(String name, long offset) {
+    getFile(name).makeSectorUnreadable(Math.toIntExact(offset / SECTOR_BYTES));
+  }
+
   public void flipBit(String name, long bitIndex) {
     getFile(name).flipBit(bitIndex);
   }

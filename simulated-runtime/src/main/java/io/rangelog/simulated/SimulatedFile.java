@@ -1,5 +1,7 @@
 package io.rangelog.simulated;
 
+import java.io.IOException;
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,9 @@ final class SimulatedFile {
   private Image durable = new Image();
   private final List<Write> unsyncedWrites = new ArrayList<>();
 
+  /** By index. They hold zeros, and fail reads and partial writes until they are written whole. */
+  private final BitSet unreadableSectors = new BitSet();
+
   private int lastSyncedOffset;
 
   /** A write that has reached the page cache. */
@@ -21,6 +26,28 @@ final class SimulatedFile {
 
   int getSizeBytes() {
     return visible.size;
+  }
+
+  void makeSectorUnreadable(int sectorIndex) {
+    int offset = sectorIndex * SimulatedDisk.SECTOR_BYTES;
+    int length = Math.min(SimulatedDisk.SECTOR_BYTES, visible.size - offset);
+    Write zeros = new Write(offset, ByteBuffer.allocate(length));
+    visible.apply(zeros);
+    durable.apply(zeros);
+    unreadableSectors.set(sectorIndex);
+  }
+
+  /** Throws if the range covers an unreadable sector, except for a write of that whole sector. */
+  void checkSectors(long offset, int length, boolean isWrite) throws IOException {
+    for (int i = unreadableSectors.nextSetBit(0); i >= 0; i = unreadableSectors.nextSetBit(i + 1)) {
+      long start = (long) i * SimulatedDisk.SECTOR_BYTES;
+      long end = start + SimulatedDisk.SECTOR_BYTES;
+      if (isWrite && offset <= start && end <= offset + length) {
+        unreadableSectors.clear(i);
+      } else if (offset < end && start < offset + length) {
+        throw new IOException("sector " + i + " is unreadable");
+      }
+    }
   }
 
   void read(ByteBuffer target, long offset) {

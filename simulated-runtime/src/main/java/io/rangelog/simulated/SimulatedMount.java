@@ -314,8 +314,9 @@ final class SimulatedMount implements Disk {
     }
 
     @Override
-    public void read(ByteBuffer target, long offset) {
+    public void read(ByteBuffer target, long offset) throws IOException {
       checkAlignment(target, offset);
+      file.checkSectors(offset, target.remaining(), /* isWrite= */ false);
       workLatencyNanos += drawOperationNanos();
       file.read(target, offset);
     }
@@ -323,6 +324,7 @@ final class SimulatedMount implements Disk {
     @Override
     public void write(ByteBuffer source, long offset) throws IOException {
       checkAlignment(source, offset);
+      file.checkSectors(offset, source.remaining(), /* isWrite= */ true);
       disk.countWrite(source.remaining());
       long availableBytes = file.getSizeBytes() + disk.getFreeBytes() - offset;
       byte[] bytes = new byte[(int) Math.max(0, Math.min(source.remaining(), availableBytes))];

@@ -151,8 +151,8 @@ public interface Storage {
   void overwriteBlocks(long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable);
 
   /**
-   * Reads the bytes of the possibly damaged block at {@code offsetBytes} of a data file, or none if
-   * its header has no valid size. Called on the data loop, where the callback runs.
+   * Reads the possibly damaged block at {@code offsetBytes} of a data file, followed by further
+   * bytes of the file, since its size field is unreliable. Called on the data loop, where the callback runs.
    */
   void readUnverifiedBlock(long streamId, long offsetBytes, Consumer<byte[]> callback);
 

@@ -147,8 +147,9 @@ final class BlockRepair {
     if (replica.isDeleted()) {
       return;
     }
+    damagedCopies.add(ownCopy);
     List<Block> blocks =
-        BlockReconstruction.reconstructBlock(ownCopy, damagedCopies)
+        BlockReconstruction.reconstructBlock(damagedCopies, boundary.offsetBytes())
             .map(this::readReplacements)
             .orElse(List.of());
     damagedCopies.clear();

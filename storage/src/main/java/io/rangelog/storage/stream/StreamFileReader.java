@@ -1,5 +1,6 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamFileReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFileReader.class);
+
+  /** Exceeds a block of the default size limit plus one record of the maximum size. */
+  private static final int MIN_UNVERIFIED_BYTES = 2 * Limits.MAX_RECORD_BYTES;
 
   private final StorageConfig config;
   private final Disk disk;
@@ -84,10 +88,10 @@ final class StreamFileReader {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       int sizeBytes =
           Block.wrap(directReader.readBytes(file, offset, Block.HEADER_BYTES), 0).getSizeBytes();
-      boolean valid =
-          sizeBytes >= Block.HEADER_BYTES
-              && sizeBytes <= Math.min(Block.MAX_BYTES, stream.writtenBytes - offset);
-      return directReader.readBytes(file, offset, valid ? sizeBytes : 0);
+      // The size field may be damaged too.
+      int length = Math.clamp(sizeBytes, MIN_UNVERIFIED_BYTES, Block.MAX_BYTES);
+      return directReader.readBytes(
+          file, offset, Math.clamp(stream.writtenBytes - offset, 0, length));
     } catch (IOException e) {
       return new byte[0];
     }

@@ -1,5 +1,6 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.storage.Sectors;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
@@ -99,7 +100,7 @@ public final class StreamFileWriter {
   void extendFile(StoredStream stream) throws IOException {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
       if (file.getSizeBytes() < stream.writtenBytes) {
-        file.write(ByteBuffer.allocate(1), stream.writtenBytes - 1);
+        Sectors.writeBuffered(disk, file, ByteBuffer.allocate(1), stream.writtenBytes - 1);
       }
     }
   }
@@ -113,7 +114,7 @@ public final class StreamFileWriter {
         if (offset + block.getSizeBytes() > stream.writtenBytes) {
           break;
         }
-        file.write(
+        Sectors.writeBuffered(disk, file,
             ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()), offset);
         offset += block.getSizeBytes();
       }
@@ -258,7 +259,12 @@ public final class StreamFileWriter {
       throws IOException {
     if (start < end) {
       try (DiskFile file = disk.open(stream.getDataFileName(), mode)) {
-        file.write(buffer.slice(start, end - start), bufferOffset + start);
+        ByteBuffer bytes = buffer.slice(start, end - start);
+        if (mode == Disk.OpenMode.CREATE_DIRECT) {
+          file.write(bytes, bufferOffset + start);
+        } else {
+          Sectors.writeBuffered(disk, file, bytes, bufferOffset + start);
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.storage.Sectors;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
@@ -43,7 +44,7 @@ final class StreamIndex {
     void write(Disk disk, StoredStream stream) throws IOException {
       if (writer.getSize() > 0) {
         try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.CREATE)) {
-          file.write(ByteBuffer.wrap(writer.toByteArray()), fileOffset);
+          Sectors.writeBuffered(disk, file, ByteBuffer.wrap(writer.toByteArray()), fileOffset);
         }
       }
     }

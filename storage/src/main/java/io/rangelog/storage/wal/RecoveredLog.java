@@ -1,5 +1,6 @@
 package io.rangelog.storage.wal;
 
+import io.rangelog.storage.Sectors;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
@@ -271,7 +272,7 @@ public final class RecoveredLog {
         }
         loadedSegment.clear();
         for (int offset = 0; offset < sizeBytes; offset += readBuffer.capacity()) {
-          file.read(readBuffer.clear(), offset);
+          Sectors.readOrZero(disk, file, readBuffer.clear(), offset);
           loadedSegment.put(readBuffer.flip());
         }
       }
