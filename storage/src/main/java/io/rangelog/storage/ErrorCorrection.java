@@ -1,5 +1,10 @@
 package io.rangelog.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.Comparator;
+import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32;
@@ -14,6 +19,22 @@ import java.util.zip.CRC32;
 public final class ErrorCorrection {
   static final int CHUNK_BYTES = 1024;
   private static final int REFLECTED_POLYNOMIAL = 0xedb88320;
+
+  /** Keeps the chance negligible that the caller's checksum accepts a wrong combination. */
+  private static final int MAX_COMBINATION_COUNT = 64;
+
+  /** One damaged byte of a chunk, and the damage of the chunk's check bytes. */
+  private record Correction(int index, int flippedBits, int flippedCheckBits) {
+    int countBits() {
+      return Integer.bitCount(flippedBits) + Integer.bitCount(flippedCheckBits);
+    }
+
+    void toggleBits(ByteBuffer data, ByteBuffer checkBytes) {
+      data.put(index, (byte) (data.get(index) ^ flippedBits));
+      int checkOffset = index / CHUNK_BYTES * Integer.BYTES;
+      checkBytes.putInt(checkOffset, checkBytes.getInt(checkOffset) ^ flippedCheckBits);
+    }
+  }
 
   private ErrorCorrection() {}
 
@@ -54,23 +75,92 @@ public final class ErrorCorrection {
    * @return false if a chunk has more than one damaged byte
    */
   public static boolean correctErrors(ByteBuffer data, ByteBuffer checkBytes) {
+    return correctErrors(data, checkBytes, 0, () -> true);
+  }
+
+  /**
+   * Corrects like {@link #correctErrors(ByteBuffer, ByteBuffer)} data whose check bytes are stored
+   * in another KiB, so that a chunk and its check bytes may each have a damaged byte. One in 16 such
+   * chunks has several possible corrections, among which {@code isIntact} decides.
+   */
+  public static boolean correctErrors(
+      ByteBuffer data, ByteBuffer checkBytes, BooleanSupplier isIntact) {
+    return correctErrors(
+        data, checkBytes, Math.ceilDiv(checkBytes.limit(), CHUNK_BYTES) + 1, isIntact);
+  }
+
+  private static boolean correctErrors(
+      ByteBuffer data, ByteBuffer checkBytes, int maxDoubleErrorCount, BooleanSupplier isIntact) {
     if (checkBytes.limit() != countCheckBytes(data.limit())) {
       return false;
     }
     checkBytes.order(ByteOrder.LITTLE_ENDIAN);
+    List<List<Correction>> doubleErrors = new ArrayList<>();
     for (int offset = 0; offset < data.limit(); offset += CHUNK_BYTES) {
-      ByteBuffer chunk = data.slice(offset, Math.min(CHUNK_BYTES, data.limit() - offset));
+      int length = Math.min(CHUNK_BYTES, data.limit() - offset);
       CRC32 checksum = new CRC32();
-      checksum.update(chunk);
+      checksum.update(data.slice(offset, length));
       int checkOffset = countCheckBytes(offset);
       int syndrome = (int) checksum.getValue() ^ checkBytes.getInt(checkOffset);
       if (isWithinOneByte(syndrome)) {
         checkBytes.putInt(checkOffset, (int) checksum.getValue());
-      } else if (!correctByte(chunk, syndrome)) {
+        continue;
+      }
+      Correction correction = findCorrection(offset, length, syndrome, 0);
+      if (correction != null) {
+        correction.toggleBits(data, checkBytes);
+        continue;
+      }
+      List<Correction> candidates =
+          doubleErrors.size() < maxDoubleErrorCount
+              ? listDoubleCorrections(offset, length, syndrome)
+              : List.of();
+      if (candidates.isEmpty()) {
         return false;
       }
+      doubleErrors.add(candidates);
     }
-    return true;
+    return applyIntactCombination(data, checkBytes, doubleErrors, isIntact);
+  }
+
+  /** Returns the corrections that also change one check byte, those with the fewest bits first. */
+  private static List<Correction> listDoubleCorrections(int offset, int length, int syndrome) {
+    List<Correction> corrections = new ArrayList<>();
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      for (int bits = 1; bits <= 0xff; bits++) {
+        Correction correction = findCorrection(offset, length, syndrome, bits << shift);
+        if (correction != null) {
+          corrections.add(correction);
+        }
+      }
+    }
+    corrections.sort(Comparator.comparingInt(Correction::countBits));
+    return corrections;
+  }
+
+  /** Tries combinations of one candidate per chunk, and keeps the first that is intact. */
+  private static boolean applyIntactCombination(
+      ByteBuffer data,
+      ByteBuffer checkBytes,
+      List<List<Correction>> candidatesByChunk,
+      BooleanSupplier isIntact) {
+    for (int number = 0; number < MAX_COMBINATION_COUNT; number++) {
+      List<Correction> combination = new ArrayList<>();
+      int remainder = number;
+      for (List<Correction> candidates : candidatesByChunk) {
+        combination.add(candidates.get(remainder % candidates.size()));
+        remainder /= candidates.size();
+      }
+      if (remainder > 0) {
+        return false;
+      }
+      combination.forEach(correction -> correction.toggleBits(data, checkBytes));
+      if (isIntact.getAsBoolean()) {
+        return true;
+      }
+      combination.forEach(correction -> correction.toggleBits(data, checkBytes));
+    }
+    return false;
   }
 
   /** Returns whether at most one of the four bytes of {@code difference} is not zero. */
@@ -84,17 +174,17 @@ public final class ErrorCorrection {
   }
 
   /** Runs the CRC backward from the syndrome. At the damaged byte, it holds the flipped bits. */
-  private static boolean correctByte(ByteBuffer chunk, int syndrome) {
-    int register = syndrome;
-    for (int index = chunk.limit() - 1; index >= 0; index--) {
+  private static @Nullable Correction findCorrection(
+      int offset, int length, int syndrome, int flippedCheckBits) {
+    int register = syndrome ^ flippedCheckBits;
+    for (int index = offset + length - 1; index >= offset; index--) {
       for (int bit = 0; bit < Byte.SIZE; bit++) {
         register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
       }
       if (register >>> Byte.SIZE == 0) {
-        chunk.put(index, (byte) (chunk.get(index) ^ register));
-        return true;
+        return new Correction(index, register, flippedCheckBits);
       }
     }
-    return false;
+    return null;
   }
 }
