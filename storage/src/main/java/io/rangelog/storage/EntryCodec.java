@@ -114,8 +114,8 @@ final class EntryCodec {
     int bodyEnd = CHECKED_HEADER_BYTES + bodyBytes;
     boolean corrected =
         ErrorCorrection.correctErrors(
-                copy.slice(CHECKED_HEADER_BYTES, bodyBytes),
-                copy.slice(bodyEnd, copy.limit() - bodyEnd),
+            copy.slice(CHECKED_HEADER_BYTES, bodyBytes),
+            copy.slice(bodyEnd, copy.limit() - bodyEnd),
             () -> ErrorCorrection.isWithinOneByte(copy.getInt(0) ^ computeChecksum(copy)));
     if (corrected) {
       entry.put(0, copy, 0, copy.limit());

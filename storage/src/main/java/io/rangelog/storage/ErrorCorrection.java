@@ -1,13 +1,13 @@
 package io.rangelog.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.List;
-import java.util.Comparator;
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An error-correcting code that restores one damaged byte in each 1 KiB chunk of data. The <i>check
@@ -80,8 +80,8 @@ public final class ErrorCorrection {
 
   /**
    * Corrects like {@link #correctErrors(ByteBuffer, ByteBuffer)} data whose check bytes are stored
-   * in another KiB, so that a chunk and its check bytes may each have a damaged byte. One in 16 such
-   * chunks has several possible corrections, among which {@code isIntact} decides.
+   * in another KiB, so that a chunk and its check bytes may each have a damaged byte. One in 16
+   * such chunks has several possible corrections, among which {@code isIntact} decides.
    */
   public static boolean correctErrors(
       ByteBuffer data, ByteBuffer checkBytes, BooleanSupplier isIntact) {

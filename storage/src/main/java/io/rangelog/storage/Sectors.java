@@ -24,7 +24,8 @@ public final class Sectors {
     try {
       file.read(target, offset);
     } catch (IOException e) {
-      LOGGER.warn("Cannot read {} bytes at offset {}: {}", target.limit() - start, offset, e.toString());
+      LOGGER.warn(
+          "Cannot read {} bytes at offset {}: {}", target.limit() - start, offset, e.toString());
       int sectorBytes = disk.getAlignmentBytes();
       int length = Math.clamp(file.getSizeBytes() - offset, 0, target.limit() - start);
       for (int index = 0; index < length; index += sectorBytes) {
@@ -55,7 +56,8 @@ public final class Sectors {
       if (headBytes + tailBytes == 0) {
         throw e;
       }
-      LOGGER.warn("Replacing an unreadable sector for a write at offset {}: {}", offset, e.toString());
+      LOGGER.warn(
+          "Replacing an unreadable sector for a write at offset {}: {}", offset, e.toString());
       ByteBuffer padded = ByteBuffer.allocate(headBytes + source.remaining() + tailBytes);
       file.write(padded.position(headBytes).put(source).clear(), offset - headBytes);
     }

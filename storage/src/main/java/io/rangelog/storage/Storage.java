@@ -152,7 +152,8 @@ public interface Storage {
 
   /**
    * Reads the possibly damaged block at {@code offsetBytes} of a data file, followed by further
-   * bytes of the file, since its size field is unreliable. Called on the data loop, where the callback runs.
+   * bytes of the file, since its size field is unreliable. Called on the data loop, where the
+   * callback runs.
    */
   void readUnverifiedBlock(long streamId, long offsetBytes, Consumer<byte[]> callback);
 

@@ -1,9 +1,11 @@
 package io.rangelog.broker.delivery;
 
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One delivery loop's access to blocks. Disk reads take turns, which bounds their memory. */
+/**
+ * One delivery loop's access to blocks. Disk reads take turns, which bounds their memory. Each read
+ * ends in either its callback or its timeout handler.
+ */
 final class BlockReader {
   private static final int MAX_ACTIVE_READ_COUNT = 8;
 
@@ -22,14 +27,38 @@ final class BlockReader {
   /** Keeps a frame from several streams, each with one further block, within the frame limit. */
   private static final int MAX_COMBINED_READ_BYTES = 2 << 20;
 
+  private static final long MAX_TIMEOUT_EXTENSION_NANOS = 10_000_000_000L;
+  private static final double TIMEOUT_EXTENSION_DECAY = 0.99;
+
+  private static final class PendingRead {
+    final Consumer<PendingRead> starter;
+    final Runnable onTimeout;
+    long activeNanos;
+    boolean timedOut;
+
+    PendingRead(Consumer<PendingRead> starter, Runnable onTimeout) {
+      this.starter = starter;
+      this.onTimeout = onTimeout;
+    }
+  }
+
   /** Blocks that hold everything that some reads ask for through a position. */
   record CombinedBlocks(Map<Long, List<Block>> blocksByStreamId, long throughPosition) {}
 
   private final Storage storage;
   private final EventLoop loop;
   private final int maxReadBytes;
-  private final Queue<Runnable> waitingReads = new ArrayDeque<>();
-  private int activeReadCount;
+  private final Queue<PendingRead> waitingReads = new ArrayDeque<>();
+
+  /** Oldest first. A read that has timed out keeps its turn until the disk answers. */
+  private final List<PendingRead> activeReads = new ArrayList<>();
+
+  /**
+   * Twice the longest recent read, so that readers progress if the disks of all replicas are slow.
+   */
+  private long timeoutExtensionNanos;
+
+  private volatile long readDelayNanos;
 
   BlockReader(Storage storage, EventLoop loop, int maxReadBytes) {
     this.storage = storage;
@@ -39,6 +68,30 @@ final class BlockReader {
 
   int getMaxReadBytes() {
     return maxReadBytes;
+  }
+
+  /** Returns how long the oldest unfinished read has run. Any thread may call this. */
+  long getReadDelayNanos() {
+    return readDelayNanos;
+  }
+
+  /** Times out the overdue reads, and the waiting ones if overdue reads have all turns. */
+  void onTick(long minTimeoutNanos) {
+    timeoutExtensionNanos = (long) (timeoutExtensionNanos * TIMEOUT_EXTENSION_DECAY);
+    List<PendingRead> overdueReads = new ArrayList<>();
+    for (PendingRead read : activeReads) {
+      read.activeNanos += DataPlaneConfig.TICK_NANOS;
+      if (!read.timedOut && read.activeNanos > minTimeoutNanos + timeoutExtensionNanos) {
+        read.timedOut = true;
+        overdueReads.add(read);
+      }
+    }
+    if (activeReads.stream().allMatch(read -> read.timedOut)) {
+      overdueReads.addAll(waitingReads);
+      waitingReads.clear();
+    }
+    readDelayNanos = activeReads.isEmpty() ? 0 : activeReads.getFirst().activeNanos;
+    overdueReads.forEach(read -> read.onTimeout.run());
   }
 
   @Nullable List<Block> readCached(long streamId, long afterPosition, long throughPosition) {
@@ -52,11 +105,12 @@ final class BlockReader {
       long throughPosition,
       long creditBytes,
       Function<List<Block>, T> converter,
-      Consumer<T> callback) {
-    int factor = activeReadCount < MAX_ACTIVE_READ_COUNT ? MAX_READ_SIZE_FACTOR : 1;
+      Consumer<T> callback,
+      Runnable onTimeout) {
+    int factor = activeReads.size() < MAX_ACTIVE_READ_COUNT ? MAX_READ_SIZE_FACTOR : 1;
     int maxBytes = Math.clamp(creditBytes, maxReadBytes, factor * maxReadBytes);
-    waitingReads.add(
-        () ->
+    submitRead(
+        read ->
             storage.readConverted(
                 streamId,
                 afterPosition,
@@ -64,23 +118,26 @@ final class BlockReader {
                 maxBytes,
                 converter,
                 loop,
-                result -> {
-                  finishRead();
-                  callback.accept(result);
-                }));
-    startReads();
+                result -> finishRead(read, () -> callback.accept(result))),
+        onTimeout);
   }
 
   /** Reads several streams in one turn. Each read that stops early lowers {@code endPosition}. */
   void readStreams(
-      List<HandoffChains.Link> reads, long endPosition, Consumer<CombinedBlocks> callback) {
-    waitingReads.add(
-        () ->
+      List<HandoffChains.Link> reads,
+      long endPosition,
+      Consumer<CombinedBlocks> callback,
+      Runnable onTimeout) {
+    submitRead(
+        read ->
             loop.execute(
                 () ->
                     readNextStream(
-                        reads, new CombinedBlocks(new HashMap<>(), endPosition), 0, callback)));
-    startReads();
+                        reads,
+                        new CombinedBlocks(new HashMap<>(), endPosition),
+                        0,
+                        result -> finishRead(read, () -> callback.accept(result)))),
+        onTimeout);
   }
 
   private void readNextStream(
@@ -90,7 +147,6 @@ final class BlockReader {
       Consumer<CombinedBlocks> callback) {
     long nextPosition = reads.isEmpty() ? Long.MAX_VALUE : reads.getFirst().afterPosition();
     if (nextPosition >= result.throughPosition() || totalBytes >= MAX_COMBINED_READ_BYTES) {
-      finishRead();
       callback.accept(limitResult(result, nextPosition));
       return;
     }
@@ -119,15 +175,26 @@ final class BlockReader {
         result.blocksByStreamId(), Math.min(result.throughPosition(), maxPosition));
   }
 
-  private void finishRead() {
-    activeReadCount--;
+  private void submitRead(Consumer<PendingRead> starter, Runnable onTimeout) {
+    waitingReads.add(new PendingRead(starter, onTimeout));
     startReads();
   }
 
+  private void finishRead(PendingRead read, Runnable callback) {
+    activeReads.remove(read);
+    timeoutExtensionNanos =
+        Math.clamp(2 * read.activeNanos, timeoutExtensionNanos, MAX_TIMEOUT_EXTENSION_NANOS);
+    startReads();
+    if (!read.timedOut) {
+      callback.run();
+    }
+  }
+
   private void startReads() {
-    while (activeReadCount < MAX_ACTIVE_READ_COUNT && !waitingReads.isEmpty()) {
-      activeReadCount++;
-      waitingReads.remove().run();
+    while (activeReads.size() < MAX_ACTIVE_READ_COUNT && !waitingReads.isEmpty()) {
+      PendingRead read = waitingReads.remove();
+      activeReads.add(read);
+      read.starter.accept(read);
     }
   }
 }

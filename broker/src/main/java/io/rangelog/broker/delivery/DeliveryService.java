@@ -55,6 +55,11 @@ public final class DeliveryService {
     views.removeView(streamId);
   }
 
+  /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
+  public long getReadDelayNanos() {
+    return workers.stream().mapToLong(DeliveryWorker::getReadDelayNanos).max().orElse(0);
+  }
+
   /** Any thread may call this. */
   public long getDeliveredBytes() {
     return workers.stream().mapToLong(DeliveryWorker::getDeliveredBytes).sum();

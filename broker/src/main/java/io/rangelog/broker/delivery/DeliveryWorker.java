@@ -81,6 +81,10 @@ final class DeliveryWorker {
         });
   }
 
+  long getReadDelayNanos() {
+    return blockReader.getReadDelayNanos();
+  }
+
   long getDeliveredBytes() {
     return deliveredBytes.sum();
   }
@@ -178,6 +182,7 @@ final class DeliveryWorker {
   }
 
   private void onTick() {
+    blockReader.onTick(config.holdTimeoutNanos());
     for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
       subscribers.onTick(config.holdTimeoutNanos());
       if (subscribers.isUnused()) {

@@ -188,6 +188,12 @@ final class StreamSubscribers {
           }
           sendFrame(subscription, read.frame(), read.throughPosition());
           requestService();
+        },
+        () -> {
+          subscription.reading = false;
+          if (!subscription.removed) {
+            redirectUnavailable(subscription);
+          }
         });
   }
 
@@ -339,7 +345,12 @@ final class StreamSubscribers {
     blockReader.readStreams(
         chains.listReads(),
         chains.getEndPosition(),
-        blocks -> deliverChains(subscription, chains, blocks));
+        blocks -> deliverChains(subscription, chains, blocks),
+        () ->
+            deliverChains(
+                subscription,
+                chains,
+                new BlockReader.CombinedBlocks(Map.of(), subscription.position)));
     return true;
   }
 

@@ -1,9 +1,9 @@
 package io.rangelog.broker.replica;
 
-import java.util.Arrays;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;

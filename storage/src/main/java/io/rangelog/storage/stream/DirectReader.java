@@ -1,8 +1,8 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.storage.Sectors;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.Sectors;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;

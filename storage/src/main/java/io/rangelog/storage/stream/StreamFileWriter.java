@@ -1,6 +1,5 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.storage.Sectors;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
@@ -8,6 +7,7 @@ import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.ErrorCorrection;
+import io.rangelog.storage.Sectors;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
@@ -114,8 +114,11 @@ public final class StreamFileWriter {
         if (offset + block.getSizeBytes() > stream.writtenBytes) {
           break;
         }
-        Sectors.writeBuffered(disk, file,
-            ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()), offset);
+        Sectors.writeBuffered(
+            disk,
+            file,
+            ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()),
+            offset);
         offset += block.getSizeBytes();
       }
       disk.syncFiles(List.of(file));

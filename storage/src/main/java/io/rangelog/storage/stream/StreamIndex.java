@@ -1,10 +1,10 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.storage.Sectors;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.Sectors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -33,8 +33,9 @@ record FrameContents(FrameHeader header, ByteBuffer payload, boolean corrected) 
     ByteBuffer copy = ByteBuffer.allocate(dataBytes + checkBytes).order(ByteOrder.LITTLE_ENDIAN);
     copy.put(0, segment, offset, copy.limit());
     return ErrorCorrection.correctErrors(
-            copy.slice(0, dataBytes), copy.slice(dataBytes, checkBytes),
- () -> verifyChecksums(copy, 0, salt, /* corrected= */ true) != null)
+            copy.slice(0, dataBytes),
+            copy.slice(dataBytes, checkBytes),
+            () -> verifyChecksums(copy, 0, salt, /* corrected= */ true) != null)
         ? verifyChecksums(copy, 0, salt, /* corrected= */ true)
         : null;
   }

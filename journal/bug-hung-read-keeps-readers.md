@@ -1,0 +1,19 @@
+# A hung disk read kept its readers
+
+Independent model testers found it twice (`reads/03`, `storage/02`).
+
+**How it showed.** With the disk of one broker hung, consumers that replayed from it got neither records nor an error for 90 s.
+
+**Cause.** The hold timeout skipped a subscription that waited for a read, and the delivery loop kept sending heartbeats. After eight
+hung reads, every later read of that loop queued behind them, including those along handoff chains.
+
+**Fix.** `BlockReader` ends every read in its callback or its timeout handler, which redirects the consumer to another replica. Only the
+time on the disk counts, so a long queue on a working disk redirects nobody. Waiting reads time out when all running ones have.
+
+A fixed timeout would redirect forever if the reads of all replicas were slow. It is therefore the hold timeout plus twice the longest
+recent read that did complete, which adds at most 10 s.
+
+**Test.** `HungReadTest`.
+
+**Cost.** The first read that takes over 400 ms is wasted, and its consumer changes replicas. A new consumer may still select the hung
+replica, and then loses that long.
