@@ -15,7 +15,8 @@ changed the format, and left old data as weak as before.
 
 **Test.** `DenseErrorTest`.
 
-**Cost.** About 10 ms at start-up for each such chunk, and once for each frame or entry that cannot be corrected.
+**Cost.** A table of syndromes takes 4 MiB of heap, from the first damaged or torn chunk on. Running the CRC backward for each of the 1,020
+errors needed no table, but every torn frame paid for it: `CrashConsistencyTest` took 115 s instead of about 10 s.
 
 **What remains.** At the full density, one chunk per 256 KiB has two errors. One in 16,000 of those looks like a single error, and an
 entry of tens of MiB may need more than 64 combinations. The CRC32C then reports damage, as before.

@@ -1,5 +1,6 @@
 package io.rangelog.storage;
 
+import org.agrona.collections.Int2IntHashMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -173,18 +174,33 @@ public final class ErrorCorrection {
     return difference >>> shift >>> Byte.SIZE == 0;
   }
 
-  /** Runs the CRC backward from the syndrome. At the damaged byte, it holds the flipped bits. */
+  /** Returns null unless one damaged byte of the chunk explains the rest of the syndrome. */
   private static @Nullable Correction findCorrection(
       int offset, int length, int syndrome, int flippedCheckBits) {
-    int register = syndrome ^ flippedCheckBits;
-    for (int index = offset + length - 1; index >= offset; index--) {
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
+    int error = SingleErrors.BY_SYNDROME.get(syndrome ^ flippedCheckBits);
+    int followingBytes = error >>> Byte.SIZE;
+    return followingBytes < length
+        ? new Correction(offset + length - 1 - followingBytes, error & 0xff, flippedCheckBits)
+        : null;
+  }
+
+  /** Takes 4 MiB, and is initialized by the first damaged chunk. */
+  private static final class SingleErrors {
+    /** A value is the count of bytes that follow the damaged one, times 256, plus its flips. */
+    static final Int2IntHashMap BY_SYNDROME = computeErrors();
+
+    private static Int2IntHashMap computeErrors() {
+      Int2IntHashMap errors = new Int2IntHashMap(/* missingValue= */ -1);
+      for (int flippedBits = 1; flippedBits <= 0xff; flippedBits++) {
+        int register = flippedBits;
+        for (int followingBytes = 0; followingBytes < CHUNK_BYTES; followingBytes++) {
+          for (int bit = 0; bit < Byte.SIZE; bit++) {
+            register = (register >>> 1) ^ ((register & 1) * REFLECTED_POLYNOMIAL);
+          }
+          errors.put(register, (followingBytes << Byte.SIZE) | flippedBits);
+        }
       }
-      if (register >>> Byte.SIZE == 0) {
-        return new Correction(index, register, flippedCheckBits);
-      }
+      return errors;
     }
-    return null;
   }
 }

@@ -26,7 +26,7 @@ final class UnreadableSectorTest {
 
     int blockBytes = blocks.getFirst().getSizeBytes();
     int blockIndex = sectorOffset / blockBytes;
-    assertThat(reported.getFirst().offsetBytes()).isEqualTo(blockIndex * blockBytes);
+    assertThat(reported.getFirst().offsetBytes()).isEqualTo((long) blockIndex * blockBytes);
     List<Block> replacements = blocks.subList(blockIndex, blocks.size());
     fixture.waitForCallback(
         onDurable -> storage.overwriteBlocks(1, reported.getFirst(), replacements, onDurable));
