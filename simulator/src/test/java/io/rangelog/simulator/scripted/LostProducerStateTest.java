@@ -3,6 +3,7 @@ package io.rangelog.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
@@ -50,18 +51,22 @@ class LostProducerStateTest {
   }
 
   @SeededTest
-  void acceptedLossOfAnotherSourceStillWaitsForTheLastCopy(long seed) {
+  void sourceThatDoesNotReplyIsNoLoss(long seed) {
     stallOpen(seed);
-    run.getBroker(wipedId).destroy();
-    run.declareLost(wipedId, /* acceptDataLoss= */ true);
-    run.runFor(Duration.ofSeconds(20));
-    assertThat(waitingRecord.isAcknowledged()).isFalse();
-
+    FrameRules.Rule requests =
+        run.getFrameRules()
+            .hold(Frames.hasType(FrameType.TRANSFER_REQUEST).and(Frames.isTo(holderId)));
     run.getBroker(holderId).start();
+    run.declareLost(wipedId, /* acceptDataLoss= */ false);
+    run.runFor(Duration.ofSeconds(10));
 
-    run.waitForOperations();
-    assertThat(expiredProducer.resendAndWait(expiredProducer.getRecords().getFirst()))
-        .isEqualTo(SentRecord.Outcome.DUPLICATE);
+    assertThat(waitingRecord.isAcknowledged()).isFalse();
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList())
+        .filteredOn(finding -> finding.getKind() == Finding.Kind.KEYS_UNAVAILABLE)
+        .isNotEmpty()
+        .noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+    requests.release();
+    run.waitUntil("the acknowledgement", waitingRecord::isAcknowledged);
   }
 
   private void stallOpen(long seed) {
