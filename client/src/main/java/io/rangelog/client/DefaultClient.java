@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.client.control.BrokerDiscovery;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
@@ -46,6 +47,7 @@ final class DefaultClient implements RangelogClient {
   private final IoLoop firstLoop;
   private final PendingCalls calls;
   private final Sender sender;
+  private final BrokerDiscovery discovery;
   private final Admin admin;
   private final GroupJoiner groupJoiner;
   private final GroupAdmin groupAdmin;
@@ -90,7 +92,8 @@ final class DefaultClient implements RangelogClient {
     this.groupAdmin = new GroupAdminClient(groupContext, admin);
     this.stopThreads = stopThreads;
     this.defaultWorkerName = defaultWorkerName;
-    loops.get(0).execute(sender::start);
+    this.discovery = new BrokerDiscovery(firstLoop.context(), firstLoop.control());
+    loops.get(0).execute(this::startTimers);
   }
 
   static DefaultClient createWithThreads(ClientConfig config, @Nullable TlsContext tls) {
@@ -170,6 +173,11 @@ final class DefaultClient implements RangelogClient {
   @Override
   public CompletableFuture<Void> closeAsync() {
     return closeStateMachines().thenRun(stopThreads).copy();
+  }
+
+  private void startTimers() {
+    sender.start();
+    firstLoop.context().ticker().addListener(discovery);
   }
 
   private CompletableFuture<Void> closeStateMachines() {
@@ -268,6 +276,7 @@ final class DefaultClient implements RangelogClient {
       calls.failCalls(reason);
       groupJoiner.stopWorkers(reason);
       openConsumers.forEach(consumer -> consumer.abort(reason));
+      firstLoop.context().ticker().removeListener(discovery);
       firstLoop.control().close();
       for (IoLoop ioLoop : ioLoops.subList(1, ioLoops.size())) {
         ioLoop.context().loop().execute(ioLoop.control()::close);
