@@ -41,6 +41,8 @@ class MainTest {
         "topic handoff t --key \ufffd; could not be decoded",
         "consume t --max-records -1; at least 0",
         "broker run; --data-dir",
+        "broker run --data-dir=; must name a directory",
+        "broker run --data-dir=~/data; must name a directory",
         "broker run --listen 0.0.0.0:7400; --advertise",
       })
   void rejectsInvalidArguments(String commandLine, String expectedDetail) {

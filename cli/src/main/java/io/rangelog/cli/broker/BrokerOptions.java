@@ -189,6 +189,10 @@ final class BrokerOptions {
       throw new IllegalArgumentException(
           "--data-dir, or data-dir in the --config file, is required");
     }
+    if (dataDirectory.toString().isEmpty() || dataDirectory.startsWith("~")) {
+      throw new IllegalArgumentException(
+          "data-dir is '" + dataDirectory + "', but must name a directory, without '~'");
+    }
     return dataDirectory;
   }
 

@@ -45,14 +45,16 @@ final class HttpOptions {
   @Option(
       names = "--http-allow-hosts",
       paramLabel = "NAME",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "Further host names by which HTTP requests may address this broker.")
   private List<String> allowedHosts = List.of();
 
   @Option(
       names = "--http-allow-origins",
       paramLabel = "ORIGIN",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "Origins, such as https://app.example, whose web pages may call the HTTP API.")
   private List<String> allowedOrigins = List.of();
 

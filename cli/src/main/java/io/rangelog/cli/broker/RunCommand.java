@@ -1,5 +1,7 @@
 package io.rangelog.cli.broker;
 
+import picocli.CommandLine.ExitCode;
+import java.time.Duration;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
@@ -107,6 +109,8 @@ final class RunCommand implements Callable<Integer> {
       try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime))) {
         new CountDownLatch(1).await();
       }
+    } finally {
+      LoggingConfigurator.stopLogging();
     }
     return 0;
   }
@@ -134,18 +138,26 @@ final class RunCommand implements Callable<Integer> {
     // An exiting JVM runs no Java code, but waits up to 300 ms for threads in native calls before
     // its sockets close. Subscribers would wait that long before moving to another replica.
     runtime.close();
+    LoggingConfigurator.stopLogging();
   }
 
   /** Halts without shutdown hooks: after a violated invariant, no further code may act. */
   private static void haltProcess(Throwable error) {
     try {
       if (error instanceof MembershipException) {
-        System.err.println("MEMBERSHIP_REFUSED: " + error.getMessage());
+        // The write may block for good.
+        Thread.ofPlatform()
+            .start(() -> System.err.println("MEMBERSHIP_REFUSED: " + error.getMessage()))
+            .join(Duration.ofSeconds(1));
       } else {
         LoggerFactory.getLogger(RunCommand.class).error("Halting after a fatal error", error);
       }
+      LoggingConfigurator.stopLogging();
+    } catch (InterruptedException _) {
+      // The process halts in any case.
     } finally {
-      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+      // A restart cannot end a refusal, and systemd does not try one after a usage error.
+      Runtime.getRuntime().halt(error instanceof MembershipException ? ExitCode.USAGE : FATAL_ERROR_EXIT_CODE);
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.client.ErrorCode;
+import io.rangelog.cli.common.CommandException;
+import java.security.cert.CertificateNotYetValidException;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.ClientLimits;
@@ -123,7 +126,17 @@ final class SecurityOptions {
     Path key = requireTlsOption("--tls-key", keyFile);
     Path ca = requireTlsOption("--tls-ca", caFile);
     HostAndPort address = HostAndPort.parse(advertisedAddress);
-    TlsContext tls = TlsContext.createForBroker(certificate, key, ca, address);
+    TlsContext tls;
+    try {
+      tls = TlsContext.createForBroker(certificate, key, ca, address);
+    } catch (IllegalArgumentException e) {
+      // The clock may not be synchronized yet, so the exit code must allow a restart.
+      if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+          .anyMatch(CertificateNotYetValidException.class::isInstance)) {
+        throw new CommandException(ErrorCode.TLS_FAILED.name(), e);
+      }
+      throw e;
+    }
     FileWatcher.startWatching(
         List.of(certificate, key, ca),
         () -> tls.replaceCertificates(TlsContext.createForBroker(certificate, key, ca, address)));
@@ -132,6 +145,9 @@ final class SecurityOptions {
 
   /** Returns null without a tokens file. */
   @Nullable TokenTable loadTokens() throws IOException {
+    if (tokensFile != null && !Files.isReadable(tokensFile)) {
+      throw new IllegalArgumentException("cannot read the tokens file " + tokensFile);
+    }
     return tokensFile == null ? null : readTokens(tokensFile);
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.cli.common;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -19,6 +20,8 @@ import org.slf4j.Marker;
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
   private static final String PROJECT_LOGGER_NAME = "io.rangelog";
+  private static final String CONSOLE_APPENDER_NAME = "console";
+  private static final int MAX_QUEUED_EVENT_COUNT = 8192;
   private static final String PATTERN =
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %msg%n";
 
@@ -33,6 +36,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     encoder.start();
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
     appender.setContext(loggerContext);
+    appender.setName(CONSOLE_APPENDER_NAME);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
     appender.start();
@@ -43,11 +47,31 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /** Changes the default level to INFO, at which a broker logs its state changes. */
+  /**
+   * Changes the default level to INFO, at which a broker logs its state changes. Events then pass
+   * through a queue, and are dropped while it is full, so a blocked stderr blocks no broker thread.
+   */
   public static void useServerLevel() {
-    if (!hasConfigurationFile()) {
-      ((Logger) LoggerFactory.getLogger(PROJECT_LOGGER_NAME)).setLevel(selectLevel(Level.INFO));
+    if (hasConfigurationFile()) {
+      return;
     }
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.getLogger(PROJECT_LOGGER_NAME).setLevel(selectLevel(Level.INFO));
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    AsyncAppender queue = new AsyncAppender();
+    queue.setContext(context);
+    queue.setQueueSize(MAX_QUEUED_EVENT_COUNT);
+    queue.setDiscardingThreshold(0);
+    queue.setNeverBlock(true);
+    queue.addAppender(root.getAppender(CONSOLE_APPENDER_NAME));
+    queue.start();
+    root.detachAppender(CONSOLE_APPENDER_NAME);
+    root.addAppender(queue);
+  }
+
+  /** Writes the queued events before the process ends, but waits for at most a second. */
+  public static synchronized void stopLogging() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
 
   /** Runs {@code action}, and discards what the calling thread logs meanwhile. */

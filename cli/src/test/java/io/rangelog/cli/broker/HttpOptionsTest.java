@@ -55,6 +55,14 @@ class HttpOptionsTest {
         .hasMessageContaining("https://HOST[:PORT]");
   }
 
+  @Test
+  void listsMayHaveSpacesAroundTheirCommas() {
+    CommandLine.ParseResult result =
+        new CommandLine(new HttpOptions()).parseArgs("--http-allow-hosts=a.example , b.example");
+    assertThat(result.matchedOptionValue("--http-allow-hosts", List.<String>of()))
+        .containsExactly("a.example", "b.example");
+  }
+
   /** The gateway gets no request, so it never connects to {@code nativePort}. */
   private static Gateway openGateway(int nativePort, String... arguments) throws IOException {
     String address = "127.0.0.1:" + nativePort;

@@ -1,5 +1,10 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.cli.common.CommandException;
+import java.util.Base64;
+import java.util.List;
+import java.util.ArrayList;
+import java.security.KeyStore;
 import static io.rangelog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -62,6 +67,28 @@ class SecurityOptionsTest {
         .hasMessageContaining("does not contain valid private key");
   }
 
+  /** The systemd unit does not restart a broker after an {@link IllegalArgumentException}. */
+  @Test
+  void certificateThatIsNotValidYetIsNoConfigurationError() throws Exception {
+    generateKeyPair("-alias ca -dname CN=ca -ext bc");
+    generateKeyPair("-alias broker -dname CN=broker -ext san=ip:127.0.0.1 -signer ca -startdate +1d");
+    char[] password = "password".toCharArray();
+    KeyStore store = KeyStore.getInstance(directory.resolve("store").toFile(), password);
+    Path ca = writePem("ca", "CERTIFICATE", store.getCertificate("ca").getEncoded());
+    Path certificate = writePem("cert", "CERTIFICATE", store.getCertificate("broker").getEncoded());
+    Path key = writePem("key", "PRIVATE KEY", store.getKey("broker", password).getEncoded());
+
+    assertThatThrownBy(() -> loadTls(certificate, key, ca, "127.0.0.1:1"))
+        .isInstanceOf(CommandException.class)
+        .hasMessageStartingWith("TLS_FAILED");
+  }
+
+  @Test
+  void missingTokensFileIsAConfigurationError() {
+    assertThatThrownBy(parseOptions("--tokens-file=" + directory.resolve("absent"))::loadTokens)
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
   @Test
   void storesOnlyTheHashOfANewToken() throws IOException {
     Path file = directory.resolve("tokens");
@@ -86,6 +113,21 @@ class SecurityOptionsTest {
         new LocalCredentials(Files.createDirectory(directory.resolve(name)));
     credentials.createFiles();
     return credentials;
+  }
+
+  private void generateKeyPair(String options) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    String arguments = "-genkeypair -keyalg EC -keystore store -storepass password " + options;
+    command.addAll(List.of(arguments.split(" ", -1)));
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor()).isZero();
+  }
+
+  private Path writePem(String name, String label, byte[] contents) throws IOException {
+    return Files.writeString(
+        directory.resolve(name),
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(label, Base64.getEncoder().encodeToString(contents), label));
   }
 
   private static void loadTls(Path certificate, Path key, Path ca, String advertisedAddress) {

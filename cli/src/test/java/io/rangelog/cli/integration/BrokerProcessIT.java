@@ -98,6 +98,44 @@ class BrokerProcessIT {
     assertThat(Files.readString(directory.resolve("client.log"))).contains("parcels");
   }
 
+  @Test
+  void brokerServesAndStopsAlthoughNobodyReadsItsLog() throws Exception {
+    String blockedAddress = LoopbackAddresses.findFreeAddress(List.of(address));
+    ProcessBuilder builder =
+        prepareProcess(
+            "broker run --data-dir=blocked --warm-up=0s --http-listen=off --listen="
+                + blockedAddress);
+    // The pipe is full before the broker starts.
+    builder
+        .command()
+        .addAll(0, List.of("sh", "-c", "timeout 1 cat /dev/zero; exec \"$@\"", "sh"));
+    Process blocked = builder.start();
+    try {
+      CommandResult.runCommand("cluster", "init", "--timeout=60s", "--bootstrap=" + blockedAddress)
+          .requireSuccess();
+      blocked.toHandle().destroy();
+      assertThat(blocked.waitFor()).isEqualTo(143);
+    } finally {
+      blocked.destroyForcibly();
+    }
+  }
+
+  @Test
+  void refusedMembershipIsAConfigurationError() throws Exception {
+    Process process =
+        startProcess(
+            "duplicate.log",
+            "broker run --data-dir=duplicate --warm-up=0s --http-listen=off --seeds=%s --listen=%s"
+                .formatted(address, LoopbackAddresses.findFreeAddress(List.of(address))));
+    try {
+      assertThat(process.waitFor()).isEqualTo(2);
+      assertThat(Files.readString(directory.resolve("duplicate.log")))
+          .contains("MEMBERSHIP_REFUSED: broker ID 0 is in use");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
   /** systemd does not restart a broker that exits with 2. */
   @Test
   void unresolvedListenHostIsNoConfigurationError() throws Exception {
@@ -142,6 +180,10 @@ class BrokerProcessIT {
 
   private static Process startProcess(String logFileName, String commandLine, String... jvmOptions)
       throws IOException {
+    return prepareProcess(commandLine, jvmOptions).redirectOutput(directory.resolve(logFileName).toFile()).start();
+  }
+
+  private static ProcessBuilder prepareProcess(String commandLine, String... jvmOptions) {
     List<String> command =
         new ArrayList<>(
             List.of("sh", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "sh"));
@@ -157,8 +199,6 @@ class BrokerProcessIT {
     command.addAll(List.of(commandLine.split(" ", -1)));
     return new ProcessBuilder(command)
         .directory(directory.toFile())
-        .redirectErrorStream(true)
-        .redirectOutput(directory.resolve(logFileName).toFile())
-        .start();
+        .redirectErrorStream(true);
   }
 }
