@@ -54,10 +54,11 @@ final class Ledger {
 
   /**
    * SQLSTATE classes 22 and 23 are invalid data and constraint violations, which no retry fixes.
+   * Class 21 arises if the driver merges two charges of one account into one statement.
    */
   private static boolean isDataError(SQLException failure) {
     String state = String.valueOf(failure.getSQLState());
-    return state.startsWith("22") || state.startsWith("23");
+    return state.startsWith("21") || state.startsWith("22") || state.startsWith("23");
   }
 
   private static void addCharges(Connection connection, List<ConsumerRecord> records)

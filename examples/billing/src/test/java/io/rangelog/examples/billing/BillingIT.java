@@ -124,6 +124,20 @@ class BillingIT {
     }
   }
 
+  @Test
+  void billsOneAccountTwiceInABatchThatTheDriverRewrites() throws Exception {
+    try (Producer producer = client.createProducer("charges")) {
+      for (int count = 0; count < 100; count++) {
+        sendRecord(producer, "account-0", "5");
+      }
+    }
+    fixture.startProcess(BillingWorker.class, bootstrap, jdbcUrl + "&reWriteBatchedInserts=true");
+    waitUntil(
+        "the charges are billed",
+        () -> queryColumn(jdbcUrl, "SELECT total_cents FROM account_totals").contains("500"));
+    assertThat(queryColumn(jdbcUrl, "SELECT reason FROM dead_letters")).isEmpty();
+  }
+
   private void produceBadRecords() {
     try (Producer producer = client.createProducer("charges")) {
       sendRecord(producer, "maximum", Long.toString(Long.MAX_VALUE));
