@@ -5,7 +5,9 @@ import io.rangelog.broker.cluster.formation.SeedCheck;
 import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.liveness.AddressExchange;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.liveness.CopyGuard;
 import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
@@ -39,6 +41,8 @@ final class ControlLoopState implements PeerLinks.Listener {
   private final StateSync stateSync;
   private final LossTable lossTable;
   private final Discovery discovery;
+  private final AddressExchange addressExchange;
+  private final CopyGuard copyGuard;
 
   /** Null once a peer of this cluster has been heard. */
   private @Nullable SeedCheck seedCheck;
@@ -60,6 +64,8 @@ final class ControlLoopState implements PeerLinks.Listener {
     this.stateSync = new StateSync(local, links, store, () -> directory.setView(store.getView()));
     this.lossTable = new LossTable(local, links, changeTask::request);
     this.discovery = new Discovery(local, links, store, this::onClusterFound);
+    this.addressExchange = new AddressExchange(local, links, directory);
+    this.copyGuard = new CopyGuard(local, links);
   }
 
   void start() {
@@ -106,6 +112,9 @@ final class ControlLoopState implements PeerLinks.Listener {
         return;
       }
       stateSync.observeVersion(sender, frame.getStateVersion());
+      if (store.hasCluster() && !copyGuard.admitSender(sender, store.getView())) {
+        return;
+      }
     }
     if (sender.getIdentity().getDiskId() != local.getDiskId()) {
       directory.observeSender(sender);
@@ -135,6 +144,7 @@ final class ControlLoopState implements PeerLinks.Listener {
       case DISCOVERY_REQUEST -> discovery.onRequest(sender, frame.getDiscoveryRequest());
       case DISCOVERY_RESPONSE -> discovery.onResponse(sender, frame.getDiscoveryResponse());
       case RELAYED -> onRelayedFrame(sender, frame.getRelayed());
+      case MOVED_ADDRESSES -> addressExchange.onMessage(sender, frame.getMovedAddresses());
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
       case LOSS_DECLARATIONS -> {
@@ -202,6 +212,7 @@ final class ControlLoopState implements PeerLinks.Listener {
     directory.tick();
     lossTable.tick();
     if (member != null) {
+      addressExchange.tick(store.getView());
       member.tick();
     }
   }

@@ -38,12 +38,15 @@ final class Registrar {
     return store.getView().getDiskId(local.getBrokerId()) == local.getDiskId();
   }
 
+  private boolean isRegistered() {
+    Registration entry = store.getView().findBroker(local.getBrokerId());
+    return entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint());
+  }
+
   /** Asks the root group's leader for whatever the cached registry lacks. */
   void requestRegistration() {
     ClusterView view = store.getView();
-    Registration entry = view.findBroker(local.getBrokerId());
-    if ((entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint()))
-        || local.getUptimeNanos() < nextRequestNanos) {
+    if (isRegistered() || local.getUptimeNanos() < nextRequestNanos) {
       return;
     }
     GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
@@ -75,7 +78,7 @@ final class Registrar {
         "its ID is registered at %s, which has not been down for long enough"
             .formatted(refusal.getRegisteredAddress());
     refusalCount = refusal.getAlive() ? refusalCount + 1 : 0;
-    if (refusalCount >= MAX_REFUSAL_COUNT && !isDiskRegistered()) {
+    if (refusalCount >= MAX_REFUSAL_COUNT && !isRegistered()) {
       throw new MembershipException(
           "broker ID %d is in use by the running broker at %s; broker IDs must be unique"
               .formatted(local.getBrokerId(), refusal.getRegisteredAddress()));

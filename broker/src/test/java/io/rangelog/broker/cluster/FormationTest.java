@@ -308,6 +308,49 @@ class FormationTest {
     assertThat(cluster.readNames(cluster.getBroker(0))).containsExactly("parcels");
   }
 
+  /** The only seed starts last, and is one member of the root group at most. */
+  @Test
+  void brokersOnNewAddressesFindEachOtherThroughALateSeed() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    for (int brokerId = 3; brokerId < 9; brokerId++) {
+      cluster.addBroker(brokerId).startProcess();
+    }
+    cluster.runFor(10_000);
+    cluster.writeName(cluster.getBroker(0), "parcels");
+    TestBroker seed = cluster.getBroker(0);
+    for (TestBroker broker : cluster.brokers) {
+      broker.crash();
+      broker.config =
+          ClusterConfig.createDefault(
+              broker.getBrokerId(),
+              broker.config.rack(),
+              broker.host + ":7500",
+              List.of(seed.host + ":7500"));
+    }
+    cluster.brokers.stream().skip(1).forEach(TestBroker::startProcess);
+    cluster.runFor(35_000);
+    seed.startProcess();
+    cluster.waitForStatus(
+        status ->
+            status.getBrokersList().stream()
+                .allMatch(broker -> broker.getEndpoint().getAddress().endsWith(":7500")),
+        20_000);
+    assertThat(cluster.readNames(seed)).containsExactly("parcels");
+  }
+
+  @Test
+  void refusesACopyOfARunningBroker() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker original = cluster.getBroker(2);
+    cluster.writeName(original, "parcels");
+    TestBroker copy = cluster.addBroker(2);
+    copy.disk.restoreSnapshot(original.disk.takeSnapshot());
+    copy.startProcess();
+    assertThatThrownBy(() -> cluster.runFor(10_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("in use by the running broker at " + TestCluster.getAddress(2));
+  }
+
   @Test
   void refusesFoundersWithOneBrokerId() {
     TestCluster cluster = createCluster(1, 3);

@@ -1,7 +1,5 @@
 package io.rangelog.cli.broker;
 
-import picocli.CommandLine.ExitCode;
-import java.time.Duration;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
@@ -19,6 +17,7 @@ import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "run", description = "Runs one broker in the foreground, and logs to stderr.")
@@ -157,7 +157,8 @@ final class RunCommand implements Callable<Integer> {
       // The process halts in any case.
     } finally {
       // A restart cannot end a refusal, and systemd does not try one after a usage error.
-      Runtime.getRuntime().halt(error instanceof MembershipException ? ExitCode.USAGE : FATAL_ERROR_EXIT_CODE);
+      Runtime.getRuntime()
+          .halt(error instanceof MembershipException ? ExitCode.USAGE : FATAL_ERROR_EXIT_CODE);
     }
   }
 }

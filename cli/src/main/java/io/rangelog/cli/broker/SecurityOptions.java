@@ -1,9 +1,8 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.client.ErrorCode;
-import io.rangelog.cli.common.CommandException;
-import java.security.cert.CertificateNotYetValidException;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.cli.common.CommandException;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
@@ -13,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,15 +1,11 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.cli.common.CommandException;
-import java.util.Base64;
-import java.util.List;
-import java.util.ArrayList;
-import java.security.KeyStore;
 import static io.rangelog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.cli.common.CommandException;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.localcluster.LocalCredentials;
@@ -17,7 +13,11 @@ import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -71,7 +71,8 @@ class SecurityOptionsTest {
   @Test
   void certificateThatIsNotValidYetIsNoConfigurationError() throws Exception {
     generateKeyPair("-alias ca -dname CN=ca -ext bc");
-    generateKeyPair("-alias broker -dname CN=broker -ext san=ip:127.0.0.1 -signer ca -startdate +1d");
+    generateKeyPair(
+        "-alias broker -dname CN=broker -ext san=ip:127.0.0.1 -signer ca -startdate +1d");
     char[] password = "password".toCharArray();
     KeyStore store = KeyStore.getInstance(directory.resolve("store").toFile(), password);
     Path ca = writePem("ca", "CERTIFICATE", store.getCertificate("ca").getEncoded());
@@ -120,7 +121,8 @@ class SecurityOptionsTest {
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     String arguments = "-genkeypair -keyalg EC -keystore store -storepass password " + options;
     command.addAll(List.of(arguments.split(" ", -1)));
-    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
+        .isZero();
   }
 
   private Path writePem(String name, String label, byte[] contents) throws IOException {

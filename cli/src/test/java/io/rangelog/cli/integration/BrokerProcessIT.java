@@ -106,9 +106,7 @@ class BrokerProcessIT {
             "broker run --data-dir=blocked --warm-up=0s --http-listen=off --listen="
                 + blockedAddress);
     // The pipe is full before the broker starts.
-    builder
-        .command()
-        .addAll(0, List.of("sh", "-c", "timeout 1 cat /dev/zero; exec \"$@\"", "sh"));
+    builder.command().addAll(0, List.of("sh", "-c", "timeout 1 cat /dev/zero; exec \"$@\"", "sh"));
     Process blocked = builder.start();
     try {
       CommandResult.runCommand("cluster", "init", "--timeout=60s", "--bootstrap=" + blockedAddress)
@@ -180,7 +178,9 @@ class BrokerProcessIT {
 
   private static Process startProcess(String logFileName, String commandLine, String... jvmOptions)
       throws IOException {
-    return prepareProcess(commandLine, jvmOptions).redirectOutput(directory.resolve(logFileName).toFile()).start();
+    return prepareProcess(commandLine, jvmOptions)
+        .redirectOutput(directory.resolve(logFileName).toFile())
+        .start();
   }
 
   private static ProcessBuilder prepareProcess(String commandLine, String... jvmOptions) {
@@ -197,8 +197,6 @@ class BrokerProcessIT {
     command.addAll(List.of(jvmOptions));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of(commandLine.split(" ", -1)));
-    return new ProcessBuilder(command)
-        .directory(directory.toFile())
-        .redirectErrorStream(true);
+    return new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -265,6 +266,19 @@ public final class BrokerDirectory {
       entry.movedAddress = sender.getAddress();
     }
     setDirect(entry, new Presence(sender.getIdentity(), sender.getServing()));
+  }
+
+  /** Returns the unregistered addresses from which registered disks have sent. */
+  List<String> listMovedAddresses() {
+    return entries.values().stream()
+        .map(entry -> entry.movedAddress)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns whether a frame has come from {@code address}. */
+  boolean hasHeardFrom(String address) {
+    return senderIdsByAddress.containsKey(address);
   }
 
   /** Notes what SWIM knows. {@code serving} is false unless SWIM holds the broker alive. */

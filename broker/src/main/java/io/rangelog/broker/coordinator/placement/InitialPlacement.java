@@ -44,10 +44,11 @@ public final class InitialPlacement {
     List<NewStream> streams = new ArrayList<>();
     for (int leaderId : leaderIds) {
       List<Integer> brokerIds = selector.selectReplicas(List.of(leaderId), List.of(), List.of());
+      NewStream members = services.brokers().createMembers(brokerIds);
       // Dead brokers may never return with their disks, and only a majority can close a stream.
-      if (cluster.countAlive(brokerIds) > brokerIds.size() / 2) {
+      if (cluster.countAlive(brokerIds) > members.getReplicasCount() / 2) {
         selector.addMemberships(brokerIds.subList(1, brokerIds.size()), 1);
-        streams.add(services.brokers().createMembers(brokerIds));
+        streams.add(members);
       }
     }
     return streams;

@@ -1,0 +1,15 @@
+# A running copy of a data directory displaced its original
+
+**Found by** an independent model tester.
+
+**How it showed.** A backup of one broker was started on another machine while that broker ran. Its registered address alternated several
+times a second. After one more broker had been killed, shards stayed unavailable although a majority ran.
+
+**Cause.** The registry checked for a live owner only if the disk ID differed, and every broker took the process that had sent last.
+
+**Fix.** `CopyGuard` drops the frames of a registered disk from another address, while that disk answers at its registered one. Once
+the two have been heard side by side for 2 s, the copy is refused, and exits with `MEMBERSHIP_REFUSED`.
+
+**Test.** `FormationTest.refusesACopyOfARunningBroker`.
+
+**Cost.** A broker that moves is heard only after a probe of its old address has failed, which takes at most the peer timeout.
