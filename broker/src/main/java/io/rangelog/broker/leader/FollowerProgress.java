@@ -10,7 +10,6 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Connection;
-import io.rangelog.runtime.TickDeadline;
 import java.util.List;
 
 /** Replicates one stream to one follower: directly while it keeps up, else from storage. */
@@ -26,9 +25,13 @@ final class FollowerProgress {
   private boolean detached;
   private boolean diskFull;
 
-  // The follower has been behind lagPosition, once the last position, since lagDeadline started.
-  private long lagPosition;
-  private final TickDeadline lagDeadline;
+  /** A ring of the stream's last position at each tick of the lag timeout. */
+  private final long[] tickPositions;
+
+  private int oldestTickIndex;
+
+  /** The stream's last position at the latest tick at which the follower was silent or lagging. */
+  private long catchUpPosition;
 
   FollowerProgress(
       DataContext context,
@@ -37,8 +40,9 @@ final class FollowerProgress {
       Replica follower,
       FollowerLink link) {
     this.context = context;
-    this.lagDeadline =
-        new TickDeadline(DataPlaneConfig.TICK_NANOS, context.config().followerLagTimeoutNanos());
+    long tickCount =
+        Math.ceilDiv(context.config().followerLagTimeoutNanos(), DataPlaneConfig.TICK_NANOS);
+    this.tickPositions = new long[Math.toIntExact(tickCount)];
     this.leader = leader;
     this.replica = replica;
     this.link = link;
@@ -80,8 +84,9 @@ final class FollowerProgress {
     return diskFull;
   }
 
+  /** A follower that was silent or lagging stays failed until it has every block of that time. */
   boolean isFailed() {
-    return !isReachable() || lagDeadline.hasExpired();
+    return !isReachable() || acknowledgedPosition < catchUpPosition;
   }
 
   /** Repeats everything that the previous connection may have lost, the last commit included. */
@@ -170,11 +175,11 @@ final class FollowerProgress {
 
   void onTick() {
     sendMissingBlocks();
-    lagDeadline.onTick();
-    if (acknowledgedPosition >= lagPosition) {
-      lagPosition = replica.getLastPosition();
-      lagDeadline.restart();
+    if (!isReachable() || acknowledgedPosition < tickPositions[oldestTickIndex]) {
+      catchUpPosition = replica.getLastPosition();
     }
+    tickPositions[oldestTickIndex] = replica.getLastPosition();
+    oldestTickIndex = (oldestTickIndex + 1) % tickPositions.length;
   }
 
   private void onRead(List<Block> blocks) {
