@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * Extends a fenced or closed copy with blocks from the other replicas, for a recovery or a repair.
- * It asks for more only when the previous blocks are durable, so the disk sets its pace.
+ * Each response holds a slot of the {@link TransferWindow} until it is durable, so the disk sets
+ * the pace. Keys wait for a recovery, so it fills the window; a repair takes one slot.
  */
 final class BlockFetcher {
   private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
@@ -45,6 +46,10 @@ final class BlockFetcher {
   }
 
   void onDurable() {
+    sendRequest();
+  }
+
+  private void onBlocksAppended() {
     awaitingProgress = false;
     progressDeadline.restart(MIN_RETRY_DELAY_NANOS);
     backoff.reset();
@@ -79,7 +84,7 @@ final class BlockFetcher {
     if (awaitingProgress
         || replica.isDeleted()
         || afterPosition >= targetPosition
-        || replica.getDurablePosition() < afterPosition
+        || (replica.isClosed() && replica.getDurablePosition() < afterPosition)
         || (replica.isClosed() && !services.repairBudget().hasBytes())
         || !hasDiskSpace()) {
       return;
@@ -123,6 +128,7 @@ final class BlockFetcher {
       switchSource();
       sendRequest();
     }
+    long previousPosition = replica.getLastPosition();
     services.repairBudget().spendBytes(response.getBlocks().size());
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && hasDiskSpace()) {
@@ -133,6 +139,9 @@ final class BlockFetcher {
           && block.getLastPosition() <= targetPosition) {
         replica.append(block);
       }
+    }
+    if (replica.getLastPosition() > previousPosition) {
+      onBlocksAppended();
     }
   }
 }

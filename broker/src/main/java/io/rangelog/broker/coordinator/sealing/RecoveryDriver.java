@@ -165,6 +165,8 @@ public final class RecoveryDriver {
     DiskWait wait =
         switch (decideEnd(recovery)) {
           case Undecided undecided -> undecided.diskWait();
+          case End end when canCopyWithoutAbsentBrokers(recovery, end) ->
+              DiskWait.getDefaultInstance();
           case End _ ->
               DiskWait.newBuilder().addAllBrokerIds(listAbsentBrokerIds(recovery)).build();
         };
@@ -254,6 +256,18 @@ public final class RecoveryDriver {
         .filter(replica -> !brokers.isDeclaredLost(brokers.getCurrentReplica(replica)))
         .map(ReplicaId::brokerId)
         .toList();
+  }
+
+  /** Returns whether the end is final, and a majority that includes a holder of it is alive. */
+  private boolean canCopyWithoutAbsentBrokers(Recovery recovery, End end) {
+    List<Reply> aliveReplies =
+        recovery.repliesByBrokerId.values().stream()
+            .filter(reply -> services.brokers().getView().isAlive(reply.sender().getBrokerId()))
+            .toList();
+    return (end.proven() || recovery.fenceRound.isComplete())
+        && aliveReplies.size() >= recovery.stream.getMajorityCount()
+        && aliveReplies.stream()
+            .anyMatch(reply -> reply.getLastPosition() >= end.status().getLastPosition());
   }
 
   /** The source or the target of a copy may have failed after its reply. */
