@@ -186,6 +186,7 @@ final class TopicCoordinator implements ShardCoordinator {
       lineageChecks.onReplicaStatus(sender, status);
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       truncations.onReplicaStatus(stream, sender, status);
+      repairs.onCopiesReported(stream, closures.getIncompleteReplicas(stream));
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);
     }

@@ -78,6 +78,21 @@ public final class RepairDriver {
     }
   }
 
+  /** Frees a repair's slot when its copies are reported complete, before their marks commit. */
+  public void onCopiesReported(ClosedStream stream, List<ReplicaId> incompleteReplicas) {
+    RunningRepair repair = repairsByStreamId.get(stream.streamId());
+    List<Integer> completeIds =
+        ReplicaId.getBrokerIds(
+            stream.replicas().stream().filter(each -> !incompleteReplicas.contains(each)).toList());
+    // The proposal that lists the receivers may not have applied yet.
+    if (repair != null
+        && !repair.receiverIds().isEmpty()
+        && completeIds.containsAll(repair.receiverIds())) {
+      repairsByStreamId.remove(stream.streamId());
+      pollTimer.ensureScheduled();
+    }
+  }
+
   public void onInterval() {
     List<BrokerCondition> conditions = getConditions();
     if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
