@@ -5,8 +5,9 @@ public enum FrameType {
   HELLO(1),
   HELLO_RESPONSE(2),
   /**
-   * To a direct producer whose requests the broker reads, the varint count of received records. To
-   * a consumer, that of its SUBSCRIBE and CREDIT frames.
+   * To a direct producer whose requests the broker reads, the varint count of received records, and
+   * that of the reads that completed no frame. To a consumer, the count of its SUBSCRIBE and CREDIT
+   * frames.
    */
   HEARTBEAT(3),
   CONTROL_REQUEST(10),

@@ -16,6 +16,12 @@ public interface ConnectionHandler {
   void onFrame(FrameType type, byte[] payload);
 
   /**
+   * Bytes have arrived after the handshake, but complete no frame. On a slow network, a frame can
+   * take longer than any timeout, so a handler that measures silence must count this as input.
+   */
+  default void onPartialFrame() {}
+
+  /**
    * The connection failed, was refused, or was closed by the peer. Called at most once, and never
    * after {@link Connection#close}. Network errors have the code UNAVAILABLE.
    */

@@ -40,6 +40,8 @@ public final class SharedConnection implements ConnectionHandler {
   private long sendingSessionId;
   private long receivingSessionId;
   private long receivedFrameCount;
+  private long partialReadCount;
+  private boolean hasPartialFrame;
   private long sentBytes;
   private boolean open;
   private boolean closed;
@@ -100,6 +102,16 @@ public final class SharedConnection implements ConnectionHandler {
     return receivedFrameCount;
   }
 
+  /** Returns the count of reads that completed no frame, which also show that the peer is alive. */
+  public long getPartialReadCount() {
+    return partialReadCount;
+  }
+
+  /** Returns whether a close would discard the received part of a frame. */
+  public boolean hasPartialFrame() {
+    return hasPartialFrame;
+  }
+
   /** Closes the connection. The handlers of its sessions learn of it in a later task. */
   public void failSessions(String reason) {
     closeConnection();
@@ -117,6 +129,7 @@ public final class SharedConnection implements ConnectionHandler {
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     receivedFrameCount++;
+    hasPartialFrame = false;
     if (type == FrameType.SESSION_SELECT) {
       selectForReceiving(readSessionId(payload));
       return;
@@ -134,6 +147,12 @@ public final class SharedConnection implements ConnectionHandler {
     } else if (session.handler != null) {
       session.handler.onFrame(type, payload);
     }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    partialReadCount++;
+    hasPartialFrame = true;
   }
 
   @Override

@@ -12,6 +12,9 @@ sealed interface Packet {
 
   record Data(Frame frame) implements Packet {}
 
+  /** Bytes of a frame whose end is still to be transmitted. */
+  record Fragment() implements Packet {}
+
   record Close(Failure failure) implements Packet {}
 
   /** Returns the bytes that the packet occupies in buffers: a frame has a 5-byte header. */

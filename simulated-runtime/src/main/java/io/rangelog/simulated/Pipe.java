@@ -39,7 +39,7 @@ final class Pipe {
     this.network = network;
     this.scheduler = network.getScheduler();
     this.source = source;
-    this.uplink = source.getUplink();
+    this.uplink = source.getUplink() != null ? source.getUplink() : destination.getDownlink();
     this.destination = destination;
     this.receiver = receiver;
     this.resetAction = resetAction;
@@ -61,6 +61,9 @@ final class Pipe {
 
   void onTransmitted(long sizeBytes) {
     transmittedBytes += sizeBytes;
+    if (!departures.isEmpty() && departures.element().endOffset() > transmittedBytes) {
+      startTransit(new Packet.Fragment());
+    }
     while (!departures.isEmpty() && departures.element().endOffset() <= transmittedBytes) {
       startTransit(departures.remove().packet());
     }
@@ -71,7 +74,11 @@ final class Pipe {
     // The frames of one loop pass share a write, so they usually reach one pass of the receiver.
     if (nowNanos != lastWriteNanos || network.drawWriteSplit()) {
       lastWriteNanos = nowNanos;
-      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + network.drawLatencyNanos());
+      long latencyNanos =
+          network.drawLatencyNanos()
+              + source.getExtraLatencyNanos()
+              + destination.getExtraLatencyNanos();
+      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + latencyNanos);
     }
     transits.add(new Transit(packet, lastArrivalNanos));
     scheduleArrival(0);

@@ -9,6 +9,8 @@ final class SimulatedHost {
   private final String name;
   private final Set<String> blockedDestinations = new HashSet<>();
   private @Nullable Uplink uplink;
+  private @Nullable Uplink downlink;
+  private long extraLatencyNanos;
   private boolean powered = true;
 
   SimulatedHost(String name) {
@@ -26,6 +28,23 @@ final class SimulatedHost {
 
   void setUplink(Uplink uplink) {
     this.uplink = uplink;
+  }
+
+  /** Returns null if the incoming bandwidth is unlimited. */
+  @Nullable Uplink getDownlink() {
+    return downlink;
+  }
+
+  void setDownlink(Uplink downlink) {
+    this.downlink = downlink;
+  }
+
+  long getExtraLatencyNanos() {
+    return extraLatencyNanos;
+  }
+
+  void setExtraLatencyNanos(long latencyNanos) {
+    extraLatencyNanos = latencyNanos;
   }
 
   Set<String> getBlockedDestinations() {

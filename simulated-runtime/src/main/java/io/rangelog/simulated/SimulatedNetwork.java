@@ -63,6 +63,16 @@ public final class SimulatedNetwork {
     getHost(host).setUplink(new Uplink(scheduler, bytesPerSecond));
   }
 
+  /** Like {@link #setBandwidth}, for what {@code host} receives from hosts without a limit. */
+  public void setIncomingBandwidth(String host, long bytesPerSecond) {
+    getHost(host).setDownlink(new Uplink(scheduler, bytesPerSecond));
+  }
+
+  /** Delays each later packet from or to {@code host} by a further {@code latencyNanos}. */
+  public void setExtraLatency(String host, long latencyNanos) {
+    getHost(host).setExtraLatencyNanos(latencyNanos);
+  }
+
   public void addObserver(FrameObserver observer) {
     observers.add(observer);
   }

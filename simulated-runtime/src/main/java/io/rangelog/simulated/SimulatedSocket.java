@@ -241,7 +241,10 @@ final class SimulatedSocket implements Connection {
   }
 
   private boolean canRead() {
-    return !received.isEmpty() && (readEnabled || !(received.peek() instanceof Packet.Data));
+    return !received.isEmpty()
+        && (readEnabled
+            || !(received.peek() instanceof Packet.Data
+                || received.peek() instanceof Packet.Fragment));
   }
 
   private void requestRead() {
@@ -269,6 +272,8 @@ final class SimulatedSocket implements Connection {
     if (packet instanceof Packet.Data data) {
       peer.unreadOutputBytes -= packet.getSizeBytes();
       dispatchFrame(target, data.frame());
+    } else if (packet instanceof Packet.Fragment) {
+      target.onPartialFrame();
     } else if (packet instanceof Packet.Close close) {
       markClosed();
       target.onClose(close.failure());

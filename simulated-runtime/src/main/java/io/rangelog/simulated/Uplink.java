@@ -6,9 +6,12 @@ import java.util.Set;
 /** A host's outgoing bandwidth, which its connections share equally, as under fair queueing. */
 final class Uplink {
   private static final long MAX_BURST_BYTES = 16 << 10;
+  private static final int PACKET_BYTES = 1500;
+  private static final int MIN_BURSTS_PER_SECOND = 64;
 
   private final Scheduler scheduler;
   private final long bytesPerSecond;
+  private final long maxBurstBytes;
   private final Set<Pipe> waitingPipes = new LinkedHashSet<>();
   private boolean busy;
 
@@ -19,6 +22,8 @@ final class Uplink {
     }
     this.scheduler = scheduler;
     this.bytesPerSecond = bytesPerSecond;
+    this.maxBurstBytes =
+        Math.min(MAX_BURST_BYTES, Math.max(PACKET_BYTES, bytesPerSecond / MIN_BURSTS_PER_SECOND));
   }
 
   void requestTransmission(Pipe pipe) {
@@ -35,7 +40,7 @@ final class Uplink {
       return;
     }
     Pipe pipe = waitingPipes.iterator().next();
-    long burstBytes = Math.min(MAX_BURST_BYTES, pipe.getUntransmittedBytes());
+    long burstBytes = Math.min(maxBurstBytes, pipe.getUntransmittedBytes());
     scheduler.schedule(
         burstBytes * 1_000_000_000 / bytesPerSecond,
         () -> {

@@ -85,6 +85,11 @@ final class PeerLink extends Link {
   }
 
   @Override
+  protected void onProgress() {
+    silence.onFrame();
+  }
+
+  @Override
   protected void onLinkClose(Failure failure) {
     service.removePeerLink(brokerId, this);
   }

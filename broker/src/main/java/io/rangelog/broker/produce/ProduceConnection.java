@@ -58,6 +58,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // Per topic, the attempt that its latest send time correction started.
   private final Map<Long, Long> correctedAttemptsByTopicId = new HashMap<>();
   private long nextSerial;
+  private long partialReadCount;
   private boolean readEnabled = true;
   private boolean closed;
 
@@ -83,6 +84,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a producer");
     }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    partialReadCount++;
   }
 
   @Override
@@ -199,7 +205,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** Plain heartbeats would keep a client on a connection that delivers none of its requests. */
   private byte[] encodeReceipt() {
     return readEnabled
-        ? new WireWriter(Long.BYTES).writeVarint(nextSerial).toByteArray()
+        ? new WireWriter(2 * Long.BYTES)
+            .writeVarint(nextSerial)
+            .writeVarint(partialReadCount)
+            .toByteArray()
         : new byte[0];
   }
 

@@ -75,6 +75,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void onPartialFrame() {
+    Objects.requireNonNull(handler).onPartialFrame();
+  }
+
+  @Override
   public void onClose(Failure failure) {
     ConnectionHandler closedHandler = handler;
     close();

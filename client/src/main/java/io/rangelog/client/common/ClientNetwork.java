@@ -1,5 +1,7 @@
 package io.rangelog.client.common;
 
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -7,11 +9,12 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.function.Function;
 
-/** Adds a client's token and cluster ID to each of its handshakes. */
-final class ClientNetwork implements Network {
+/** Adds a client's token and cluster ID to each of its handshakes, and measures their duration. */
+public final class ClientNetwork implements Network {
   private final Network network;
   private final String token;
   private final ClusterBinding cluster;
+  private final HandshakeTimes handshakeTimes = new HandshakeTimes();
 
   ClientNetwork(Network network, String token, ClusterBinding cluster) {
     this.network = network;
@@ -24,7 +27,15 @@ final class ClientNetwork implements Network {
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
     Hello boundHello =
         hello.toBuilder().setToken(token).setClusterId(cluster.getClusterId()).build();
-    return network.connect(loop, address, boundHello, handler);
+    long startNanos = loop.getMonotonicNanos();
+    Runnable addSample =
+        () -> handshakeTimes.addSample(address, loop.getMonotonicNanos() - startNanos);
+    return network.connect(loop, address, boundHello, new OpenObserver(handler, addSample));
+  }
+
+  /** Returns the time after which a handshake is slower than the client's network explains. */
+  public long getMaxUsualHandshakeNanos() {
+    return 2 * handshakeTimes.getEstimateNanos();
   }
 
   @Override
@@ -35,5 +46,29 @@ final class ClientNetwork implements Network {
   @Override
   public boolean usesTls() {
     return network.usesTls();
+  }
+
+  private record OpenObserver(ConnectionHandler handler, Runnable openAction)
+      implements ConnectionHandler {
+    @Override
+    public void onOpen() {
+      openAction.run();
+      handler.onOpen();
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      handler.onFrame(type, payload);
+    }
+
+    @Override
+    public void onPartialFrame() {
+      handler.onPartialFrame();
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      handler.onClose(failure);
+    }
   }
 }

@@ -8,7 +8,7 @@ import io.rangelog.runtime.Network;
 public record LoopContext(
     ClientConfig config,
     EventLoop loop,
-    Network network,
+    ClientNetwork network,
     Ticker ticker,
     SharedConnectionPool consumeConnections,
     BrokerAddressCache brokers,
@@ -32,7 +32,7 @@ public record LoopContext(
   private LoopContext(
       ClientConfig config,
       EventLoop loop,
-      Network network,
+      ClientNetwork network,
       BrokerAddressCache brokers,
       ClusterBinding cluster) {
     this(
@@ -56,6 +56,8 @@ public record LoopContext(
    */
   public boolean exceedsSilenceTimeout(int silentTickCount, boolean open) {
     int factor = !open && network.usesTls() ? TLS_HANDSHAKE_SILENCE_FACTOR : 1;
-    return silentTickCount * Ticker.INTERVAL_NANOS > factor * config.silenceTimeout().toNanos();
+    long timeoutNanos = factor * config.silenceTimeout().toNanos();
+    return silentTickCount * Ticker.INTERVAL_NANOS
+        > Math.max(timeoutNanos, open ? 0 : network.getMaxUsualHandshakeNanos());
   }
 }

@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * Detects a direct connection that delivers the broker's heartbeats, but none of the client's
  * requests. Each heartbeat has the count of items that the broker has received: the records of a
- * producer, or the frames of a consumer.
+ * producer, or the frames of a consumer. A producer's also has the count of reads that completed no
+ * request, which grows while a large request arrives.
  */
 public final class ReceiptMonitor {
   /** Allows for 64 KiB/s, so that a large request on a slow network is not resent forever. */
@@ -20,6 +21,7 @@ public final class ReceiptMonitor {
   private long missingSerial = -1;
 
   private long missingSinceNanos;
+  private long partialReadCount;
   private boolean timedOut;
 
   public ReceiptMonitor(LongSupplier timeoutNanos) {
@@ -31,12 +33,22 @@ public final class ReceiptMonitor {
     maxRequestBytes = Math.max(maxRequestBytes, requestBytes);
   }
 
-  public void onHeartbeat(byte[] payload, long nowNanos) {
+  /** Returns whether the broker has received more of an incomplete request. */
+  public boolean onHeartbeat(byte[] payload, long nowNanos) {
     if (payload.length == 0) {
       onReadPaused();
-    } else {
-      onReceipt(new WireReader(payload).readVarint(), nowNanos);
+      return false;
     }
+    WireReader reader = new WireReader(payload);
+    long receivedItemCount = reader.readVarint();
+    long previousReadCount = partialReadCount;
+    partialReadCount = reader.hasRemaining() ? reader.readVarint() : 0;
+    boolean hasProgress = partialReadCount != previousReadCount;
+    if (hasProgress) {
+      restartTimeout();
+    }
+    onReceipt(receivedItemCount, nowNanos);
+    return hasProgress;
   }
 
   void onReceipt(long receivedItemCount, long nowNanos) {
@@ -54,6 +66,11 @@ public final class ReceiptMonitor {
 
   /** The broker reads no requests on purpose. */
   void onReadPaused() {
+    restartTimeout();
+  }
+
+  /** Makes the next heartbeat the first one that counts toward the timeout. */
+  public void restartTimeout() {
     missingSerial = -1;
   }
 

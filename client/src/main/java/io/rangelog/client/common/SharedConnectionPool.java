@@ -11,13 +11,35 @@ import java.util.List;
 public final class SharedConnectionPool {
   private record Entry(String address, Hello hello, SharedConnection connection) {}
 
+  private static final long BACKOFF_MEMORY_NANOS = 60_000_000_000L;
+
   private final EventLoop loop;
   private final Network network;
   private final List<Entry> entries = new ArrayList<>();
+  private final TimeoutBackoff backoff = new TimeoutBackoff();
+  private long lastSlowTransferNanos;
 
   SharedConnectionPool(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+  }
+
+  /** Returns the backoff of all connections, which ends when no transfer has been slow for long. */
+  public TimeoutBackoff getBackoff() {
+    if (loop.getMonotonicNanos() - lastSlowTransferNanos > BACKOFF_MEMORY_NANOS) {
+      backoff.reset();
+    }
+    return backoff;
+  }
+
+  /** A connection has timed out, and the next one must repeat its transfer. */
+  public void onTransferTimeout(long connectionStartNanos) {
+    getBackoff().addFailure(connectionStartNanos, loop.getMonotonicNanos());
+    onSlowTransfer();
+  }
+
+  public void onSlowTransfer() {
+    lastSlowTransferNanos = loop.getMonotonicNanos();
   }
 
   /** Returns a connection on which the caller must open a session at once. */

@@ -114,7 +114,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   @Override
   public void onTick() {
     List.copyOf(connections.values()).forEach(ReplicaConnection::checkSilence);
-    locator.onTick();
+    locator.onTick(context.network().getMaxUsualHandshakeNanos());
     if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
       closeUnusedConnections();
     }

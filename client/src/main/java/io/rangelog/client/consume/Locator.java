@@ -86,8 +86,12 @@ final class Locator {
     }
   }
 
-  void onTick() {
-    if (locating && loop.getMonotonicNanos() - locateStartNanos > FALLBACK_NANOS) {
+  /**
+   * A fallback subscription voids the response, so it waits a further {@code networkDelayNanos}.
+   */
+  void onTick(long networkDelayNanos) {
+    if (locating
+        && loop.getMonotonicNanos() - locateStartNanos > FALLBACK_NANOS + networkDelayNanos) {
       locateStartNanos = loop.getMonotonicNanos();
       listener.onLocateStalled();
     }

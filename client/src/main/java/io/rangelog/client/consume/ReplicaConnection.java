@@ -3,6 +3,7 @@ package io.rangelog.client.consume;
 import com.google.protobuf.MessageLite;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
+import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
@@ -46,19 +47,24 @@ final class ReplicaConnection implements ConnectionHandler {
   private final SharedConnection sharedConnection;
   private final Connection connection;
   private final ReceiptMonitor receipts;
+  private final long startNanos;
 
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
 
   private long checkedFrameCount;
+  private long checkedPartialReadCount;
   private int silentTickCount;
   private boolean open;
+  private boolean hasDelivery;
+  private boolean slowHandshakeReported;
 
   ReplicaConnection(LoopContext context, String address, boolean compression, Listener listener) {
     this.context = context;
     this.address = address;
     this.listener = listener;
-    this.receipts = new ReceiptMonitor(context.config().silenceTimeout()::toNanos);
+    this.startNanos = context.loop().getMonotonicNanos();
+    this.receipts = new ReceiptMonitor(this::computeReceiptTimeoutNanos);
     Hello hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_CONSUME)
@@ -97,17 +103,49 @@ final class ReplicaConnection implements ConnectionHandler {
 
   void checkSilence() {
     if (checkedFrameCount != sharedConnection.getReceivedFrameCount()) {
-      checkedFrameCount = sharedConnection.getReceivedFrameCount();
       silentTickCount = 0;
+    } else if (checkedPartialReadCount != sharedConnection.getPartialReadCount()) {
+      silentTickCount = 0;
+      // The heartbeats behind this frame are older than their arrival suggests.
+      receipts.restartTimeout();
+      context.consumeConnections().onSlowTransfer();
     }
-    if (context.exceedsSilenceTimeout(++silentTickCount, open) || receipts.isTimedOut()) {
+    checkedFrameCount = sharedConnection.getReceivedFrameCount();
+    checkedPartialReadCount = sharedConnection.getPartialReadCount();
+    int extensionTickCount = (int) (computeTimeoutExtensionNanos() / Ticker.INTERVAL_NANOS);
+    if (context.exceedsSilenceTimeout(++silentTickCount - extensionTickCount, open)
+        || receipts.isTimedOut()) {
+      if (open && (!hasDelivery || sharedConnection.hasPartialFrame())) {
+        context.consumeConnections().onTransferTimeout(startNanos);
+      }
       String reason = "silent for " + context.config().silenceTimeout().toMillis() + " ms";
       sharedConnection.failSessions(reason);
       close();
       listener.onClose(this, reason);
-    } else if (!open && silentTickCount == SLOW_HANDSHAKE_TICK_COUNT) {
+    } else if (!open && !slowHandshakeReported && isHandshakeSlow()) {
+      slowHandshakeReported = true;
       listener.onSlowHandshake(this);
     }
+  }
+
+  private boolean isHandshakeSlow() {
+    return silentTickCount >= SLOW_HANDSHAKE_TICK_COUNT
+        && silentTickCount * Ticker.INTERVAL_NANOS > context.network().getMaxUsualHandshakeNanos();
+  }
+
+  /** A receipt takes a round trip, which is no longer than a handshake. */
+  private long computeReceiptTimeoutNanos() {
+    return Math.max(
+            context.config().silenceTimeout().toNanos(),
+            context.network().getMaxUsualHandshakeNanos())
+        + computeTimeoutExtensionNanos();
+  }
+
+  private long computeTimeoutExtensionNanos() {
+    return context
+        .consumeConnections()
+        .getBackoff()
+        .computeExtensionNanos(context.config().silenceTimeout().toNanos());
   }
 
   void close() {
@@ -150,6 +188,7 @@ final class ReplicaConnection implements ConnectionHandler {
   }
 
   private void onDelivery(byte[] payload) {
+    hasDelivery = true;
     creditBytes -= payload.length;
     listener.onDelivery(this, new Delivery(payload), payload.length);
   }

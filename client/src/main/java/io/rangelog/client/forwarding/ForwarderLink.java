@@ -181,6 +181,11 @@ final class ForwarderLink extends Link {
   }
 
   @Override
+  protected void onProgress() {
+    silence.onFrame();
+  }
+
+  @Override
   protected void onLinkClose(Failure failure) {
     if (closedByClient) {
       return;

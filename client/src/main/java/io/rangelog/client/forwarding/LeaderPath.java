@@ -1,6 +1,7 @@
 package io.rangelog.client.forwarding;
 
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.TimeoutBackoff;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
@@ -21,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * INGRESS  -- the channel failed ------------------> DIRECT
  * INGRESS  -- the link and its standby failed -----> FALLBACK
  * DIRECT   -- no handshake, or silence ------------> FALLBACK
+ * FALLBACK -- the channel or its link failed ------> DIRECT
  * any      -- another cause -----------------------> the preferred path
  * </pre>
+ *
+ * <p>While the {@link TimeoutBackoff} is active, the preferred path is direct, because the timeouts
+ * of a link are shared and do not grow.
  *
  * <p>A working connection leaves its path only after a probe has opened on the preferred one.
  */
@@ -58,6 +63,8 @@ public final class LeaderPath {
   private final String address;
   private final Set<String> triedForwarderAddresses = new HashSet<>();
 
+  private final TimeoutBackoff backoff = new TimeoutBackoff();
+
   // The current connection. The link is null if it is direct.
   private @Nullable Handler handler;
   private @Nullable ForwarderLink link;
@@ -81,6 +88,7 @@ public final class LeaderPath {
   public Connection connect(Hello hello, Handler connectionHandler) {
     if (tickCount > FAILURE_EXPIRY_TICK_COUNT) {
       nextKind = null;
+      backoff.reset();
     }
     if (nextKind == Kind.FALLBACK) {
       link = paths.selectFallbackLink(address, triedForwarderAddresses);
@@ -95,6 +103,11 @@ public final class LeaderPath {
     return connectThrough(link, hello, connectionHandler);
   }
 
+  /** Returns the backoff of the connections that have failed since the last acknowledgement. */
+  public TimeoutBackoff getBackoff() {
+    return backoff;
+  }
+
   /** Counts queued records, since credit may keep the transmitted rate below any threshold. */
   public void addOfferedBytes(long sizeBytes) {
     offeredBytes += sizeBytes;
@@ -106,8 +119,10 @@ public final class LeaderPath {
    * @param pathSuspected whether it failed in a way that another path might avoid
    */
   public void onClose(boolean pathSuspected) {
-    if (!pathSuspected || kind == Kind.FALLBACK) {
+    if (!pathSuspected) {
       nextKind = null;
+    } else if (kind == Kind.FALLBACK) {
+      nextKind = Kind.DIRECT;
     } else {
       nextKind = link != null && link.isOpen() ? Kind.DIRECT : Kind.FALLBACK;
     }
@@ -150,7 +165,7 @@ public final class LeaderPath {
   }
 
   private @Nullable ForwarderLink findPreferredLink() {
-    return sendsFullBatches ? null : paths.findIngressLink(address);
+    return sendsFullBatches || backoff.isActive() ? null : paths.findIngressLink(address);
   }
 
   private Connection connectThrough(

@@ -92,6 +92,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
   private final SilenceDetector silence;
   private final ReceiptMonitor receipts;
+  private final long startNanos;
+  private long checkedProgressCount;
   private long unsentBytes;
   private long lastRequestNanos;
   private boolean pacingTimerScheduled;
@@ -99,6 +101,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private int handshakeTickCount;
   private int drainTickCount;
   private boolean open;
+  private boolean hasAcknowledgement;
   private boolean draining;
   private boolean closed;
   private boolean pathSuspected;
@@ -122,13 +125,15 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     this.congestionWindow =
         new CongestionWindow(
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
+    this.startNanos = context.loop().getMonotonicNanos();
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     // Heartbeats reveal the start and the end of this time up to one interval late each.
     this.receipts =
         new ReceiptMonitor(
             () ->
-                timeoutNanos / 2
+                Math.max(timeoutNanos / 2, context.network().getMaxUsualHandshakeNanos())
+                    + path.getBackoff().computeExtensionNanos(timeoutNanos)
                     + TIMEOUT_EXTENSION_FACTOR * congestionWindow.getSmoothedDelayNanos());
     this.flushTask = new CoalescedTask(context.loop(), this::sendRequests);
     this.path = path;
@@ -195,8 +200,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (closed) {
       return;
     }
+    checkLinkProgress();
     if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
+      countTransferFailure();
       close(/* avoidsPath= */ true);
       listener.onClose(this, "silent for " + context.config().silenceTimeout().toMillis() + " ms");
     } else if (draining) {
@@ -235,7 +242,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   public void onFrame(FrameType type, byte[] payload) {
     silence.onFrame();
     switch (type) {
-      case HEARTBEAT -> receipts.onHeartbeat(payload, context.loop().getMonotonicNanos());
+      case HEARTBEAT -> handleHeartbeat(payload);
       case CREDIT -> flushTask.request();
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
@@ -248,7 +255,15 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   @Override
+  public void onPartialFrame() {
+    silence.onFrame();
+  }
+
+  @Override
   public void onClose(Failure failure) {
+    if (channel != null && channel.getLink().isClosed()) {
+      countTransferFailure();
+    }
     if (channel != null && channel.isForwarderReplaced()) {
       changePath();
       return;
@@ -258,6 +273,35 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     // If the leader is overloaded, though, direct connections would multiply its packets.
     close(/* avoidsPath= */ pathSuspected || (channel != null && !congestionWindow.isCongested()));
     listener.onClose(this, failure.getMessage());
+  }
+
+  private void handleHeartbeat(byte[] payload) {
+    if (receipts.onHeartbeat(payload, context.loop().getMonotonicNanos())) {
+      extendDrain();
+    }
+  }
+
+  /** The frames of a channel wait behind the batch that its link is transmitting. */
+  private void checkLinkProgress() {
+    if (channel != null && checkedProgressCount != channel.getLink().getProgressCount()) {
+      checkedProgressCount = channel.getLink().getProgressCount();
+      silence.onFrame();
+      handshakeTickCount = 0;
+      extendDrain();
+    }
+  }
+
+  /** A change of path would discard the part of a request that has arrived. */
+  private void extendDrain() {
+    // The next report of progress may take a heartbeat interval and a tick.
+    drainTickCount = -MAX_DRAIN_TICK_COUNT;
+  }
+
+  /** A failed handshake does not count, since that would slow the search for a forwarder. */
+  private void countTransferFailure() {
+    if (open && !hasAcknowledgement) {
+      path.getBackoff().addFailure(startNanos, context.loop().getMonotonicNanos());
+    }
   }
 
   /**
@@ -285,7 +329,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   /** A slow channel gets more time, since its links detect a failed broker by themselves. */
   private long computeTimeoutExtensionNanos() {
     if (channel == null) {
-      return 0;
+      return path.getBackoff().computeExtensionNanos(context.config().silenceTimeout().toNanos());
     }
     long delayNanos =
         Math.max(channel.estimateLinkDelayNanos(), congestionWindow.getSmoothedDelayNanos());
@@ -296,6 +340,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (draining
         && open
         && (window.getSizeBytes() == 0 || drainTickCount >= MAX_DRAIN_TICK_COUNT)) {
+      if (window.getSizeBytes() > 0) {
+        countTransferFailure();
+      }
       changePath();
     }
   }
@@ -341,6 +388,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   private void handleAcknowledgement(WireReader reader) {
+    hasAcknowledgement = true;
+    path.getBackoff().reset();
     ProduceOutcome outcome = ProduceOutcome.read(reader);
     long inFlightBytes = window.getSizeBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));

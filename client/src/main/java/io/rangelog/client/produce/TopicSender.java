@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.ClientNetwork;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.RouteTable.Phase;
@@ -35,6 +36,7 @@ final class TopicSender {
   private record EndedProbe(HashInterval interval, boolean acknowledged) {}
 
   private final EventLoop loop;
+  private final ClientNetwork network;
   private final ControlClient control;
   private final ConnectionPool connections;
   private final UnresolvedRecords unresolvedRecords;
@@ -62,6 +64,7 @@ final class TopicSender {
       String name,
       Routes initialRoutes) {
     this.loop = context.loop();
+    this.network = context.network();
     this.control = control;
     this.connections = connections;
     this.unresolvedRecords = unresolvedRecords;
@@ -199,7 +202,8 @@ final class TopicSender {
     if (!refreshing) {
       // Fresh routes move waiting records away from a broker that does not finish its handshake.
       scheduleRefresh();
-    } else if (nowNanos - refreshStartNanos > ROUTE_FALLBACK_NANOS) {
+    } else if (nowNanos - refreshStartNanos
+        > ROUTE_FALLBACK_NANOS + network.getMaxUsualHandshakeNanos()) {
       refreshStartNanos = nowNanos;
       routes.retryLastLeaders();
       resumeTask.request();

@@ -43,6 +43,11 @@ public final class EchoTracker {
     return lastEchoNanos;
   }
 
+  /** The link carries bytes, so the wait so far is transmission time. */
+  void restartWait(long nowNanos) {
+    awaitedSinceNanos = nowNanos;
+  }
+
   /** Returns for how long the peer has been owed an echo, or 0. */
   long getEchoOwedNanos(long nowNanos) {
     return receivedMicros == 0 ? 0 : nowNanos - echoOwedSinceNanos;

@@ -17,6 +17,7 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.Network;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public abstract class Link implements ConnectionHandler {
   /** Longer than a commit, so that nearly every echo travels with an acknowledgement. */
   private static final long ECHO_DELAY_NANOS = 75_000_000;
 
+  /** A batch without a timestamp, an echo or frames says that more of a batch has arrived. */
+  private static final byte[] PROGRESS_REPORT = new byte[ChannelBatch.HEADER_BYTES];
+
   private final EventLoop loop;
   private final LatencyStage stage;
   private final CoalescedTask handshakeFlushTask;
@@ -45,6 +49,11 @@ public abstract class Link implements ConnectionHandler {
   private long lastPeerChannelId = -1;
 
   private long batchStartNanos;
+
+  /** When a batch last arrived, or the arrival of a part of one was last reported. */
+  private long lastInputNanos;
+
+  private long progressCount;
   private boolean flushScheduled;
   private boolean open;
   private boolean closed;
@@ -54,6 +63,7 @@ public abstract class Link implements ConnectionHandler {
     this.stage = stage;
     this.loop = loop;
     this.handshakeFlushTask = new CoalescedTask(loop, this::flushFrames);
+    this.lastInputNanos = loop.getMonotonicNanos();
     this.echoes = new EchoTracker(loop.getMonotonicNanos());
     ChannelBatch.startBatch(batch);
   }
@@ -70,6 +80,9 @@ public abstract class Link implements ConnectionHandler {
 
   /** The peer has echoed a timestamp in a batch with {@code header}. */
   protected abstract void onEcho(ChannelBatch.Header header);
+
+  /** A batch is slowly crossing the link in either direction, and any echo waits behind it. */
+  protected void onProgress() {}
 
   /** Precedes the calls of {@link ChannelHandler#onChannelClose}. */
   protected abstract void onLinkClose(Failure failure);
@@ -111,6 +124,11 @@ public abstract class Link implements ConnectionHandler {
 
   public final EchoTracker getEchoes() {
     return echoes;
+  }
+
+  /** Returns the count of {@link #onProgress} calls. */
+  public final long getProgressCount() {
+    return progressCount;
   }
 
   public final int getChannelCount() {
@@ -194,7 +212,10 @@ public abstract class Link implements ConnectionHandler {
       throw new MalformedDataException("unexpected " + type + " on a forwarding link");
     }
     ChannelBatch received = new ChannelBatch(payload);
-    if (echoes.applyHeader(received.getHeader(), loop.getMonotonicNanos())) {
+    lastInputNanos = loop.getMonotonicNanos();
+    if (Arrays.equals(payload, PROGRESS_REPORT)) {
+      countProgress();
+    } else if (echoes.applyHeader(received.getHeader(), lastInputNanos)) {
       onEcho(received.getHeader());
     }
     boolean isProbe =
@@ -204,6 +225,19 @@ public abstract class Link implements ConnectionHandler {
     }
     while (!closed && received.readFrame()) {
       dispatchFrame(received);
+    }
+  }
+
+  /** The peer awaits an echo, which an incomplete batch cannot get. */
+  @Override
+  public final void onPartialFrame() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos - lastInputNanos >= ECHO_DELAY_NANOS) {
+      lastInputNanos = nowNanos;
+      countProgress();
+      if (getQueuedBytes() == 0) {
+        getConnection().send(FrameType.CHANNEL_BATCH, PROGRESS_REPORT);
+      }
     }
   }
 
@@ -219,6 +253,12 @@ public abstract class Link implements ConnectionHandler {
     for (long channelId : List.copyOf(channels.keySet())) {
       removeChannel(channelId, failure);
     }
+  }
+
+  private void countProgress() {
+    progressCount++;
+    echoes.restartWait(lastInputNanos);
+    onProgress();
   }
 
   private void dispatchFrame(ChannelBatch received) {

@@ -57,6 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long queuedBytes;
   private long retainedBytes;
   private long reportedBytes;
+  private long receivedFrameCount;
 
   NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder, ThrottledLog log) {
     this.loop = loop;
@@ -100,7 +101,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void attachChannel(Channel newChannel) {
     channel = newChannel;
-    newChannel.pipeline().addLast(this);
+    newChannel.pipeline().addFirst(new PartialFrameDetector()).addLast(this);
   }
 
   void sendHello(Hello hello) {
@@ -312,6 +313,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void dispatchFrame(ConnectionHandler receiver, FrameType type, byte[] payload) {
+    receivedFrameCount++;
     if (!handshakeComplete) {
       HelloResponse response = Handshake.parseResponse(type, payload);
       if (response.hasFailure()) {
@@ -345,6 +347,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!flushRequested) {
       flushRequested = true;
       loop.requestFlush(this);
+    }
+  }
+
+  /** Precedes the TLS handler, which holds back the bytes of an incomplete TLS record. */
+  private final class PartialFrameDetector extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      long previousFrameCount = receivedFrameCount;
+      context.fireChannelRead(message);
+      if (receivedFrameCount == previousFrameCount && handshakeComplete && handler != null) {
+        loop.startPass();
+        loop.runGuarded(handler::onPartialFrame);
+      }
     }
   }
 }

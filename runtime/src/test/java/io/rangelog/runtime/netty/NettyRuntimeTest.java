@@ -32,6 +32,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,7 @@ class NettyRuntimeTest {
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private final BlockingQueue<Connection> serverConnections = new LinkedBlockingQueue<>();
   private final BlockingQueue<Failure> serverFailures = new LinkedBlockingQueue<>();
+  private final Semaphore serverPartialReads = new Semaphore(0);
   private NettyRuntime runtime;
   private EventLoop clientLoop;
   private EventLoop serverLoop;
@@ -218,6 +220,21 @@ class NettyRuntimeTest {
   }
 
   @Test
+  void reportsEachReadThatCompletesNoFrame() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(Handshake.encodeHello(HELLO)));
+      readResponse(socket);
+      socket.getOutputStream().write(encodeHeader(2, FrameType.PRODUCE.getCode()));
+      serverPartialReads.acquire();
+      socket.getOutputStream().write(1);
+      serverPartialReads.acquire();
+      socket.getOutputStream().write(2);
+      assertThat(socket.getInputStream().readNBytes(7)).endsWith(1, 2);
+      assertThat(callOnLoop(serverLoop, serverPartialReads::availablePermits)).isZero();
+    }
+  }
+
+  @Test
   void handshakeTimesOutOnBothSides() throws Exception {
     try (NettyRuntime shortTimeoutRuntime =
             new NettyRuntime("timeout", fatalErrors::add, transport, Duration.ofMillis(50));
@@ -338,6 +355,11 @@ class NettyRuntimeTest {
         case REDIRECT -> throw new IllegalStateException("planted");
         default -> connection.send(type, payload);
       }
+    }
+
+    @Override
+    public void onPartialFrame() {
+      serverPartialReads.release();
     }
 
     @Override
