@@ -110,6 +110,24 @@ class RestoreTest {
     assertWaitUntilAcceptance(damaged.getFirst());
   }
 
+  @Test
+  void shardWithoutASurvivingMemberContinuesEmptyOnceEveryLossIsAccepted() {
+    cluster.writeName(voters.getFirst(), "lost");
+    cluster.getHistory(0).clear();
+    TestBroker survivor =
+        cluster.brokers.stream().filter(broker -> !voters.contains(broker)).findFirst().orElseThrow();
+    voters.forEach(TestBroker::losePower);
+    cluster.runFor(10_000);
+    voters.subList(0, 2).forEach(voter -> cluster.declareLost(survivor, voter.getBrokerId(), true));
+    cluster.runFor(10_000);
+    assertThat(cluster.findCoordinator(0)).isNull();
+
+    cluster.declareLost(survivor, voters.getLast().getBrokerId(), true);
+
+    cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 10_000);
+    assertThat(cluster.readNames(survivor)).isEmpty();
+  }
+
   private void takeBackupsAndWriteName() {
     cluster.writeName(voters.getFirst(), "saved");
     cluster.brokers.forEach(TestBroker::crash);

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RaftGroups.class);
   private static final String LOG_NAME_PREFIX = "raft-";
+  private static final long BOOTSTRAP_INTERVAL_NANOS = 1_000_000_000;
 
   private final RaftConfig config;
   private final GroupEnvironment environment;
@@ -78,16 +81,7 @@ public final class RaftGroups {
     ClusterView initialView = environment.store().getInitialView();
     MemberId self = local.getMemberId();
     for (int group = ClusterView.ROOT_GROUP; initialView.hasGroup(group); group++) {
-      List<MemberId> founders =
-          initialView.getPlacement(group).stream()
-              .map(id -> Objects.requireNonNull(initialView.findBroker(id)))
-              .map(
-                  founder ->
-                      new MemberId(
-                          founder.getEndpoint().getBrokerId(),
-                          founder.getDiskId(),
-                          founder.getFounderLineageId()))
-              .toList();
+      List<MemberId> founders = listFounders(group);
       if (founders.stream().anyMatch(self::hasSameDisk)) {
         openGroup(group).getNode().bootstrap(founders);
       } else if (logNames.contains(getLogName(group, local.getDiskId()))) {
@@ -178,6 +172,9 @@ public final class RaftGroups {
   }
 
   public void reconcile() {
+    if (local.isIntervalDue(BOOTSTRAP_INTERVAL_NANOS)) {
+      bootstrapLostGroups();
+    }
     groups.values().forEach(RaftGroup::reconcile);
   }
 
@@ -188,6 +185,41 @@ public final class RaftGroups {
       underWay |= member.handOverLeadership();
     }
     return underWay;
+  }
+
+  private List<MemberId> listFounders(int group) {
+    ClusterView initialView = environment.store().getInitialView();
+    return initialView.getPlacement(group).stream()
+        .map(id -> Objects.requireNonNull(initialView.findBroker(id)))
+        .map(
+            founder ->
+                new MemberId(
+                    founder.getEndpoint().getBrokerId(),
+                    founder.getDiskId(),
+                    founder.getFounderLineageId()))
+        .toList();
+  }
+
+  /**
+   * Only a member with a log campaigns, so a group that has lost all its disks needs one. The first
+   * entry is a prefix of every log, and wins only a unanimous ballot in which no disk has more.
+   */
+  private void bootstrapLostGroups() {
+    ClusterView view = environment.store().getView();
+    for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
+      if (leaders.findLeader(group) == null
+          && leaders.getVoterIds(group).stream().allMatch(this::hasAcceptedLoss)) {
+        openGroup(group).getNode().bootstrap(listFounders(group));
+      }
+    }
+  }
+
+  private boolean hasAcceptedLoss(int brokerId) {
+    Registration broker = environment.store().getView().findBroker(brokerId);
+    DeclaredLosses losses = local.getLosses();
+    return broker != null
+        && (losses.isLossAccepted(broker.getDiskId())
+            || broker.getRetiredDiskIdsList().stream().anyMatch(losses::isLossAccepted));
   }
 
   private void tickGroups() {
