@@ -18,7 +18,7 @@ one. `Ballot` also demanded an acceptance only if all voters had lost writes, an
 
 - The data directory stores its lineages, and the loss with which each began (`LineageHistory`). The question is no longer "is this disk
   rolled back?" but "what has it lost since the incarnation that this stream or membership names?", which needs no clearing.
-- The checkpoint of a salvage stores the damage. The state directory holds the last start number, which reveals a restore after a reboot.
+- The checkpoint of a salvage stores the damage. The state directory holds the numbers of the last start and checkpoint, which reveal a restore after a reboot.
 - Every broker stores the highest announced term of every group (`AnnouncedTerms`). A majority that has lost writes is excused only if
   none of it is damaged and no disk knows a committed entry beyond the backups (`LossEvidence`). A disk on a new machine asks all brokers.
 - A stream's majority is excused only if each backup is from after the end of the incarnation that the stream names.
@@ -27,11 +27,13 @@ The design proposed storing each peer's latest incarnation. That needs a set per
 Terms are ordered and already broadcast, and the restart after a backup always starts new ones. The design also asked for one function
 for elections and recoveries. They have different evidence, so there are two; `declare-lost` uses the waits that they report.
 
-A first version counted a founder's lineage that ended before its first write as a loss, which `FormationTest` caught.
+A first version counted a founder's lineage that ended before its first write as a loss, which `FormationTest` caught. It also took a backup
+for truncated if the next process had found one more group in the page cache, which was never acknowledged. `RandomRestoreTest` caught that
+in 73 of 300 seeds.
 
 ## Test
 
-`RestoreTest`, `RolledBackReplicasTest`, two tests in `LineageTest`, and two planted bugs of `model/recovery.pml`.
+`RestoreTest`, `RandomRestoreTest`, `RolledBackReplicasTest`, three tests in `LineageTest`, and two planted bugs of `model/recovery.pml`.
 
 ## Cost
 
@@ -40,7 +42,8 @@ a new machine, an election without a verified majority waits for every registere
 
 ## What remains
 
-- A log that loses its last writes, or is replaced by a snapshot of the same process, is not detected if the machine also reboots.
+- A loss of the writes since the last checkpoint is not detected if the machine also reboots (the rest of L4). Storing every sync counter
+  in the state directory would put a second disk on the path of each commit.
 - A broker stores an announced term within a tick. A partial restore is missed if every unrestored broker was down or cut off since the backup.
   The streams that the shard has forgotten are then kept.
 - L22 is the wait for a registered broker that was gone before the backup. It is by design (I8), and the runbook now has the step.

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * of a lineage have consecutive <i>incarnations</i>, starting at that ID.
  *
  * <p>Why each lineage began is kept in the {@link LineageHistory}. A second memory, which outlasts
- * reboots, holds the number of the last start, and so reveals a restore after a reboot too.
+ * reboots, holds the numbers of the last start and checkpoint, and so reveals a restore after a
+ * reboot too.
  */
 public final class Lineage {
   static final long MAX_PROCESS_COUNT = 1 << 24;
@@ -34,8 +35,13 @@ public final class Lineage {
   /** A release of disk format 2 sets only ROLLED_BACK_SLOT. */
   private static final int LOSS_SLOT = 7;
 
+  /** The sync counter that the found incarnation reported last, or 0. It may have written more. */
+  private static final int FOUND_DURABLE_SLOT = 8;
+
   /** Of the persistent memory, whose lower slots belong to the users of the storage. */
   private static final int START_NUMBER_SLOT = MachineMemory.SLOT_COUNT - 1;
+
+  private static final int CHECKPOINT_SLOT = START_NUMBER_SLOT - 1;
 
   private final MachineMemory memory;
   private final MachineMemory persistentMemory;
@@ -97,6 +103,12 @@ public final class Lineage {
     // The ID is written last, so that a kill in between leaves no proof instead of a wrong one.
     memory.setValue(LOSS_SLOT, loss.getNumber());
     memory.setValue(ID_SLOT, 0);
+    if (storedIncarnation == memory.getValue(INCARNATION_SLOT)) {
+      memory.setValue(
+          FOUND_DURABLE_SLOT, Math.min(syncCounter, memory.getValue(SYNC_COUNTER_SLOT)));
+    } else if (!isLatestCopy) {
+      memory.setValue(FOUND_DURABLE_SLOT, 0);
+    }
     memory.setValue(INCARNATION_SLOT, incarnation);
     memory.setValue(SYNC_COUNTER_SLOT, syncCounter);
     memory.setValue(FOUND_INCARNATION_SLOT, storedIncarnation);
@@ -152,8 +164,14 @@ public final class Lineage {
     memory.setValue(SYNC_COUNTER_SLOT, groupNumber);
     // Raised any earlier, a power loss would look like a restore.
     if (persistentMemory.getValue(START_NUMBER_SLOT) != history.stored().getStartNumber()) {
+      persistentMemory.setValue(CHECKPOINT_SLOT, 0);
       persistentMemory.setValue(START_NUMBER_SLOT, history.stored().getStartNumber());
     }
+  }
+
+  /** Lets a start after a reboot detect a snapshot that was taken while this process ran. */
+  void onCheckpointDurable(long groupNumber) {
+    persistentMemory.setValue(CHECKPOINT_SLOT, groupNumber);
   }
 
   private WriteLoss readLoss() {
@@ -170,6 +188,10 @@ public final class Lineage {
       if (lastStartNumber > storedStartNumber) {
         return WriteLoss.RESTORED;
       }
+      if (lastStartNumber == storedStartNumber
+          && syncCounter < persistentMemory.getValue(CHECKPOINT_SLOT)) {
+        return WriteLoss.TRUNCATED;
+      }
       return lastStartNumber == 0 && storedStartNumber > 0
           ? WriteLoss.UNDETECTABLE
           : WriteLoss.NO_KNOWN_LOSS;
@@ -177,7 +199,7 @@ public final class Lineage {
     boolean endsWithinProcess =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
-                && syncCounter < memory.getValue(FOUND_SYNC_COUNTER_SLOT));
+                && syncCounter < memory.getValue(FOUND_DURABLE_SLOT));
     // The last process may have been killed between its stores, after it had found a truncation.
     return endsWithinProcess || (memory.getValue(ID_SLOT) == 0 && readLoss() == WriteLoss.TRUNCATED)
         ? WriteLoss.TRUNCATED

@@ -130,6 +130,20 @@ final class LineageTest {
   }
 
   @Test
+  void snapshotOfTheLastProcessIsDetectedAfterAReboot() {
+    SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
+    fixture.writeStream(2, 1, 10);
+    fixture.waitForCheckpoint();
+    fixture.disk.restoreSnapshot(snapshot);
+
+    Lineage lineage = fixture.restartAfterPowerLoss().getLineage();
+
+    assertThat(lineage.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.TRUNCATED);
+    fixture.syncWrites();
+    assertThat(fixture.restartAfterPowerLoss().getLineage().isRolledBack()).isFalse();
+  }
+
+  @Test
   void damageIsRememberedAfterAKillBeforeTheFirstWriteAndAReboot() {
     fixture.waitForCheckpoint();
     fixture.disk.losePower();

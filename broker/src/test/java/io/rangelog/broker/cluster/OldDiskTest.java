@@ -255,6 +255,12 @@ class OldDiskTest {
     voters.forEach(TestBroker::startProcess);
     assertNoCoordinatorStarts();
 
+    // The two restored disks are a majority, and their machines know that they have lost writes.
+    cluster.brokers.stream()
+        .filter(broker -> !broker.isRunning())
+        .forEach(TestBroker::startProcess);
+    cluster.runFor(5_000);
+    cluster.declareLost(voters.getLast(), voters.getLast().getBrokerId(), true);
     assertThat(cluster.startAll().readNames(voters.getFirst())).containsExactly("acknowledged");
   }
 

@@ -115,7 +115,10 @@ class RestoreTest {
     cluster.writeName(voters.getFirst(), "lost");
     cluster.getHistory(0).clear();
     TestBroker survivor =
-        cluster.brokers.stream().filter(broker -> !voters.contains(broker)).findFirst().orElseThrow();
+        cluster.brokers.stream()
+            .filter(broker -> !voters.contains(broker))
+            .findFirst()
+            .orElseThrow();
     voters.forEach(TestBroker::losePower);
     cluster.runFor(10_000);
     voters.subList(0, 2).forEach(voter -> cluster.declareLost(survivor, voter.getBrokerId(), true));

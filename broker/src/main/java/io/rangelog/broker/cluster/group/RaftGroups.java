@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -8,6 +7,7 @@ import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.GroupWait;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;

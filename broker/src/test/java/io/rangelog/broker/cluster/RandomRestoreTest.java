@@ -1,0 +1,96 @@
+package io.rangelog.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.simulated.SimulatedDisk;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Restores random sets of brokers, on random machines, several times in one cluster. A complete
+ * restore must need no command, and no other may lose a name without one.
+ */
+class RandomRestoreTest {
+  private static final int ROUND_COUNT = 3;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("rangelog.seedCount", 10));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void nameIsLostOnlyByACompleteRestoreOrAnAcceptance(long seed) {
+    TestCluster cluster =
+        new TestCluster(seed, 3 + (int) (seed % 4), 1, ClusterTimeouts.createDefault()).startAll();
+    RandomGenerator random = cluster.scheduler.splitRandom();
+    TestBroker client = cluster.getBroker(0);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      cluster.runFor(5_000);
+      cluster.writeName(client, "saved-" + round);
+      List<String> savedNames = List.copyOf(cluster.getHistory(0));
+      cluster.brokers.forEach(TestBroker::crash);
+      List<SimulatedDisk.Snapshot> backups =
+          cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+      cluster.brokers.forEach(broker -> changeMachine(broker, random));
+      cluster.startAll().runFor(random.nextInt(3_000));
+      cluster.writeName(client, "later-" + round);
+      cluster.runFor(200);
+
+      boolean isComplete = random.nextInt(3) == 0;
+      List<TestBroker> restored =
+          cluster.brokers.stream().filter(_ -> isComplete || random.nextInt(4) > 0).toList();
+      cluster.brokers.forEach(TestBroker::crash);
+      restored.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+      cluster.brokers.forEach(broker -> changeMachine(broker, random));
+      cluster.brokers.forEach(TestBroker::startProcess);
+      boolean isAccepted = acceptAwaitedLosses(cluster);
+      cluster.waitUntilHealthy(5_000);
+
+      List<String> names = cluster.readNames(client);
+      if (restored.equals(cluster.brokers)) {
+        assertThat(isAccepted).as("acceptance in round %d", round).isFalse();
+        assertThat(names).isEqualTo(savedNames);
+      } else {
+        assertThat(names).containsAll(isAccepted ? savedNames : cluster.getHistory(0));
+      }
+      cluster.getHistory(0).retainAll(names);
+    }
+  }
+
+  private static void changeMachine(TestBroker broker, RandomGenerator random) {
+    switch (random.nextInt(4)) {
+      case 0 -> broker.disk.losePower();
+      case 1 -> broker.disk.moveToNewMachine();
+      default -> {}
+    }
+  }
+
+  /** Runs the commands that the health names, and returns whether there were any. */
+  private static boolean acceptAwaitedLosses(TestCluster cluster) {
+    boolean isAccepted = false;
+    for (int attempt = 0; attempt <= cluster.shardCount; attempt++) {
+      cluster.runFor(5_000);
+      TestBroker recipient = cluster.getBroker(0);
+      List<Integer> awaitedIds =
+          cluster
+              .callBroker(
+                  recipient,
+                  ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()))
+              .getHealth()
+              .getFindingsList()
+              .stream()
+              .flatMap(finding -> finding.getWait().getBrokerIdsList().stream())
+              .toList();
+      if (!awaitedIds.isEmpty()) {
+        cluster.declareLost(recipient, awaitedIds.getFirst(), true);
+        isAccepted = true;
+      }
+    }
+    return isAccepted;
+  }
+}
