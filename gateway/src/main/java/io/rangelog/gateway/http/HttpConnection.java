@@ -256,6 +256,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (isRefused) {
         return;
       }
+      if (part instanceof HttpRequest request) {
+        head = request;
+      }
       if (part.decoderResult().isFailure()) {
         throw new HttpException(
             HttpResponseStatus.BAD_REQUEST,
@@ -296,7 +299,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           "MALFORMED_REQUEST",
           "the URL has characters that are not ASCII; percent-encode them");
     }
-    head = request;
     // Memory is reserved as bytes arrive, so announcing a large body costs the server nothing.
     body = Unpooled.buffer(0, (int) lengthBytes);
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -352,6 +354,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseRequest(HttpException error) {
+    Response response = head == null ? Response.createError(error) : router.createRefusal(head, error);
     isRefused = true;
     head = null;
     body = Unpooled.EMPTY_BUFFER;
@@ -359,7 +362,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ =
         channel.writeAndFlush(
             Exchange.encodeResponse(
-                Response.createError(error), HttpVersion.HTTP_1_1, /* keepAlive= */ false));
+                response, HttpVersion.HTTP_1_1, /* keepAlive= */ false));
     if (connectionShare.isEvictable()) {
       var timer =
           channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
