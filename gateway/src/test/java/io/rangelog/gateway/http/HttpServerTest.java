@@ -270,7 +270,7 @@ class HttpServerTest {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
     Socket running = sendText("POST /block HTTP/1.1\r\n\r\n");
     blockedHandlers.acquire();
-    String request = "POST /block HTTP/1.1\n" + "a:\n".repeat(100) + "\n";
+    String request = "POST /block HTTP/1.1\r\n" + "a:\r\n".repeat(100) + "\r\n";
     List<Socket> pipelining = new ArrayList<>();
     for (int i = 1; i < MAX_CONNECTION_COUNT; i++) {
       pipelining.add(sendText(request.repeat(6)));
