@@ -20,6 +20,8 @@ Disjoint intervals take at least 11 bytes per message.
 Discarding only in `ControlClientSession` was the first proposal. It leaves existing logs unreadable, and every other parse open.
 
 **Tests.** `RequestParsingTest`, and `TopicShardTest#storedCommandWithNestedUnknownFieldsAppliesItsKnownFields`.
-`BrokerFuzzTest` now generates nested unknown fields.
+`BrokerFuzzTest` now generates nested unknown fields. On ab1abc30 it finds `review/01` after 3 minutes and about 2,800 inputs. A first version, which mixed unknown fields with
+random known ones, found nothing in 6,900 inputs, because most of its requests were invalid. `RequestParsingTest` does not cover a whole upgrade, which was run once on real
+processes: brokers of ab1abc30 committed the command and halted, and the fixed ones started on their disks and served.
 
 **Cost.** A second scan of each control request and subscription. A broker no longer relays a field that only a later release knows.

@@ -20,4 +20,9 @@ public interface GroupBatch extends Iterable<ConsumerRecord> {
    * @throws IllegalArgumentException if the record is not from this batch
    */
   GroupBatch truncateAfter(ConsumerRecord record);
+
+  /**
+   * Returns an empty batch whose commit equals that of this one, and which keeps no record alive.
+   */
+  GroupBatch withoutRecords();
 }

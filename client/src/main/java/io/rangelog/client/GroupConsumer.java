@@ -85,6 +85,12 @@ public interface GroupConsumer extends AutoCloseable {
   long getPrefetchedBytes();
 
   /**
+   * Frees the prefetched records, and fetches none until the next poll. Earlier batches can still
+   * be committed. Does nothing with a checkpoint store, or while a poll waits.
+   */
+  void discardPrefetchedRecords();
+
+  /**
    * Sends the pending commits and leaves the group, which frees the keys at once. Commits nothing
    * by itself. Completes normally, at the latest after the session timeout.
    */

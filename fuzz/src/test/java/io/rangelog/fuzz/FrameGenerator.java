@@ -26,12 +26,14 @@ final class FrameGenerator {
   private static final int UNKNOWN_FIELD_NUMBER = 1000;
 
   /** The total depths of unknown fields. The larger ones are the limits of parsers. */
-  private static final int[] UNKNOWN_FIELD_DEPTHS = {0, 10, 100, 128};
+  private static final int[] UNKNOWN_FIELD_DEPTHS = {10, 100, 128};
 
   private final FuzzedDataProvider data;
   private final TestTopic topic;
   private final long[] longValues;
-  private boolean addsUnknownFields;
+
+  /** The level that the unknown fields of the current payload reach, or 0 if it has none. */
+  private int unknownFieldDepth;
 
   /** The level of the message that is being filled. That of a payload is 0. */
   private int messageDepth;
@@ -72,11 +74,11 @@ final class FrameGenerator {
     };
   }
 
-  /** Like {@link #generatePayload}, but each message may also have a nested unknown field. */
+  /** Returns a payload of which each message has a nested unknown field, and no invalid value. */
   byte[] generatePayloadWithUnknownFields(FrameType type) {
-    addsUnknownFields = true;
+    unknownFieldDepth = data.pickValue(UNKNOWN_FIELD_DEPTHS);
     byte[] payload = generatePayload(type);
-    addsUnknownFields = false;
+    unknownFieldDepth = 0;
     return payload;
   }
 
@@ -105,7 +107,7 @@ final class FrameGenerator {
   private byte[] generateControlRequest() {
     ControlRequest.Builder request = ControlRequest.newBuilder();
     request.setTopicName(topic.name()).setIdempotencyKey(data.consumeInt(0, 7));
-    if (data.consumeBoolean()) {
+    if (unknownFieldDepth == 0 && data.consumeBoolean()) {
       return fillMessage(request).toByteArray();
     }
     FieldDescriptor body =
@@ -135,7 +137,19 @@ final class FrameGenerator {
     return writer.toByteArray();
   }
 
+  private Message fillWithUnknownFields(Message.Builder message) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && !field.isRepeated()) {
+        message.setField(field, generateValue(message, field));
+      }
+    }
+    return message.setUnknownFields(createNestedGroup(unknownFieldDepth - messageDepth)).build();
+  }
+
   private Message fillMessage(Message.Builder message) {
+    if (unknownFieldDepth > 0) {
+      return fillWithUnknownFields(message);
+    }
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       if (field.isRepeated()) {
         for (int count = data.consumeInt(0, MAX_REPEATED_COUNT); count > 0; count--) {
@@ -144,10 +158,6 @@ final class FrameGenerator {
       } else if (data.consumeBoolean()) {
         message.setField(field, generateValue(message, field));
       }
-    }
-    if (addsUnknownFields) {
-      message.setUnknownFields(
-          createNestedGroup(data.pickValue(UNKNOWN_FIELD_DEPTHS) - messageDepth));
     }
     return message.build();
   }

@@ -156,6 +156,11 @@ final class GroupConsumerHandle implements GroupConsumer {
   }
 
   @Override
+  public void discardPrefetchedRecords() {
+    worker.discardPrefetchedRecords();
+  }
+
+  @Override
   public long getPrefetchedBytes() {
     return worker.getPrefetchedBytes();
   }

@@ -25,6 +25,7 @@ final class SliceReader {
   private Assignment assignment = Assignment.NONE;
   private Object epoch = new Object();
   private @Nullable Consumer consumer;
+  private boolean suspended;
 
   // Both lines cover exactly the owned keys.
   private IntervalMap<Long> startLine = new IntervalMap<>();
@@ -54,10 +55,7 @@ final class SliceReader {
   }
 
   void setAssignment(Assignment newAssignment) {
-    IntervalMap<Long> polledLine =
-        consumer == null
-            ? startLine
-            : PositionLines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
+    IntervalMap<Long> polledLine = computePolledLine();
     if (newAssignment.workerId() != assignment.workerId()) {
       epoch = new Object();
       lastBatch = null;
@@ -65,6 +63,21 @@ final class SliceReader {
     assignment = newAssignment;
     committedLine = PositionLines.raiseLine(assignment.line(), committedLine);
     restartAt(PositionLines.raiseLine(assignment.line(), polledLine));
+  }
+
+  /** Closes the consumer until the next read. With a store, a consumer starts only at a claim. */
+  void suspendConsumer() {
+    if (consumer != null && !usesStore) {
+      startLine = computePolledLine();
+      closeConsumer();
+      suspended = true;
+    }
+  }
+
+  void resumeConsumer() {
+    if (suspended) {
+      restartAt(startLine);
+    }
   }
 
   void rewind() {
@@ -95,6 +108,7 @@ final class SliceReader {
   }
 
   WorkerBatch readBatch(int maxRecordCount) {
+    resumeConsumer();
     if (consumer == null) {
       return createEmptyBatch();
     }
@@ -122,7 +136,7 @@ final class SliceReader {
       return createEmptyBatch();
     }
     if (!batch.isEmpty()) {
-      lastBatch = batch;
+      lastBatch = batch.withoutRecords();
     }
     return batch;
   }
@@ -188,7 +202,14 @@ final class SliceReader {
     }
   }
 
+  private IntervalMap<Long> computePolledLine() {
+    return consumer == null
+        ? startLine
+        : PositionLines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
+  }
+
   private void restartAt(IntervalMap<Long> line) {
+    suspended = false;
     closeConsumer();
     checkpoint = null;
     startLine = line;

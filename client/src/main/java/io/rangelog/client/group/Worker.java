@@ -124,6 +124,7 @@ final class Worker {
     if (failure != null) {
       return CompletableFuture.completedFuture(null);
     }
+    reader.resumeConsumer();
     if (readiness == null) {
       readiness = new CompletableFuture<>();
     }
@@ -173,6 +174,13 @@ final class Worker {
 
   synchronized boolean isAtEnd() {
     return endConfirmed && hasLease() && reader.isAtEnd();
+  }
+
+  /** Does nothing while the application waits, since no record would wake it. */
+  synchronized void discardPrefetchedRecords() {
+    if (readiness == null) {
+      reader.suspendConsumer();
+    }
   }
 
   synchronized long getPrefetchedBytes() {

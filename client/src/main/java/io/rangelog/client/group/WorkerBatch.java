@@ -86,6 +86,18 @@ final class WorkerBatch implements GroupBatch {
   }
 
   @Override
+  public WorkerBatch withoutRecords() {
+    return new WorkerBatch(
+        new Origin(
+            origin.epoch(),
+            origin.workerId(),
+            origin.generation(),
+            computeLine(),
+            origin.checkpoint()),
+        null);
+  }
+
+  @Override
   public GroupBatch truncateAfter(ConsumerRecord record) {
     int prefixCount = 0;
     for (ConsumerRecord candidate : this) {

@@ -46,7 +46,7 @@ final class HttpWorker {
           ApiErrors.convertException(e).withField("batchId", Long.toString(++lastBatchId));
       throw uncommittedLoss;
     }
-    lastBatch = batch;
+    lastBatch = batch.withoutRecords();
     hasUncommittedRecords = !batch.isEmpty();
     if (batch.isEmpty()) {
       // Its cursor may have advanced, and callers need not commit it.

@@ -96,7 +96,10 @@ final class WorkerRegistry {
     closeEntry(key, getEntry(key)).join();
   }
 
-  /** Closes the workers that have timed out, and the longest unused ones above the memory limit. */
+  /**
+   * Closes the workers that have timed out. The longest unused ones above the memory limit lose
+   * only their prefetched records, since they may be about to commit.
+   */
   void closeIdleWorkers() {
     long nowNanos = clock.getAsLong();
     List<IdleWorker> idleWorkers = new ArrayList<>();
@@ -110,9 +113,10 @@ final class WorkerRegistry {
     long keptBytes = 0;
     for (IdleWorker idle : idleWorkers) {
       long sizeBytes = idle.entry().consumer.getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxPrefetchedBytes
-          || idle.idleNanos() > idle.entry().processingTimeout.toNanos()) {
+      if (idle.idleNanos() > idle.entry().processingTimeout.toNanos()) {
         var _ = closeEntry(idle.key(), idle.entry());
+      } else if (keptBytes + sizeBytes > maxPrefetchedBytes) {
+        idle.entry().consumer.discardPrefetchedRecords();
       } else {
         keptBytes += sizeBytes;
       }
@@ -134,7 +138,7 @@ final class WorkerRegistry {
       throw new HttpException(
           HttpResponseStatus.NOT_FOUND,
           "WORKER_NOT_FOUND",
-          "the worker has left, has timed out, was evicted to free memory, or belongs to another broker process; join again");
+          "the worker has left, has timed out, or belongs to another broker process; join again");
     }
     return entry;
   }

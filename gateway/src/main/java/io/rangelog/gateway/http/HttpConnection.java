@@ -354,15 +354,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseRequest(HttpException error) {
-    Response response = head == null ? Response.createError(error) : router.createRefusal(head, error);
+    Response response =
+        head == null ? Response.createError(error) : router.createRefusal(head, error);
     isRefused = true;
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     requestShare.release();
     var _ =
         channel.writeAndFlush(
-            Exchange.encodeResponse(
-                response, HttpVersion.HTTP_1_1, /* keepAlive= */ false));
+            Exchange.encodeResponse(response, HttpVersion.HTTP_1_1, /* keepAlive= */ false));
     if (connectionShare.isEvictable()) {
       var timer =
           channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);

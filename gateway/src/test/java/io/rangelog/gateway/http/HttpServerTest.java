@@ -124,7 +124,8 @@ class HttpServerTest {
   @CsvSource({"Content-Length: 1001, 413", "Content-Encoding: gzip, 415", "Content-Length: x, 400"})
   void allowedOriginCanReadARefusalBeforeRouting(String header, int status) throws Exception {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
-    String request = "POST /echo/a HTTP/1.1\r\nOrigin: https://app.example\r\n" + header + "\r\n\r\n";
+    String request =
+        "POST /echo/a HTTP/1.1\r\nOrigin: https://app.example\r\n" + header + "\r\n\r\n";
     assertThat(readResponse(sendText(request)))
         .startsWith("HTTP/1.1 " + status)
         .contains("access-control-allow-origin: https://app.example");
