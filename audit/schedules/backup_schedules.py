@@ -3,7 +3,7 @@
 import subprocess
 import time
 
-from cluster import RANGELOG, log_step, start_brokers, wait_until
+from cluster import RANGELOG, start_brokers, wait_until
 from disk_schedules import LONG_OUTAGE_SECONDS
 from topic import Reader, Topic, create_placed_topic
 
@@ -32,7 +32,7 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
 def run_backup_before_decommission(cluster, restored_count="3"):
     """RESTORED_COUNT Decommissioned founders reboot on backups in which they are still voters."""
     brokers = cluster.add_brokers(6)
-    founders, restored = brokers[:3], brokers[:int(restored_count)]
+    founders, restored = brokers[:3], brokers[: int(restored_count)]
     old_topic = create_placed_topic(cluster, "parcels", *founders)
     for broker in restored:
         broker.copy_disk()
@@ -51,9 +51,13 @@ def run_backup_before_decommission(cluster, restored_count="3"):
         for topic in cluster.topics:
             topic.probe_answers(15)
     cluster.heal_network()
-    wait_until("the founders know their mode", lambda: all(
-        broker.send_request("GET", "/readyz")[1].get("text", "").strip() == "decommissioned"
-        for broker in founders))
+    wait_until(
+        "the founders know their mode",
+        lambda: all(
+            broker.send_request("GET", "/readyz")[1].get("text", "").strip() == "decommissioned"
+            for broker in founders
+        ),
+    )
     for broker in founders:
         broker.kill_process()
     cluster.wait_until_healthy()

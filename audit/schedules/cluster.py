@@ -38,9 +38,12 @@ def run_shell(script, prefix=()):
 def run_command(*arguments, stdin=""):
     arguments = [str(argument) for argument in arguments]
     result = subprocess.run(
-        [RANGELOG, *arguments], input=stdin, capture_output=True, text=True, timeout=180)
-    log_step(f"rangelog {' '.join(arguments)}: exit code {result.returncode}\n"
-             f"{result.stdout[-3000:] if arguments[0] != 'consume' else ''}{result.stderr[-600:]}")
+        [RANGELOG, *arguments], input=stdin, capture_output=True, text=True, timeout=180
+    )
+    log_step(
+        f"rangelog {' '.join(arguments)}: exit code {result.returncode}\n"
+        f"{result.stdout[-3000:] if arguments[0] != 'consume' else ''}{result.stderr[-600:]}"
+    )
     return result
 
 
@@ -51,13 +54,19 @@ class Host:
         self.ip = f"192.0.2.{10 + index}"
         self.holder = subprocess.Popen(
             ["unshare", "--net", "--mount", "sh", "-ec", f"{MOUNT_BOOT_MEMORY}; echo; exec cat"],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
         assert self.holder.stdout.readline(), "cannot create the namespaces of a host"
         self.prefix = ["nsenter", "--net", "--mount", "--target", str(self.holder.pid)]
-        run_shell(f"ip link add name host{index} type veth peer name eth0 netns {self.holder.pid};"
-                  f"ip link set host{index} master bridge0 up")
-        run_shell(f"ip link set lo up; ip address add {self.ip}/24 dev eth0; ip link set eth0 up",
-                  self.prefix)
+        run_shell(
+            f"ip link add name host{index} type veth peer name eth0 netns {self.holder.pid};"
+            f"ip link set host{index} master bridge0 up"
+        )
+        run_shell(
+            f"ip link set lo up; ip address add {self.ip}/24 dev eth0; ip link set eth0 up",
+            self.prefix,
+        )
 
 
 class Broker:
@@ -78,10 +87,24 @@ class Broker:
         log_step(f"start {self.id}")
         with self.log_path.open("a") as log_file:
             self.process = subprocess.Popen(
-                [*self.host.prefix, self.launcher, "broker", "run", f"--id={self.id}", "--insecure",
-                 f"--rack=rack-{self.id % 3}", f"--listen={self.address}", f"--seeds={self.seeds}",
-                 f"--data-dir={self.data_directory}", "--warm-up=0s", *self.options],
-                stdout=log_file, stderr=log_file, env={**os.environ, **self.environment})
+                [
+                    *self.host.prefix,
+                    self.launcher,
+                    "broker",
+                    "run",
+                    f"--id={self.id}",
+                    "--insecure",
+                    f"--rack=rack-{self.id % 3}",
+                    f"--listen={self.address}",
+                    f"--seeds={self.seeds}",
+                    f"--data-dir={self.data_directory}",
+                    "--warm-up=0s",
+                    *self.options,
+                ],
+                stdout=log_file,
+                stderr=log_file,
+                env={**os.environ, **self.environment},
+            )
 
     def kill_process(self):
         if self.process is None:
@@ -147,8 +170,11 @@ class Broker:
         """Allocates all but free_mebibytes of the file system of mount_small_disk."""
         log_step(f"fill the disk of {self.id}, except {free_mebibytes} MiB")
         path = self.directory / "disk/filler"
-        run_shell(f"head -c 512M /dev/zero >> '{path}' 2> /dev/null"
-                  f" || truncate -s -{free_mebibytes}M '{path}'", self.host.prefix)
+        run_shell(
+            f"head -c 512M /dev/zero >> '{path}' 2> /dev/null"
+            f" || truncate -s -{free_mebibytes}M '{path}'",
+            self.host.prefix,
+        )
 
     def free_disk_space(self):
         log_step(f"free the disk of {self.id}")
@@ -157,8 +183,17 @@ class Broker:
     def preload_clock_library(self):
         """Enables set_clock_offset for the processes that start later."""
         library_path, offset_path = self.directory / "clock.so", self.directory / "clock-offset"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path,
-                        Path(__file__).with_name("wall_clock_offset.c")], check=True)
+        subprocess.run(
+            [
+                "cc",
+                "-shared",
+                "-fPIC",
+                "-o",
+                library_path,
+                Path(__file__).with_name("wall_clock_offset.c"),
+            ],
+            check=True,
+        )
         offset_path.write_bytes(bytes(8))
         self.environment.update(LD_PRELOAD=library_path, CLOCK_OFFSET_FILE=offset_path)
 
@@ -170,14 +205,22 @@ class Broker:
     def get_java_command(self, source_name):
         """Returns the command that runs source_name with the running broker's JVM and jars."""
         arguments = Path(f"/proc/{self.process.pid}/cmdline").read_text().split("\0")
-        return [arguments[0], "-XX:+UseSerialGC", "-Xmx1g", "-cp",
-                arguments[arguments.index("-cp") + 1], Path(__file__).with_name(source_name)]
+        return [
+            arguments[0],
+            "-XX:+UseSerialGC",
+            "-Xmx1g",
+            "-cp",
+            arguments[arguments.index("-cp") + 1],
+            Path(__file__).with_name(source_name),
+        ]
 
     def find_in_log(self, text):
         """Returns the path and offset of the last occurrence of text in the write-ahead log."""
         self.kill_process()
-        matches = [(path.stat().st_mtime, path, path.read_bytes().rfind(text.encode()))
-                   for path in self.data_directory.glob("wal-*")]
+        matches = [
+            (path.stat().st_mtime, path, path.read_bytes().rfind(text.encode()))
+            for path in self.data_directory.glob("wal-*")
+        ]
         return max(match for match in matches if match[2] >= 0)[1:]
 
     def find_group(self, distance_from_end):
@@ -186,10 +229,12 @@ class Broker:
         frames = []
         for path in self.data_directory.glob("wal-*"):
             data = path.read_bytes()
-            frames += [(struct.unpack_from("<q", data, offset + 12)[0], path, offset)
-                       for offset in range(0, len(data) - PAGE_SIZE + 1, PAGE_SIZE)
-                       if data[offset:offset + 8] == data[:8] != bytes(8)]
-        return sorted(frames)[-distance_from_end - 1:][0][1:]
+            frames += [
+                (struct.unpack_from("<q", data, offset + 12)[0], path, offset)
+                for offset in range(0, len(data) - PAGE_SIZE + 1, PAGE_SIZE)
+                if data[offset : offset + 8] == data[:8] != bytes(8)
+            ]
+        return sorted(frames)[-distance_from_end - 1 :][0][1:]
 
     def is_running(self):
         return self.process is not None and not self.is_paused
@@ -234,8 +279,12 @@ def start_brokers(*brokers):
     """Returns once the brokers listen, whether or not they serve."""
     for broker in brokers:
         broker.start_process()
-    wait_until("brokers listen", lambda: all(
-        broker.is_ready() or broker.send_request("GET", "/healthz")[0] for broker in brokers))
+    wait_until(
+        "brokers listen",
+        lambda: all(
+            broker.is_ready() or broker.send_request("GET", "/healthz")[0] for broker in brokers
+        ),
+    )
 
 
 class Cluster:
@@ -247,18 +296,26 @@ class Cluster:
         self.topics = []
         self.client_processes = []
         self.loss_accepted_time = math.inf
-        run_shell("ip link set lo up; ip link add name bridge0 address 02:00:00:00:00:01 type bridge;"
-                  "ip address add 192.0.2.1/24 dev bridge0; ip link set bridge0 up")
+        run_shell(
+            "ip link set lo up; ip link add name bridge0 address 02:00:00:00:00:01 type bridge;"
+            "ip address add 192.0.2.1/24 dev bridge0; ip link set bridge0 up"
+        )
 
     def create_brokers(self, broker_count):
         broker_ids = range(len(self.brokers), len(self.brokers) + broker_count)
         hosts = [Host(broker_id) for broker_id in broker_ids]
-        seeds = self.brokers[0].seeds if self.brokers else ",".join(
-            f"{host.ip}:7400" for host in hosts[:3])
-        self.brokers += [Broker(self.directory / f"broker-{broker_id}", broker_id, host, seeds,
-                                self.broker_options)
-                         for broker_id, host in zip(broker_ids, hosts)]
-        return self.brokers[broker_ids.start:]
+        seeds = (
+            self.brokers[0].seeds
+            if self.brokers
+            else ",".join(f"{host.ip}:7400" for host in hosts[:3])
+        )
+        self.brokers += [
+            Broker(
+                self.directory / f"broker-{broker_id}", broker_id, host, seeds, self.broker_options
+            )
+            for broker_id, host in zip(broker_ids, hosts)
+        ]
+        return self.brokers[broker_ids.start :]
 
     def add_brokers(self, broker_count, prepare_broker=lambda broker: None):
         """The first call forms the cluster, with up to three founders. Returns all brokers."""
@@ -302,17 +359,23 @@ class Cluster:
         """Silently drops the packets between side and the other brokers. Clients reach all."""
         log_step(f"partition {[broker.id for broker in side]}")
         for source in self.brokers:
-            run_shell("".join(
-                f"ip neighbor replace {target.host.ip} lladdr 02:00:00:00:00:02 dev eth0;"
-                for target in self.brokers if (source in side) != (target in side)),
-                source.host.prefix)
+            run_shell(
+                "".join(
+                    f"ip neighbor replace {target.host.ip} lladdr 02:00:00:00:00:02 dev eth0;"
+                    for target in self.brokers
+                    if (source in side) != (target in side)
+                ),
+                source.host.prefix,
+            )
 
     def drop_responses(self, *brokers):
         """Silently drops the packets from brokers to the clients, until heal_network."""
         log_step(f"drop the responses of {[broker.id for broker in brokers]}")
         for broker in brokers:
-            run_shell("ip neighbor replace 192.0.2.1 lladdr 02:00:00:00:00:02 dev eth0",
-                      broker.host.prefix)
+            run_shell(
+                "ip neighbor replace 192.0.2.1 lladdr 02:00:00:00:00:02 dev eth0",
+                broker.host.prefix,
+            )
 
     def connect_brokers(self, first, second):
         log_step(f"connect {first.id} and {second.id}")
@@ -328,7 +391,8 @@ class Cluster:
         """Fails if any broker has exited."""
         brokers = self.list_running_brokers()
         return all([broker.is_ready() for broker in brokers]) and all(
-            broker.send_request("GET", "/v1/health")[1].get("health") == "ok" for broker in brokers)
+            broker.send_request("GET", "/v1/health")[1].get("health") == "ok" for broker in brokers
+        )
 
     def wait_until_healthy(self, timeout_seconds=150):
         wait_until("health is ok", self.is_healthy, timeout_seconds)

@@ -11,7 +11,7 @@ from topic import Reader, Topic, group_by_key
 
 def run_event_stream_end(cluster):
     """The end of an event stream with `untilEnd` stays fixed while its client stalls for 40 s."""
-    broker, = cluster.add_brokers(1)
+    (broker,) = cluster.add_brokers(1)
     topic = Topic(cluster, "parcels")
     cluster.topics.clear()
     # The backlog exceeds the socket buffers.
@@ -42,8 +42,10 @@ def run_long_poll_end(cluster, records_per_second="4500"):
         while time.monotonic() < deadline:
             end_flags.append(reader.poll_records(f"untilEnd&maxRecords={max_records}"))
         record_count = len(reader.records) - initial_count
-        log_step(f"RESULT maxRecords={max_records}: {record_count} records in 10 s,"
-                 f" {len(end_flags)} polls, {sum(end_flags)} at the end")
+        log_step(
+            f"RESULT maxRecords={max_records}: {record_count} records in 10 s,"
+            f" {len(end_flags)} polls, {sum(end_flags)} at the end"
+        )
         assert record_count, "STALLED"
     assert any(end_flags), "STALLED: no poll of 5000 records reached the end"
     topic.check_history()

@@ -12,13 +12,19 @@ LONG_OUTAGE_SECONDS = 45
 def check_wait_is_reported(cluster, awaited):
     brokers = cluster.list_running_brokers()
     command = f"declare-lost {awaited.id}"
-    wait_until("a log names the command",
-               lambda: any(command in broker.log_path.read_text() for broker in brokers), 40)
+    wait_until(
+        "a log names the command",
+        lambda: any(command in broker.log_path.read_text() for broker in brokers),
+        40,
+    )
     status = cluster.run_command("cluster", "status").stdout
     assert command in status, f"cluster status lacks '{command}': {status}"
-    metrics = [line for broker in brokers
-               for line in broker.send_request("GET", "/metrics")[1]["text"].splitlines()
-               if line.startswith("rangelog_awaited_broker")]
+    metrics = [
+        line
+        for broker in brokers
+        for line in broker.send_request("GET", "/metrics")[1]["text"].splitlines()
+        if line.startswith("rangelog_awaited_broker")
+    ]
     assert any(f'"{awaited.id}"' in line for line in metrics), f"metrics: {metrics}"
 
 
@@ -205,8 +211,10 @@ def run_successive_disk_faults(cluster, damage="restore"):
 def run_correctable_damage(cluster, seed="1", round_count="2"):
     """SEED ROUND_COUNT Bytes of every file change on all disks at once. No command is needed."""
     generator = random.Random(int(seed))
-    cluster.broker_options += ["--set=coordinator.maintenance.rollAgeNanos=5s",
-                               "--set=storage.checkpointIntervalNanos=7s"]
+    cluster.broker_options += [
+        "--set=coordinator.maintenance.rollAgeNanos=5s",
+        "--set=storage.checkpointIntervalNanos=7s",
+    ]
     brokers = cluster.add_brokers(3)
     for round_index in range(int(round_count)):
         topic = Topic(cluster, f"parcels-{round_index}", 8)
@@ -248,8 +256,11 @@ def run_health_after_restore(cluster):
         start_brokers(broker)
         cluster.wait_until_healthy()
         broker.pause_process()
-        data = b"".join(path.read_bytes() for path in broker.data_directory.iterdir()
-                        if path.name.startswith(("stream-", "wal-")))
+        data = b"".join(
+            path.read_bytes()
+            for path in broker.data_directory.iterdir()
+            if path.name.startswith(("stream-", "wal-"))
+        )
         broker.resume_process()
         missing_count = sum(value not in data for value in values)
         assert not missing_count, f"health is ok, but {broker.id} lacks {missing_count} records"

@@ -58,8 +58,11 @@ def run_interrupted_handoffs(cluster, seed="1", broker_count="4", round_count="4
 
 def run_forced_handoffs_beside_rolls(cluster):
     """Forced handoffs complete although some background handoff of the topic is always running."""
-    cluster.broker_options += ["--set=coordinator.maintenance.rollAgeNanos=500ms", MANY_LEADERS,
-                               "--fsync-delay=150ms"]
+    cluster.broker_options += [
+        "--set=coordinator.maintenance.rollAgeNanos=500ms",
+        MANY_LEADERS,
+        "--fsync-delay=150ms",
+    ]
     cluster.add_brokers(6)
     topic = NativeTopic(cluster, "native", 96)
     topic.start_load(1000)
@@ -83,7 +86,8 @@ def run_clock_steps(cluster, seed="1", broker_count="4"):
         for _ in range(6):
             for _ in range(8):
                 generator.choice(brokers).set_clock_offset(
-                    generator.uniform(-1, 1) * max_offset_seconds)
+                    generator.uniform(-1, 1) * max_offset_seconds
+                )
                 time.sleep(0.2)
             inject_brief_fault(cluster, generator)
         inject_fault(cluster, generator)
@@ -106,8 +110,9 @@ def run_divided_recovery(cluster, seed="1", broker_count="3", round_count="8"):
         time.sleep(8)
         first.kill_process()
         time.sleep(generator.choice([0.03, 0.06, 0.1, 0.2, 0.5, 1]))
-        generator.choice([second.kill_process, second.pause_process,
-                          lambda: cluster.partition_network(second)])()
+        generator.choice(
+            [second.kill_process, second.pause_process, lambda: cluster.partition_network(second)]
+        )()
         damage_disk(damaged, generator)
         resume_brokers([first])
         time.sleep(2)
@@ -128,8 +133,9 @@ def run_replay_across_handoffs(cluster, seed="1", broker_count="5"):
         broker = generator.choice(brokers)
         fault = threading.Timer(generator.uniform(0.5, 2), broker.pause_process)
         fault.start()
-        topic.replay_records("--max-records", generator.randrange(30_000),
-                             "--rack", f"rack-{broker.id % 3}")
+        topic.replay_records(
+            "--max-records", generator.randrange(30_000), "--rack", f"rack-{broker.id % 3}"
+        )
         log_step(f"replayed {len(topic.replayed_records)} records")
         fault.join()
         broker.kill_process()

@@ -19,15 +19,19 @@ def read_values(bootstrap, topic_name):
 def run_topic_recreation(cluster, *options):
     """[reboot] A topic is deleted and created while its stream's majority is partitioned."""
     brokers = cluster.add_brokers(6)
-    old_topics = [create_placed_topic(cluster, f"parcels-{index}", *brokers[3:])
-                  for index in range(3)]
+    old_topics = [
+        create_placed_topic(cluster, f"parcels-{index}", *brokers[3:]) for index in range(3)
+    ]
     cluster.topics.clear()
     for topic in old_topics:
         assert topic.send_batch(topic.create_batch(), brokers[3])
         topic.add_reader().read_to_end()
     producer = subprocess.Popen(
         [RANGELOG, "produce", "parcels-0", "--bootstrap", brokers[3].address],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
     print(json.dumps({"key": "key", "value": "before"}), file=producer.stdin, flush=True)
     wait_until("produce runs", lambda: "before" in read_values(brokers[0].address, "parcels-0"))
     cluster.partition_network(*brokers[3:5])
@@ -47,8 +51,11 @@ def run_topic_recreation(cluster, *options):
     # The broker retries the unanswered deletions and creations for up to 30 s.
     time.sleep(30)
     for old_topic in old_topics:
-        wait_until("the topic is deleted", lambda: brokers[0].send_request(
-            "DELETE", f"/v1/topics/{old_topic.name}")[0] in (200, 204, 404))
+        wait_until(
+            "the topic is deleted",
+            lambda: brokers[0].send_request("DELETE", f"/v1/topics/{old_topic.name}")[0]
+            in (200, 204, 404),
+        )
         topic = Topic(cluster, old_topic.name)
         for _ in range(25):
             topic.send_batch(topic.create_batch(), brokers[3])
@@ -56,7 +63,8 @@ def run_topic_recreation(cluster, *options):
         topic.errors_by_code.pop("TOPIC_REPLACED", None)
         for broker in brokers:
             _, body = old_topic.send_request(
-                "GET", f"/records?untilEnd&{old_topic.readers[0].start}", broker=broker)
+                "GET", f"/records?untilEnd&{old_topic.readers[0].start}", broker=broker
+            )
             assert body.get("code") == "CURSOR_TOPIC_DELETED", f"broker {broker.id}: {body}"
     summary, _ = producer.communicate(json.dumps({"key": "key", "value": "after"}), timeout=90)
     log_step(f"produce: {summary}")
@@ -66,7 +74,7 @@ def run_topic_recreation(cluster, *options):
 
 def run_wiped_founder(cluster):
     """The only founder loses its disk while the other brokers are paused."""
-    founder, = cluster.add_brokers(1)
+    (founder,) = cluster.add_brokers(1)
     others = cluster.add_brokers(2)[1:]
     topic = Topic(cluster, "parcels")
     topic.produce_records()
@@ -94,7 +102,10 @@ def run_reused_address(cluster):
     assert cluster.run_command("topic", "create", "parcels").returncode == 0
     clients = subprocess.Popen(
         [*brokers[0].get_java_command("LongLivedClients.java"), cluster.get_bootstrap(), "parcels"],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
     acknowledged_values = []
 
     def send_records(label):
@@ -129,10 +140,11 @@ def run_foreign_seeds(cluster, foreign_count="2"):
     cluster.wait_until_healthy()
     for broker in brokers:
         broker.kill_process()
-    replaced = brokers[:int(foreign_count)]
+    replaced = brokers[: int(foreign_count)]
     seeds = ",".join(broker.address for broker in replaced)
-    start_brokers(*(cluster.create_foreign_broker(broker.id, broker.host, seeds)
-                    for broker in replaced))
+    start_brokers(
+        *(cluster.create_foreign_broker(broker.id, broker.host, seeds) for broker in replaced)
+    )
     assert run_command("cluster", "init", "--bootstrap", seeds).returncode == 0
     brokers[2].wipe_disk()
     start_brokers(brokers[2])
@@ -150,8 +162,11 @@ def run_same_base_port(cluster):
     directories = [cluster.directory / name for name in ("first", "second")]
     try:
         exit_codes = [
-            run_command("cluster", "up", "--dir", directory, "--brokers=3", "--base-port=7400")
-            .returncode for directory in directories]
+            run_command(
+                "cluster", "up", "--dir", directory, "--brokers=3", "--base-port=7400"
+            ).returncode
+            for directory in directories
+        ]
         assert exit_codes == [0, 1], f"exit codes {exit_codes}"
     finally:
         for directory in directories:

@@ -114,7 +114,7 @@ def damage_logs(cluster, damaged_count, damage_file):
         broker.pause_process()
     for broker in brokers:
         broker.kill_process()
-    for broker in brokers[:int(damaged_count)]:
+    for broker in brokers[: int(damaged_count)]:
         damage_file(*broker.find_in_log(topic.batches[10 + 10 * broker.id].records[0][1]))
     start_brokers(*brokers)
     topic.probe_answers(20)
@@ -138,7 +138,7 @@ def check_intact_copies_survive(cluster):
 
 
 def run_scattered_destroyed_writes(cluster, damaged_count="3"):
-    """DAMAGED_COUNT A different write is destroyed on each of these disks. No record may be lost."""
+    """DAMAGED_COUNT A different write is destroyed on each such disk. No record may be lost."""
     damage_logs(cluster, damaged_count, flip_burst)
     check_intact_copies_survive(cluster)
 
@@ -192,7 +192,7 @@ def run_expired_retries_after_loss(cluster):
     for broker in destroyed:
         cluster.declare_lost(broker, "--accept-data-loss")
     cluster.wait_until_healthy()
-    retained_batches = topic.batches[len(expired_batches):]
+    retained_batches = topic.batches[len(expired_batches) :]
     for batch in retained_batches:
         topic.store_batch(batch)
     for batch in expired_batches:

@@ -44,8 +44,10 @@ class MetadataLoad:
 def run_membership_changes(cluster, seed="1", round_count="4"):
     """SEED ROUND_COUNT In each round a broker joins, and absent members are replaced after 3 s."""
     generator = random.Random(int(seed))
-    cluster.broker_options += ["--set=cluster.timeouts.memberReplacementNanos=3s",
-                               "--fsync-delay=15ms"]
+    cluster.broker_options += [
+        "--set=cluster.timeouts.memberReplacementNanos=3s",
+        "--fsync-delay=15ms",
+    ]
     brokers = cluster.add_brokers(3)
     topic = Topic(cluster, "parcels", 8)
     topic.start_load()

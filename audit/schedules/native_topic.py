@@ -9,8 +9,9 @@ from topic import Topic, group_by_key
 
 
 def parse_records(text):
-    return [(record["key"], record["value"].strip())
-            for record in map(json.loads, text.splitlines())]
+    return [
+        (record["key"], record["value"].strip()) for record in map(json.loads, text.splitlines())
+    ]
 
 
 class NativeTopic(Topic):
@@ -26,15 +27,30 @@ class NativeTopic(Topic):
 
     def start_load(self, records_per_second=500, padding_bytes=0, records_per_producer=500):
         self.start_producers(records_per_second, padding_bytes, records_per_producer)
-        self.start_client(self.tail_path, RANGELOG, "consume", self.name,
-                          "--bootstrap", self.cluster.get_bootstrap())
+        self.start_client(
+            self.tail_path,
+            RANGELOG,
+            "consume",
+            self.name,
+            "--bootstrap",
+            self.cluster.get_bootstrap(),
+        )
         wait_until(f"{self.name}: the clients run", lambda: self.tail_path.stat().st_size)
 
     def start_producers(self, records_per_second, padding_bytes, records_per_producer):
         command = self.cluster.list_running_brokers()[0].get_java_command("PipelinedProducers.java")
-        self.producers.append(self.start_client(
-            self.outcomes_path, *command, self.cluster.get_bootstrap(), self.name,
-            records_per_second, padding_bytes, records_per_producer, len(self.producers) * 10**9))
+        self.producers.append(
+            self.start_client(
+                self.outcomes_path,
+                *command,
+                self.cluster.get_bootstrap(),
+                self.name,
+                records_per_second,
+                padding_bytes,
+                records_per_producer,
+                len(self.producers) * 10**9,
+            )
+        )
 
     def start_client(self, output_path, *command):
         with output_path.open("a") as output_file:
@@ -50,11 +66,13 @@ class NativeTopic(Topic):
     def replay_records(self, *options):
         """Continues from the cursor of the previous call, in a new process."""
         self.replayed_records += self.consume_records(
-            "--cursor-file", self.cluster.directory / f"{self.name}.cursor", *options)
+            "--cursor-file", self.cluster.directory / f"{self.name}.cursor", *options
+        )
 
     def count_codes(self):
         return collections.Counter(
-            line.rpartition(" ")[2] for line in self.outcomes_path.read_text().splitlines())
+            line.rpartition(" ")[2] for line in self.outcomes_path.read_text().splitlines()
+        )
 
     def check_history(self):
         self.stop_load()
@@ -63,16 +81,21 @@ class NativeTopic(Topic):
             assert producer.returncode == 0, f"a producer exited with {producer.returncode}"
         records = self.consume_records()
         code_counts = self.count_codes()
-        log_step(f"{self.name}: RESULT {len(records)} records, {dict(code_counts)},"
-                 f" {self.send_request('GET', '')[1]}")
+        log_step(
+            f"{self.name}: RESULT {len(records)} records, {dict(code_counts)},"
+            f" {self.send_request('GET', '')[1]}"
+        )
         self.check_outcomes(records)
-        wait_until("the tail consumer is at the end",
-                   lambda: self.tail_path.read_bytes().count(b"\n") >= len(records))
+        wait_until(
+            "the tail consumer is at the end",
+            lambda: self.tail_path.read_bytes().count(b"\n") >= len(records),
+        )
         self.replay_records("--max-records", len(records) // 3)
         self.replay_records()
         for actual in (parse_records(self.tail_path.read_text()), self.replayed_records):
-            assert group_by_key(actual) == group_by_key(records), (
-                f"READERS_DISAGREE: {len(actual)} and {len(records)} records")
+            assert group_by_key(actual) == group_by_key(
+                records
+            ), f"READERS_DISAGREE: {len(actual)} and {len(records)} records"
         assert code_counts.keys() <= self.allowed_codes, f"UNEXPECTED_ERROR: {code_counts}"
         self.tail_path.unlink()
 
@@ -80,8 +103,11 @@ class NativeTopic(Topic):
         outcomes = dict(line.split()[:2] for line in self.outcomes_path.read_text().splitlines())
         stored = {value for _, value in records}
         assert len(stored) == len(records), f"DUPLICATED: {len(records) - len(stored)} records"
-        missing = [value for value, outcome in outcomes.items()
-                   if outcome == "ACKNOWLEDGED" and value not in stored]
+        missing = [
+            value
+            for value, outcome in outcomes.items()
+            if outcome == "ACKNOWLEDGED" and value not in stored
+        ]
         assert not missing, f"LOST: {len(missing)} records, {missing[:3]}"
         last_sequences = {}
         for key, value in records:

@@ -18,8 +18,13 @@ def damage_disk(broker, generator):
         truncate_file(*broker.find_group(generator.randrange(100)))
     elif damage == "any-file":
         broker.kill_process()
-        path = generator.choice([path for path in sorted(broker.data_directory.iterdir())
-                                 if path.stat().st_size and not path.name.startswith("reserve")])
+        path = generator.choice(
+            [
+                path
+                for path in sorted(broker.data_directory.iterdir())
+                if path.stat().st_size and not path.name.startswith("reserve")
+            ]
+        )
         offset = generator.randrange(len(path.read_bytes().rstrip(b"\0")) or 1)
         generator.choice([flip_bit, flip_burst, truncate_file])(path, offset)
     else:
@@ -80,8 +85,14 @@ def run_random(cluster, seed="1", broker_count="3", round_count="3"):
         topic.start_range_changes()
         time.sleep(3)
         # From here on, some records have only one copy besides the disk that will be damaged.
-        generator.choice([stale.kill_process, stale.pause_process, stale.reboot_machine,
-                          lambda: cluster.partition_network(stale)])()
+        generator.choice(
+            [
+                stale.kill_process,
+                stale.pause_process,
+                stale.reboot_machine,
+                lambda: cluster.partition_network(stale),
+            ]
+        )()
         time.sleep(generator.uniform(1, 8))
         damage_index = generator.randrange(1, 4)
         for step_index in range(7):

@@ -52,6 +52,8 @@ def run_schedule(directory, name, arguments):
 
 if __name__ == "__main__":
     if len(sys.argv) < 3 or sys.argv[2] not in SCHEDULES:
-        sys.exit("Usage: audit schedule DIRECTORY NAME [ARGUMENT...]\n" + "\n".join(
-            f"  {name}: {function.__doc__}" for name, function in SCHEDULES.items()))
+        sys.exit(
+            "Usage: audit schedule DIRECTORY NAME [ARGUMENT...]\n"
+            + "\n".join(f"  {name}: {function.__doc__}" for name, function in SCHEDULES.items())
+        )
     sys.exit(0 if run_schedule(Path(sys.argv[1]).resolve(), sys.argv[2], sys.argv[3:]) else 1)

@@ -72,7 +72,8 @@ class Topic:
         self.sequences = collections.defaultdict(lambda: itertools.count(0, BATCH_RECORD_COUNT))
         broker = broker or cluster.list_running_brokers()[0]
         status, body = broker.send_request(
-            "POST", "/v1/topics", {"name": name, "ranges": range_count}, timeout_seconds=40)
+            "POST", "/v1/topics", {"name": name, "ranges": range_count}, timeout_seconds=40
+        )
         assert status in (200, 201), f"cannot create {name}: {body}"
         self.id = body["id"]
         cluster.topics.append(self)
@@ -87,8 +88,10 @@ class Topic:
     def create_batch(self, producer_id="main"):
         first_sequence = next(self.sequences[producer_id])
         keys = random.sample(range(KEY_COUNT), BATCH_RECORD_COUNT)
-        records = [(f"key-{key}", f"{self.id}/{producer_id}/{sequence}.")
-                   for sequence, key in enumerate(keys, first_sequence)]
+        records = [
+            (f"key-{key}", f"{self.id}/{producer_id}/{sequence}.")
+            for sequence, key in enumerate(keys, first_sequence)
+        ]
         batch = Batch(producer_id, first_sequence, records, time.monotonic())
         self.batches.append(batch)
         return batch
@@ -96,9 +99,11 @@ class Topic:
     def send_batch(self, batch, broker=None):
         """Returns the response if every record was acknowledged, and otherwise None."""
         status, body = self.send_request(
-            "POST", f"/records?producerId={batch.producer_id}&firstSequence={batch.first_sequence}",
+            "POST",
+            f"/records?producerId={batch.producer_id}&firstSequence={batch.first_sequence}",
             "\n".join(json.dumps({"key": key, "value": value}) for key, value in batch.records),
-            broker)
+            broker,
+        )
         batch.last_response_time = time.monotonic()
         if status != 200:
             return None
@@ -107,7 +112,8 @@ class Topic:
 
     def store_batch(self, batch):
         return self.send_batch(batch) or wait_until(
-            f"{self.name}: a batch is stored", lambda: self.send_batch(batch))
+            f"{self.name}: a batch is stored", lambda: self.send_batch(batch)
+        )
 
     def produce_records(self, record_count=1000):
         for _ in range(record_count // BATCH_RECORD_COUNT):
@@ -133,9 +139,14 @@ class Topic:
         self.repeat_task(lambda: reader.poll_records("timeout=1s"), 0.2)
 
     def start_range_changes(self, interval_seconds=1, count=1):
-        self.repeat_task(lambda: random.choice(self.cluster.list_running_brokers()).send_request(
-            "POST", f"/v1/topics/{self.name}/{random.choice(['split', 'merge', 'handoff'])}",
-            {"count": count}), interval_seconds)
+        self.repeat_task(
+            lambda: random.choice(self.cluster.list_running_brokers()).send_request(
+                "POST",
+                f"/v1/topics/{self.name}/{random.choice(['split', 'merge', 'handoff'])}",
+                {"count": count},
+            ),
+            interval_seconds,
+        )
 
     def repeat_task(self, task, interval_seconds):
         def run_loop():
@@ -152,8 +163,13 @@ class Topic:
 
     def list_missing_records(self, reader, before_time=math.inf):
         received = set(reader.records)
-        return [record for batch in self.batches if batch.acknowledged_time < before_time
-                for record in batch.records if record not in received]
+        return [
+            record
+            for batch in self.batches
+            if batch.acknowledged_time < before_time
+            for record in batch.records
+            if record not in received
+        ]
 
     def probe_answers(self, duration_seconds):
         """Sends and reads. Both may fail, but no read may end without an acknowledged record."""
@@ -176,25 +192,34 @@ class Topic:
         self.produce_records(200)
         final = Reader(self).read_to_end()
         missing = self.list_missing_records(final)
-        log_step(f"{self.name}: RESULT {len(final.records)} records, {len(missing)} missing,"
-                 f" {final.loss_count} DATA_LOST")
+        log_step(
+            f"{self.name}: RESULT {len(final.records)} records, {len(missing)} missing,"
+            f" {final.loss_count} DATA_LOST"
+        )
         assert is_loss_accepted or not final.loss_count, "DATA_LOST without --accept-data-loss"
         assert final.loss_count or not missing, f"LOST: {len(missing)} records, {missing[:3]}"
         stored = set(final.records)
         assert len(stored) == len(final.records), "DUPLICATED"
         # A retry stores a lost record at a new position.
-        unmoved = stored.difference(*(batch.records for batch in self.batches if final.loss_count
-                                      and batch.sent_time < loss_time < batch.last_response_time))
+        unmoved = stored.difference(
+            *(
+                batch.records
+                for batch in self.batches
+                if final.loss_count and batch.sent_time < loss_time < batch.last_response_time
+            )
+        )
         expected = [record for record in final.records if record in unmoved]
         self.check_order(expected)
         for reader in self.readers:
             reader.read_to_end()
             assert is_loss_accepted or not reader.loss_count, "a reader got DATA_LOST"
             assert reader.loss_count or not self.list_missing_records(reader), "GAP"
-            surviving = [record for record in reader.records
-                         if record in unmoved or not final.loss_count]
-            assert group_by_key(surviving) == group_by_key(expected), (
-                f"READERS_DISAGREE: {len(surviving)} and {len(expected)} records")
+            surviving = [
+                record for record in reader.records if record in unmoved or not final.loss_count
+            ]
+            assert group_by_key(surviving) == group_by_key(
+                expected
+            ), f"READERS_DISAGREE: {len(surviving)} and {len(expected)} records"
         self.check_retries(stored)
         assert not self.errors_by_code, f"UNEXPECTED_ERROR: {self.errors_by_code}"
 
@@ -215,10 +240,12 @@ class Topic:
         output = self.cluster.run_command("consume", self.name, "--until-end").stdout
         actual = collections.Counter(json.loads(line)["value"] for line in output.splitlines())
         expected = collections.Counter(
-            value for batch in self.batches for _, value in batch.records)
+            value for batch in self.batches for _, value in batch.records
+        )
         assert actual == expected, (
             f"{self.name}: after retries, {(expected - actual).total()} records are missing and"
-            f" {(actual - expected).total()} are duplicated")
+            f" {(actual - expected).total()} are duplicated"
+        )
 
 
 def create_placed_topic(cluster, name, *replicas):

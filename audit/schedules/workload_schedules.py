@@ -14,9 +14,12 @@ AUDIT = Path(__file__).parents[2] / "bin/audit"
 
 
 def count_forwarded_frames(brokers):
-    return sum(float(line.split()[1]) for broker in brokers
-               for line in broker.send_request("GET", "/metrics")[1].get("text", "").splitlines()
-               if line.startswith("rangelog_forwarded_frames_total"))
+    return sum(
+        float(line.split()[1])
+        for broker in brokers
+        for line in broker.send_request("GET", "/metrics")[1].get("text", "").splitlines()
+        if line.startswith("rangelog_forwarded_frames_total")
+    )
 
 
 @contextlib.contextmanager
@@ -26,14 +29,16 @@ def record_history(cluster, records_per_second, duration_seconds):
     history.mkdir()
     arguments = [history, cluster.get_bootstrap(), "audit"]
     os.environ["AUDIT_HTTP_URLS"] = ",".join(
-        f"http://{broker.host.ip}:8400" for broker in cluster.brokers)
+        f"http://{broker.host.ip}:8400" for broker in cluster.brokers
+    )
 
     def start_phase(name):
         with (history / "faults").open("a") as faults_file:
             print(time.time_ns() // 1_000_000, name, file=faults_file)
 
     with subprocess.Popen(
-            [AUDIT, "record", *arguments, records_per_second, duration_seconds]) as recorder:
+        [AUDIT, "record", *arguments, records_per_second, duration_seconds]
+    ) as recorder:
         time.sleep(30)
         yield start_phase
         start_phase("end")
