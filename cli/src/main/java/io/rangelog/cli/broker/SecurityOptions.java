@@ -125,6 +125,9 @@ final class SecurityOptions {
     Path certificate = requireTlsOption("--tls-cert", certificateFile);
     Path key = requireTlsOption("--tls-key", keyFile);
     Path ca = requireTlsOption("--tls-ca", caFile);
+    if (tokensFile != null && !Files.isReadable(tokensFile)) {
+      throw new IllegalArgumentException("cannot read the tokens file " + tokensFile);
+    }
     HostAndPort address = HostAndPort.parse(advertisedAddress);
     TlsContext tls;
     try {
@@ -145,9 +148,6 @@ final class SecurityOptions {
 
   /** Returns null without a tokens file. */
   @Nullable TokenTable loadTokens() throws IOException {
-    if (tokensFile != null && !Files.isReadable(tokensFile)) {
-      throw new IllegalArgumentException("cannot read the tokens file " + tokensFile);
-    }
     return tokensFile == null ? null : readTokens(tokensFile);
   }
 

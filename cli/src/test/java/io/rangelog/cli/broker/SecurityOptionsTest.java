@@ -86,8 +86,8 @@ class SecurityOptionsTest {
 
   @Test
   void missingTokensFileIsAConfigurationError() {
-    assertThatThrownBy(parseOptions("--tokens-file=" + directory.resolve("absent"))::loadTokens)
-        .isInstanceOf(IllegalArgumentException.class);
+    runCommand("broker", "run", "--tls-cert=c", "--tls-key=k", "--tls-ca=a", "--tokens-file=absent")
+        .requireFailure("INVALID_ARGUMENT", "cannot read the tokens file");
   }
 
   @Test
