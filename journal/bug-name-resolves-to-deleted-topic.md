@@ -6,12 +6,17 @@ Found by independent model testers: `reads/05` and `interfaces/11`. The third fo
 |---|---|---|---|
 | A resumed coordinator refused valid cursors with `CURSOR_TOPIC_DELETED`, and served the deleted topic from `earliest`. | Routes were treated as hints, but the topic ID of a name is final for its caller. | `RouteRequests` confirms its leadership for each lookup by name. | `TopicNameTest` |
 | A long poll returned 990 prefetched records of the deleted topic. | An idle consumer was reused by name and cursor alone. | A poll that reuses a consumer first resolves its cursor. | `test_long_poll_returns_no_prefetched_records_of_a_deleted_topic` |
-| A new producer bound to the deleted topic, and its sends failed. | After 64 creations the name was cached for a second. A creation also shared a lookup that had been answered before it began. | The cache is gone. Creations share only a request that is sent after they began. | `ProducerCreationTest` |
+| A new producer bound to the deleted topic, and its sends failed. | After 64 creations the name was cached for a second. A creation also shared a lookup that had been answered before it began. | The cache is a lease of 200 ms, and a coordinator waits 250 ms before it reuses a name. Other creations share only a request that is sent after they began. | `TopicNameTest`, `ProducerCreationTest` |
 
 ## Cost
 
-A lookup by name takes one round of Raft heartbeats. Creating producers one after another takes a round trip each. Each long poll
+A lookup by name takes one round of Raft heartbeats. Creating a topic under a recently deleted name takes 250 ms longer. Each long poll
 takes one lookup, so a series of long polls now waits while the topic's shard has no leader. Event streams do not.
+
+## A failed attempt
+
+The first fix removed the producers' cache. A program that creates 300,000 producers one after another then took over 120 s instead of
+about 10 s, as another model measured on a busy machine. The lease depends on clock rates, but its failure only fails sends.
 
 ## What was left as it is
 

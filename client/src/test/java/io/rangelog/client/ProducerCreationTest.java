@@ -5,6 +5,7 @@ import static io.rangelog.client.ClientSimulation.TOPIC;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -14,12 +15,15 @@ class ProducerCreationTest {
   private final ClientSimulation simulation = new ClientSimulation();
 
   @Test
-  void producerAfterManyOthersFindsARecreatedTopic() {
-    for (int count = 0; count < 100; count++) {
+  void burstOfCreationsSharesLookupsOnlyWithinTheirLease() {
+    for (int count = 0; count < 1000; count++) {
       simulation.createProducer();
     }
-    FakeTopic recreated = simulation.cluster.createTopic(TOPIC);
 
+    assertThat(simulation.cluster.controlRequests).hasSizeLessThan(100);
+
+    simulation.scheduler.runFor(Limits.NAME_LEASE_NANOS);
+    FakeTopic recreated = simulation.cluster.createTopic(TOPIC);
     sendRecord(simulation.createProducer());
 
     assertThat(recreated.listValues()).containsExactly("value");

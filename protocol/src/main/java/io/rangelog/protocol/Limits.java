@@ -22,5 +22,11 @@ public final class Limits {
   /** A broker sends HEARTBEAT on a produce or consume connection that was idle for this long. */
   public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = 250_000_000;
 
+  /**
+   * How long after sending a lookup a client may reuse the topic ID in its answer. A coordinator
+   * waits longer than this before it gives a deleted topic's name to a new topic.
+   */
+  public static final long NAME_LEASE_NANOS = 200_000_000;
+
   private Limits() {}
 }

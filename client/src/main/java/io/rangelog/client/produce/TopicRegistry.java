@@ -3,6 +3,7 @@ package io.rangelog.client.produce;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
@@ -19,11 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that a client produces to. Each new producer resolves its name with a request that is
- * sent after its creation began, so that it finds a topic that another client has recreated.
+ * sent after its creation began, so that it finds a topic that another client has recreated. Only
+ * within a burst of creations is an answer reused, for the lease that the coordinator respects.
  */
 final class TopicRegistry {
   /** New producers of a known topic must not depend on available metadata for longer than this. */
   private static final long FALLBACK_DELAY_NANOS = 1_000_000_000;
+
+  /** A name that was resolved this often in a row, without a pause, is in a burst. */
+  private static final int BURST_LOOKUP_COUNT = 64;
+
+  private static final long BURST_PAUSE_NANOS = 1_000_000_000;
+
+  private record KnownName(TopicSender topic, long sendNanos, int lookupCount) {}
 
   private record Waiter(Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {}
 
@@ -31,7 +40,7 @@ final class TopicRegistry {
   private final ControlClient control;
   private final BiFunction<String, Routes, TopicSender> topicFactory;
   private final Map<Long, TopicSender> topicsById = new LinkedHashMap<>();
-  private final Map<String, TopicSender> topicsByName = new HashMap<>();
+  private final Map<String, KnownName> knownNames = new HashMap<>();
   private final Map<String, Lookup> lookups = new HashMap<>();
 
   TopicRegistry(
@@ -43,6 +52,11 @@ final class TopicRegistry {
 
   void resolveTopic(
       String name, Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {
+    KnownName known = findKnownName(name, Limits.NAME_LEASE_NANOS);
+    if (known != null && known.lookupCount() >= BURST_LOOKUP_COUNT) {
+      onResolved.accept(known.topic());
+      return;
+    }
     Lookup lookup = lookups.get(name);
     if (lookup == null) {
       lookup = new Lookup(name);
@@ -56,7 +70,7 @@ final class TopicRegistry {
 
   /** Makes later calls resolve {@code name} with a new request, and without a fallback. */
   void invalidateName(String name) {
-    topicsByName.remove(name);
+    knownNames.remove(name);
     lookups.remove(name);
   }
 
@@ -70,7 +84,16 @@ final class TopicRegistry {
 
   void removeTerminatedTopics() {
     topicsById.values().removeIf(TopicSender::isTerminated);
-    topicsByName.values().removeIf(TopicSender::isTerminated);
+    knownNames.values().removeIf(known -> known.topic().isTerminated());
+  }
+
+  private @Nullable KnownName findKnownName(String name, long maxAgeNanos) {
+    KnownName known = knownNames.get(name);
+    return known != null
+            && !known.topic().isTerminated()
+            && loop.getMonotonicNanos() - known.sendNanos() < maxAgeNanos
+        ? known
+        : null;
   }
 
   private static List<Waiter> takeWaiters(List<Waiter> waiters) {
@@ -87,6 +110,7 @@ final class TopicRegistry {
     private final List<Waiter> laterWaiters = new ArrayList<>();
 
     private EventLoop.Timer fallbackTimer = () -> {};
+    private long sendNanos;
     private boolean sent;
     private boolean overdue;
 
@@ -96,6 +120,7 @@ final class TopicRegistry {
 
     void start() {
       sent = true;
+      sendNanos = loop.getMonotonicNanos();
       control.sendRequest(
           ControlRequest.newBuilder()
               .setTopicName(name)
@@ -113,10 +138,10 @@ final class TopicRegistry {
 
     /** A deleted topic accepts no record, so a wrong fallback costs only failed sends. */
     void applyFallback() {
-      TopicSender known = topicsByName.get(name);
-      if (overdue && known != null && !known.isTerminated()) {
+      KnownName known = findKnownName(name, Long.MAX_VALUE);
+      if (overdue && known != null) {
         waiters.addAll(takeWaiters(laterWaiters));
-        takeWaiters(waiters).forEach(waiter -> waiter.onResolved().accept(known));
+        takeWaiters(waiters).forEach(waiter -> waiter.onResolved().accept(known.topic()));
       }
     }
 
@@ -124,7 +149,9 @@ final class TopicRegistry {
       TopicSender topic =
           topicsById.computeIfAbsent(routes.getTopicId(), id -> topicFactory.apply(name, routes));
       if (finish()) {
-        topicsByName.put(name, topic);
+        KnownName previous = findKnownName(name, BURST_PAUSE_NANOS);
+        int lookupCount = previous == null ? 1 : previous.lookupCount() + 1;
+        knownNames.put(name, new KnownName(topic, sendNanos, lookupCount));
       }
       resubmitLaterWaiters();
       waiters.forEach(waiter -> waiter.onResolved().accept(topic));
@@ -132,7 +159,7 @@ final class TopicRegistry {
 
     private void failWaiters(RangelogException error) {
       if (finish() && error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
-        topicsByName.remove(name);
+        knownNames.remove(name);
       }
       if (error.getCode() == ErrorCode.TIMEOUT) {
         waiters.addAll(takeWaiters(laterWaiters));

@@ -6,6 +6,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.workload.ClientHost;
@@ -46,6 +47,18 @@ class TopicNameTest {
     run.getNetwork().heal();
 
     assertThat(run.await(call)).isEqualTo(cursor);
+  }
+
+  @Test
+  void nameIsReusedOnlyAfterItsLeasesHaveEnded() {
+    createTopic(run.getAdmin());
+    run.getModel().getHistory().addDeletionRequest(TOPIC);
+    run.await(run.getAdmin().deleteTopicAsync(TOPIC));
+    long startNanos = run.getNowNanos();
+
+    createTopic(run.getAdmin());
+
+    assertThat(run.getNowNanos() - startNanos).isGreaterThan(Limits.NAME_LEASE_NANOS);
   }
 
   private void createTopic(Admin admin) {

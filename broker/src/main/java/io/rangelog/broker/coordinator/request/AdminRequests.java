@@ -13,6 +13,7 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -33,6 +34,9 @@ import java.util.function.ToLongFunction;
 /** Answers validated administrative requests, each from metadata that is confirmed as current. */
 public final class AdminRequests {
   private static final long DEFAULT_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  /** The margin allows for a client whose clock runs slower. */
+  private static final long NAME_REUSE_DELAY_NANOS = Limits.NAME_LEASE_NANOS * 5 / 4;
 
   private final Services services;
   private final TopicDescriber describer;
@@ -55,9 +59,7 @@ public final class AdminRequests {
     switch (request.getBodyCase()) {
       case LIST_TOPICS ->
           responder.accept(TopicDescriber.listTopics(services.metadata().getTopics()));
-      case CREATE_TOPIC ->
-          deletions.runAfterDeletion(
-              request.getTopicName(), responder, () -> createTopic(request, responder));
+      case CREATE_TOPIC -> createAfterLeases(request, /* expiredTopicId= */ 0, responder);
       case ALTER_TOPIC -> alterTopic(request, responder);
       case DELETE_TOPIC -> deleteTopic(request, responder);
       case FORCE_OPERATIONS -> forceOperations(request, responder);
@@ -93,6 +95,31 @@ public final class AdminRequests {
         .setSealList(
             SealList.newBuilder().addAllSeals(topic.getSealLog().getSealsAfter(afterSealNumber)))
         .build();
+  }
+
+  /** Waits until no client may still resolve the name to a deleted topic. */
+  private void createAfterLeases(
+      ControlRequest request, long expiredTopicId, Consumer<ControlResponse> responder) {
+    String name = request.getTopicName();
+    deletions.runAfterDeletion(
+        name,
+        responder,
+        () -> {
+          long deletedId =
+              services.metadata().getDeletedTopics().reversed().stream()
+                  .filter(topic -> topic.getName().equals(name))
+                  .mapToLong(DeletedTopic::getTopicId)
+                  .findFirst()
+                  .orElse(expiredTopicId);
+          if (deletedId == expiredTopicId) {
+            createTopic(request, responder);
+          } else {
+            services
+                .loop()
+                .schedule(
+                    NAME_REUSE_DELAY_NANOS, () -> createAfterLeases(request, deletedId, responder));
+          }
+        });
   }
 
   private void createTopic(ControlRequest request, Consumer<ControlResponse> responder) {
