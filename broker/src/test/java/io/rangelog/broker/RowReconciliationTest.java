@@ -3,6 +3,7 @@ package io.rangelog.broker;
 import static io.rangelog.protocol.ProduceOutcome.APPENDED;
 import static io.rangelog.protocol.ProduceOutcome.DUPLICATE;
 import static io.rangelog.protocol.ProduceOutcome.STALE_SEQUENCE;
+import static io.rangelog.protocol.ProduceOutcome.TOO_MANY_PRODUCERS;
 import static io.rangelog.protocol.ProduceOutcome.TOO_MANY_SPANS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,11 +18,11 @@ class RowReconciliationTest extends DataPlaneFixture {
   private static final int RECORD_COUNT = 800;
 
   private final List<TestDataNode> nodes = List.of(a, b, c, d, e, f);
+  private final TestStream lowerStream = openStream(LOWER, a, b, c);
   private final TestClient lowerClient = TestClient.createProducer(this, a);
   private final TestClient upperClient = TestClient.createProducer(this, d);
 
   RowReconciliationTest() {
-    openStream(LOWER, a, b, c);
     openStream(UPPER, d, e, f);
     nodes.forEach(node -> node.setBrokers(nodes));
   }
@@ -109,6 +110,30 @@ class RowReconciliationTest extends DataPlaneFixture {
 
     skipDays(8);
     assertThat(sendRecord(0, 0)).isEqualTo(APPENDED);
+  }
+
+  @Test
+  void restartedProducerContinuesOnBrokersAtTheIdLimit() {
+    sendRecord(1, 1);
+    for (int index = 0; index < createConfig().maxProducerCount(); index++) {
+      lowerClient.producerName = "other-" + index;
+      sendRecord(0, 0);
+    }
+    runForMillis(200);
+    TestClient consumer = TestClient.createConsumer(this, a, lowerStream, LOWER, 0);
+
+    lowerClient.producerName = "producer";
+    long firstSerial = lowerClient.send(LOWER_KEY, 2);
+    // This record alone would be admitted at once.
+    lowerClient.acknowledgedSequences.add(1);
+    assertThat(sendRecord(4, 2)).isEqualTo(APPENDED);
+    assertThat(lowerClient.waitForOutcome(firstSerial)).isEqualTo(APPENDED);
+    runForMillis(200);
+    assertThat(consumer.values).endsWith(2L, 4L);
+
+    lowerClient.producerName = "new";
+    lowerClient.acknowledgedSequences.clear();
+    assertThat(sendRecord(0, 0)).isEqualTo(TOO_MANY_PRODUCERS);
   }
 
   private void skipDays(int dayCount) {

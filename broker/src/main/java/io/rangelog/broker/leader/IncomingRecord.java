@@ -12,8 +12,9 @@ import java.util.Arrays;
 public final class IncomingRecord {
   final ProducerSummary producer;
   final long lossEpoch;
-  final boolean established;
   final byte[] array;
+  boolean established;
+  private boolean lookedUp;
   long serial;
   long sequence;
   long keyHash;
@@ -46,6 +47,20 @@ public final class IncomingRecord {
     copy.sequence = sequence;
     copy.keyHash = keyHash;
     copy.length = length;
+    copy.lookedUp = lookedUp;
+    return copy;
+  }
+
+  /** Returns whether only other brokers could show that the record's producer is established. */
+  public boolean mayNeedLookup() {
+    return !established && !lookedUp && !getProducerId().isAutomatic();
+  }
+
+  /** Returns a copy whose producer other brokers have, or have not, reported as {@code known}. */
+  public IncomingRecord copyAfterLookup(boolean known) {
+    IncomingRecord copy = copy();
+    copy.established |= known;
+    copy.lookedUp = true;
     return copy;
   }
 

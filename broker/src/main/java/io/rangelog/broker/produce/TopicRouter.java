@@ -9,6 +9,7 @@ import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
@@ -40,10 +41,12 @@ final class TopicRouter implements LeaderListener {
   private final ProduceService service;
   private final Set<StreamLeader> leaders = new LinkedHashSet<>();
   private final IntervalMap<Route> successors = new IntervalMap<>();
+  private final UnknownProducers unknownProducers = new UnknownProducers();
   private IntervalMap<Route> routes = new IntervalMap<>();
 
-  // In arrival order. A key has held records only while its route is Held. They are kept per
-  // connection, so that rejecting each of n clients does not visit the records of all n.
+  // In arrival order. A key has held records only while its route is Held, or their producer is
+  // being looked up. They are kept per connection, so that rejecting each of n clients does not
+  // visit the records of all n.
   private Map<ProduceConnection, List<HeldRecord>> heldRecords = new LinkedHashMap<>();
   // A send time that was current in this tick. Clients differ from it by up to a second.
   private long checkedSendSeconds = NO_SEND_SECONDS;
@@ -106,6 +109,9 @@ final class TopicRouter implements LeaderListener {
           }
         });
     heldRecords.values().removeIf(List::isEmpty);
+    if (!leaders.isEmpty()) {
+      unknownProducers.startLookup(leaders.iterator().next().getProducerState(), this::applyLookup);
+    }
     if (!successors.isEmpty() && tickedNanos - lastEndNanos > SUCCESSOR_TIMEOUT_NANOS) {
       successors.put(HashInterval.ALL, null);
       rebuildRoutes();
@@ -152,18 +158,44 @@ final class TopicRouter implements LeaderListener {
 
   private void routeRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
     switch (routes.get(record.getKeyHash())) {
-      case Open(StreamLeader leader) when !leader.isStalled() ->
+      case Open(StreamLeader leader) when !leader.isStalled() -> {
+        if (unknownProducers.mustWait(leader, record)) {
+          holdRecord(connection, record, heldAtNanos);
+        } else {
           appendRecord(leader, connection, record);
-      case Held _ when service.hasRoomToHold() -> {
-        heldRecords
-            .computeIfAbsent(connection, _ -> new ArrayList<>())
-            .add(new HeldRecord(record.copy(), heldAtNanos));
-        service.addHeldBytes(record.getLength());
+        }
       }
+      case Held _ -> holdRecord(connection, record, heldAtNanos);
       case Moved(String leaderAddress) ->
           rejectRoute(connection, record.getKeyHash(), leaderAddress);
       case null, default -> rejectRoute(connection, record.getKeyHash(), "");
     }
+  }
+
+  private void holdRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
+    if (service.hasRoomToHold()) {
+      heldRecords
+          .computeIfAbsent(connection, _ -> new ArrayList<>())
+          .add(new HeldRecord(record.copy(), heldAtNanos));
+      service.addHeldBytes(record.getLength());
+    } else {
+      rejectRoute(connection, record.getKeyHash(), "");
+    }
+  }
+
+  private void applyLookup(Set<ProducerId> producerIds, Set<ProducerId> knownIds) {
+    for (List<HeldRecord> records : heldRecords.values()) {
+      records.replaceAll(
+          held -> {
+            ProducerId producerId = held.record().getProducerId();
+            return producerIds.contains(producerId)
+                ? new HeldRecord(
+                    held.record().copyAfterLookup(knownIds.contains(producerId)),
+                    held.heldAtNanos())
+                : held;
+          });
+    }
+    rebuildRoutes();
   }
 
   private void appendRecord(

@@ -9,9 +9,13 @@ import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 final class AutomaticIdSweeper {
   private static final int SWEEPS_PER_TIMEOUT = 16;
 
+  /** How much further than the clock the expiry must have moved, for an early sweep. */
+  private static final int MIN_EARLY_SWEEP_SECONDS = 8;
+
   private final ProducerTable table;
   private int nextRow = NO_ROW;
   private long lastSweepSeconds;
+  private long sweptEndSeconds;
   private long sweepCount;
 
   AutomaticIdSweeper(ProducerTable table) {
@@ -23,11 +27,21 @@ final class AutomaticIdSweeper {
   }
 
   void advanceSweep(long sendSeconds, long timeoutSeconds) {
-    if (nextRow == NO_ROW && sendSeconds - lastSweepSeconds < timeoutSeconds / SWEEPS_PER_TIMEOUT) {
-      return;
+    // The floor already refuses the records of the producers below it.
+    long endSeconds = Math.max(sendSeconds - timeoutSeconds, table.getSendTimeFloorSeconds());
+    table.setAutomaticEndSeconds(endSeconds);
+    if (nextRow == NO_ROW) {
+      // An imported floor, or a shorter timeout, starts a sweep early.
+      long intervalSeconds = timeoutSeconds / SWEEPS_PER_TIMEOUT;
+      if (sendSeconds - lastSweepSeconds < intervalSeconds
+          && endSeconds - sweptEndSeconds
+              <= MIN_EARLY_SWEEP_SECONDS + sendSeconds - lastSweepSeconds) {
+        return;
+      }
+      nextRow = Integer.MAX_VALUE;
+      sweptEndSeconds = endSeconds;
     }
-    int maxRow = nextRow == NO_ROW ? Integer.MAX_VALUE : nextRow;
-    nextRow = table.removeAutomaticProducers(maxRow, sendSeconds - timeoutSeconds);
+    nextRow = table.removeAutomaticProducers(nextRow, endSeconds);
     if (nextRow == NO_ROW) {
       lastSweepSeconds = sendSeconds;
       sweepCount++;

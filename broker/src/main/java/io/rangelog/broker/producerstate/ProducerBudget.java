@@ -89,7 +89,9 @@ public final class ProducerBudget {
 
   /** Returns how long a table of {@code rowCount} rows can afford to keep idle automatic IDs. */
   long getAutomaticTimeoutNanos(long rowCount) {
-    if (exceedsFreeSpace(2 * rowCount)) {
+    // Each of many small tables is full only just before all space is used.
+    if (exceedsFreeSpace(2 * rowCount)
+        || Math.max(producerCount, clusterProducerCount) >= maxProducerCount) {
       return MIN_AUTOMATIC_TIMEOUT_NANOS;
     }
     return Math.max(producerCount, clusterProducerCount) >= maxProducerCount / EXPIRY_LIMIT_DIVISOR

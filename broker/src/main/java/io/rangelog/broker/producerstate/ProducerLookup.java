@@ -16,7 +16,10 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Asks all other brokers what they know about some producers of a topic. Only leaders answer. A
@@ -110,6 +113,23 @@ final class ProducerLookup {
       transferClient.send(
           address, request, response -> onReply.accept(response.getProducerLookup()));
     }
+  }
+
+  /** Passes those of {@code producerIds} that any other leader is found to know. */
+  void findKnownProducers(
+      long topicId, List<ProducerId> producerIds, Consumer<Set<ProducerId>> callback) {
+    List<Query> queries = producerIds.stream().map(id -> new Query(id, 0, 0)).toList();
+    // A positive answer counts even if some keys have no leader.
+    lookUpProducers(
+        topicId,
+        IntervalSet.ALL,
+        queries,
+        results ->
+            callback.accept(
+                IntStream.range(0, results.size())
+                    .filter(index -> results.get(index).idleNanos != Long.MAX_VALUE)
+                    .mapToObj(producerIds::get)
+                    .collect(Collectors.toSet())));
   }
 
   static ProducerLookupReply createReply(

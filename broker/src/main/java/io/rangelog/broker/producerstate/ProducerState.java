@@ -11,15 +11,20 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,8 @@ public final class ProducerState {
   private final Coverage blockCoverage = new Coverage();
   private final Runnable onCoverageAdded;
   private final Map<Long, Supplier<IntervalSet>> ledIntervalsByStreamId = new TreeMap<>();
+  private final long topicId;
+  private @Nullable ProducerLookup lookup;
   private long retentionMillis;
 
   ProducerState(
@@ -62,6 +69,7 @@ public final class ProducerState {
       EventLoop loop,
       Runnable onCoverageAdded) {
     this.loop = loop;
+    this.topicId = topicId;
     this.pageBytes = config.producerPageBytes();
     this.tableId = loop.getRandom().nextLong();
     this.table = new ProducerTable(budget, topicId, tableId);
@@ -88,6 +96,15 @@ public final class ProducerState {
     return ledIntervalsByStreamId.values().stream()
         .map(Supplier::get)
         .reduce(IntervalSet.EMPTY, IntervalSet::union);
+  }
+
+  void setLookup(ProducerLookup producerLookup) {
+    lookup = producerLookup;
+  }
+
+  /** See {@link ProducerLookup#findKnownProducers}. It never calls back inline. */
+  public void findKnownProducers(List<ProducerId> producerIds, Consumer<Set<ProducerId>> callback) {
+    Objects.requireNonNull(lookup).findKnownProducers(topicId, producerIds, callback);
   }
 
   /** Answers a peer's {@link ProducerLookup}. */

@@ -44,6 +44,7 @@ public final class ProducerStates {
     if (fetcher == null) {
       fetcher = new CoverageFetcher(context, transferClient, budget, topicId, openLog(topicId));
       fetchersByTopicId.put(topicId, fetcher);
+      fetcher.getState().setLookup(lookup);
       reconcilersByTopicId.put(
           topicId,
           new RowReconciler(

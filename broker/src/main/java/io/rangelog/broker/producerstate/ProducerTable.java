@@ -67,6 +67,8 @@ public final class ProducerTable {
   private long version;
   private long removedNamedRowCount;
   private long sendTimeFloorSeconds;
+  // An automatic producer whose send times are all below this is due for removal.
+  private long automaticEndSeconds;
   // Where the sweep for idle producers continues, or NO_ROW between sweeps.
   private int sweepRow = NO_ROW;
   // Between sweeps, no producer was last active before this time.
@@ -141,6 +143,10 @@ public final class ProducerTable {
     return highestSendSeconds;
   }
 
+  void setAutomaticEndSeconds(long endSeconds) {
+    automaticEndSeconds = endSeconds;
+  }
+
   void raiseSendTimeFloor(long floorSeconds) {
     sendTimeFloorSeconds = Math.max(sendTimeFloorSeconds, floorSeconds);
   }
@@ -198,11 +204,19 @@ public final class ProducerTable {
   }
 
   void addSummary(ProducerSummary summary, long staleFloor, long position, long nowNanos) {
+    long sendSeconds = summary.sendTimes().maxSeconds();
+    if (summary.producerId().isAutomatic()
+        && sendSeconds < Math.max(sendTimeFloorSeconds, automaticEndSeconds)
+        && !containsProducer(summary.producerId())) {
+      // The replay of old blocks would otherwise restore every producer that has expired since.
+      raiseSendTimeFloor(sendSeconds + 1);
+      return;
+    }
     int row = findOrAddRow(summary.producerId(), nowNanos);
     SpanSet spans = summary.sequences();
     boolean changed =
         summary.producerId().isAutomatic()
-            ? raiseSendTime(row, summary.sendTimes().maxSeconds())
+            ? raiseSendTime(row, sendSeconds)
             : addToWatermarks(row, Math.max(staleFloor, spans.getEnd()), position);
     changed |=
         sequenceSets.mergeSequences(row, spans, staleFloor, summary.lowestUnresolvedSequence());

@@ -93,6 +93,40 @@ class AutomaticIdExpiryTest {
     assertThat(state.getTable().isExpired(retained)).isFalse();
   }
 
+  @Test
+  void replayOfOldBlocksRestoresNoExpiredProducer() {
+    budget.addProducer(/* idHash= */ 0, CONFIG.maxProducerCount() / 2);
+    storeRecord(ProducerId.createAutomatic(loop.getRandom()), 0, Duration.ZERO);
+
+    ProducerSummary replayed =
+        storeRecord(ProducerId.createAutomatic(loop.getRandom()), 0, Duration.ofHours(-2));
+
+    assertThat(state.getTable().getProducerCount()).isEqualTo(1);
+    assertThat(state.getTable().isExpired(replayed)).isTrue();
+  }
+
+  @Test
+  void importedFloorRemovesTheProducersBelowItAtOnce() {
+    storeRecord(ProducerId.createAutomatic(loop.getRandom()), 0, Duration.ZERO);
+    storeRecord(ProducerId.createAutomatic(loop.getRandom()), 0, Duration.ofMinutes(-10));
+
+    state.getTable().raiseSendTimeFloor(state.getSendSeconds() - 120);
+    sweepAfter(Duration.ZERO);
+
+    assertThat(state.getTable().getProducerCount()).isEqualTo(1);
+  }
+
+  @Test
+  void smallTablesThatTogetherReachTheLimitKeepAutomaticIdsForTwoMinutes() {
+    budget.addProducer(/* idHash= */ 0, CONFIG.maxProducerCount());
+    storeRecord(ProducerId.createAutomatic(loop.getRandom()), 0, Duration.ZERO);
+
+    sweepAfter(Duration.ofSeconds(119));
+    assertThat(state.getTable().getProducerCount()).isEqualTo(1);
+    sweepAfter(Duration.ofSeconds(10));
+    assertThat(state.getTable().getProducerCount()).isZero();
+  }
+
   private ProducerSummary storeRecord(ProducerId id, long sequence, Duration clockError) {
     long seconds = clockError.plusNanos(loop.getWallClockNanos()).toSeconds();
     SpanSet sequences = new SpanSet();
