@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one topic shard. */
 public final class ShardMetadata {
   /** The version of commands and snapshots. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final int MIN_FORMAT_VERSION = 1;
 
