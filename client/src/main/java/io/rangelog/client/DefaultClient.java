@@ -13,6 +13,7 @@ import io.rangelog.client.group.GroupAdminClient;
 import io.rangelog.client.group.GroupContext;
 import io.rangelog.client.group.GroupJoiner;
 import io.rangelog.client.produce.Sender;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -238,12 +239,25 @@ final class DefaultClient implements RangelogClient {
     IoLoop ioLoop = ioLoops.get(Math.floorMod(consumerCount.incrementAndGet(), ioLoops.size()));
     ConsumerHandle consumer =
         new ConsumerHandle(
-            ioLoop.context(), ioLoop.control(), start, options, this::removeConsumer);
+            ioLoop.context(),
+            ioLoop.control(),
+            start,
+            options,
+            () -> resolveEndLine(start),
+            this::removeConsumer);
     synchronized (consumers) {
       consumers.add(consumer);
     }
     consumer.startFetching();
     return consumer;
+  }
+
+  private CompletableFuture<IntervalMap<Long>> resolveEndLine(ResolvedStart start) {
+    return submitResolution(
+        start.topicName(),
+        StartPosition.after(start.toCursor()),
+        ConsumerOptions.createDefault().withStopAtEnd(true),
+        (resolved, future) -> future.complete(Objects.requireNonNull(resolved.endLine())));
   }
 
   private void removeConsumer(ConsumerHandle consumer) {

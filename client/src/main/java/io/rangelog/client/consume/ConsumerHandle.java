@@ -8,9 +8,12 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a consumer that runs on application threads. Thread-safe. */
@@ -23,11 +26,15 @@ public final class ConsumerHandle implements Consumer {
   private final java.util.function.Consumer<ConsumerHandle> onClose;
   private volatile boolean closed;
 
+  /**
+   * {@code endResolver} finds the present end of the consumer's keys, and any thread may call it.
+   */
   public ConsumerHandle(
       LoopContext context,
       ControlClient control,
       ResolvedStart start,
       ConsumerOptions options,
+      Supplier<CompletableFuture<IntervalMap<Long>>> endResolver,
       java.util.function.Consumer<ConsumerHandle> onClose) {
     // Half of the limit is for fetched deliveries, and half for credit that brokers may still use.
     long halfBytes = Math.max(1, options.prefetchBytes() / 2);
@@ -35,7 +42,8 @@ public final class ConsumerHandle implements Consumer {
     this.queue = new PrefetchQueue(loop, halfBytes);
     this.start = start;
     this.reader = new BatchReader(queue, start.cursor(), start.endLine(), options.key());
-    this.fetcher = new Fetcher(context, control, start, queue, halfBytes, options.compression());
+    this.fetcher =
+        new Fetcher(context, control, start, endResolver, queue, halfBytes, options.compression());
     this.onClose = onClose;
   }
 

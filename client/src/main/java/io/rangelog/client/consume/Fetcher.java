@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,11 +61,13 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final FetchProgress progress;
   private final Locator locator;
   private final LossTracker losses;
+  private final Supplier<CompletableFuture<IntervalMap<Long>>> endResolver;
   private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
   private final ReadReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
   private long tickCount;
   private int refusalCount;
+  private boolean resolvingEnd;
   private boolean hasConnected;
   private boolean stopped;
 
@@ -71,10 +75,12 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
       LoopContext context,
       ControlClient control,
       ResolvedStart start,
+      Supplier<CompletableFuture<IntervalMap<Long>>> endResolver,
       PrefetchQueue queue,
       long totalCreditBytes,
       boolean compression) {
     this.context = context;
+    this.endResolver = endResolver;
     this.queue = queue;
     this.totalCreditBytes = Math.min(totalCreditBytes, Limits.MAX_CREDIT_BYTES / 2);
     this.compression = compression;
@@ -317,7 +323,30 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
   }
 
+  private void onEndResolved(@Nullable IntervalMap<Long> endLine, @Nullable Throwable error) {
+    resolvingEnd = false;
+    if (stopped) {
+      return;
+    }
+    if (endLine != null) {
+      losses.setTopicEndLine(endLine);
+    } else if (error instanceof RangelogException failure
+        && failure.getCode() != ErrorCode.TIMEOUT) {
+      onFailure(failure);
+      return;
+    }
+    stopIfFinished();
+  }
+
   private void stopIfFinished() {
+    if (!resolvingEnd && losses.needsTopicEndLine()) {
+      resolvingEnd = true;
+      var unused =
+          endResolver
+              .get()
+              .whenComplete(
+                  (endLine, error) -> context.loop().execute(() -> onEndResolved(endLine, error)));
+    }
     losses.findError().ifPresent(this::onFailure);
     if (progress.getUnfinishedIntervals().isEmpty()) {
       queue.markEnded(null);

@@ -9,10 +9,12 @@ import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the lost runs that a consumer reaches into one error. The keys that arrive at a loss first
- * stop there, while the other keys of the same time span read their surviving records.
+ * stop there, while the other keys read their records from before it, and those of the same time
+ * span their surviving ones.
  */
 final class LossTracker {
   private final ResolvedStart start;
@@ -22,6 +24,9 @@ final class LossTracker {
   private List<TopicState.Run> lostRuns = List.of();
 
   private IntervalSet stoppedIntervals = IntervalSet.EMPTY;
+
+  /** The topic's end after the first loss was reached. A quiet key advances no further. */
+  private @Nullable IntervalMap<Long> topicEndLine;
 
   LossTracker(ResolvedStart start, FetchProgress progress) {
     this.start = start;
@@ -38,9 +43,24 @@ final class LossTracker {
     lostRuns = topicLostRuns;
   }
 
-  /** Returns the error, once no key is on its way to a loss that overlaps a reached one in time. */
+  /** Returns whether the error waits for {@link #setTopicEndLine}. */
+  boolean needsTopicEndLine() {
+    return topicEndLine == null
+        && start.endLine() == null
+        && !stoppedIntervals.isEmpty()
+        && hasEarlierRecords();
+  }
+
+  void setTopicEndLine(IntervalMap<Long> line) {
+    topicEndLine = line;
+  }
+
+  /**
+   * Returns the error, once no key may have a record before the loss, or is on its way to a loss
+   * that overlaps a reached one in time.
+   */
   Optional<DataLostException> findError() {
-    if (stoppedIntervals.isEmpty()) {
+    if (stoppedIntervals.isEmpty() || hasEarlierRecords()) {
       return Optional.empty();
     }
     IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
@@ -67,6 +87,21 @@ final class LossTracker {
     return Optional.of(
         new DataLostException(
             detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
+  }
+
+  /** Returns whether a key that is still being read may have a record before the first loss. */
+  private boolean hasEarlierRecords() {
+    long lossPosition = PositionLines.findMinPosition(progress.getPositions(stoppedIntervals));
+    IntervalSet intervals = progress.getUnfinishedIntervals().subtract(stoppedIntervals);
+    for (IntervalMap.Entry<Long> entry : progress.getPositions(intervals).getEntries()) {
+      if (entry.value() < lossPosition
+          && (topicEndLine == null
+              || topicEndLine.getEntries(entry.interval()).stream()
+                  .anyMatch(end -> entry.value() < end.value()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a key that is still being read has not passed {@code run}. */
