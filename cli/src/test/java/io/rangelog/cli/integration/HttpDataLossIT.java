@@ -93,6 +93,11 @@ class HttpDataLossIT {
     assertThat(caller.sendGet(groupPath).body().get("lagSeconds").asDouble()).isPositive();
 
     commitBatch(workerPath, result);
+    // A poll after an uncommitted batch starts at the last commit, which is after the loss.
+    do {
+      result = caller.sendPost(workerPath + "/poll", "");
+      assertThat(result.status()).isEqualTo(200);
+    } while (result.body().get("records").isEmpty());
     while (output.toString().lines().count() < 10) {
       result = caller.sendPost(workerPath + "/poll", "");
       appendRecords(result);

@@ -37,6 +37,9 @@ final class SliceReader {
   /** The store's checkpoint for the current generation; null until it is claimed. */
   private @Nullable Checkpoint checkpoint;
 
+  /** The batch after a loss is empty, so that its commit passes the loss and no record. */
+  private boolean passedLoss;
+
   SliceReader(Function<IntervalMap<Long>, Consumer> consumerFactory, boolean usesStore) {
     this.consumerFactory = consumerFactory;
     this.usesStore = usesStore;
@@ -109,7 +112,8 @@ final class SliceReader {
 
   WorkerBatch readBatch(int maxRecordCount) {
     resumeConsumer();
-    if (consumer == null) {
+    if (consumer == null || passedLoss) {
+      passedLoss = false;
       return createEmptyBatch();
     }
     WorkerBatch batch;
@@ -122,6 +126,7 @@ final class SliceReader {
       closeConsumer();
       startLine = PositionLines.raiseLine(startLine, resumeLine);
       consumer = consumerFactory.apply(resumeLine);
+      passedLoss = !usesStore;
       throw e;
     } catch (RangelogException e) {
       if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {

@@ -41,7 +41,8 @@ final class HttpWorker {
     try {
       batch = BatchWriter.writeGroupBatch(consumer, settings, request, output);
     } catch (DataLostException e) {
-      lastBatch = null;
+      // It is empty, and its commit passes the loss.
+      lastBatch = consumer.pollNow();
       uncommittedLoss =
           ApiErrors.convertException(e).withField("batchId", Long.toString(++lastBatchId));
       throw uncommittedLoss;
