@@ -9,7 +9,7 @@ every older closed stream for good.
 
 ## Fix
 
-A wait for an unreadable block carries a damage ID, of the stream and its present end. The acceptance stores the IDs that health reports
+A wait for an unreadable block carries a damage ID, of the stream and its present closure. The acceptance stores the IDs that health reports
 at that moment, and nothing is cut at an unreadable block without its ID. An accepted loss of metadata covers only streams of which
 no block is left, which is what a lost deletion leaves.
 

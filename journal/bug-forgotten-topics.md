@@ -21,6 +21,3 @@ again, so `topic list` timed out for the whole cluster.
 Both cases still fail, because the topics are not rebuilt. No code was written for that. A replica knows only its topic's ID, so the
 descriptor would need the name and the settings. Reconciliation would need each forgotten copy's runs, which its markers hold, and would
 have to fill the gaps between them with lost runs.
-
-`known/K09` is open too. A lost run can only be a suffix, because a copy's blocks form one chain. Overwriting the damaged block with an empty
-block of the same size and positions would keep the chain, and so limit the loss to that block.

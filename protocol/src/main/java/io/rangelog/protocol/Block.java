@@ -1,7 +1,10 @@
 package io.rangelog.protocol;
 
+import com.google.protobuf.WireFormat;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.proto.Markers;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,11 @@ import java.util.zip.CRC32C;
 public final class Block {
   public static final int HEADER_BYTES = 45;
   public static final int MAX_BYTES = 8 << 20;
+
+  /** The padding's tag, and its length as a varint that always has five bytes. */
+  private static final int PADDING_HEADER_BYTES = 6;
+
+  public static final int MIN_FILLER_BYTES = HEADER_BYTES + PADDING_HEADER_BYTES;
 
   /** Version 1 differs only in that it has no automatic producer IDs with send times. */
   static final int VERSION = 2;
@@ -59,6 +67,28 @@ public final class Block {
     }
     block.checkStructure();
     return block;
+  }
+
+  /**
+   * Returns a marker block without markers that replaces lost blocks. It has their size and their
+   * positions, so the later blocks keep their offsets and their chain.
+   */
+  public static Block createFiller(
+      long streamId,
+      long previousPosition,
+      long lastPosition,
+      long lastRecordPosition,
+      int sizeBytes) {
+    ByteBuffer block = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+    block.putInt(sizeBytes).putInt(0).put((byte) VERSION).putLong(streamId);
+    block.putLong(previousPosition).putLong(lastPosition).putLong(lastRecordPosition).putInt(0);
+    block.put((byte) (Markers.PADDING_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED));
+    int paddingBytes = sizeBytes - MIN_FILLER_BYTES;
+    for (int shift = 0; shift < 28; shift += 7) {
+      block.put((byte) (paddingBytes >>> shift | 0x80));
+    }
+    block.putInt(CHECKSUM_OFFSET, computeChecksum(block.array(), 0, sizeBytes));
+    return read(new WireReader(block.array()));
   }
 
   static int computeChecksum(byte[] array, int offset, int size) {

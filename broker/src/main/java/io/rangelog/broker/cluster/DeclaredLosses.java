@@ -30,10 +30,10 @@ public record DeclaredLosses(LossDeclarations declarations) {
     return declarations.getAcceptedDamageIdsList().contains(damageId);
   }
 
-  /** A stream that an acceptance has closed or shortened has another {@code endPosition}. */
-  public static long computeDamageId(long streamId, long endPosition) {
+  /** {@code closureNumber} is 0 for an open stream, and rises with each loss in a closed one. */
+  public static long computeDamageId(long streamId, long closureNumber) {
     return Hashes.hashKey(
-        new WireWriter().writeLong(streamId).writeLong(endPosition).toByteArray());
+        new WireWriter().writeLong(streamId).writeLong(closureNumber).toByteArray());
   }
 
   public DeclaredLosses addDeclarations(LossDeclarations added) {

@@ -45,15 +45,18 @@ final class LossChanges {
   void truncateStream(Change.TruncateStream change) {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null && stream.replicaListVersion() == change.getExpectedReplicaListVersion()) {
-      markLostAbove(
-          stream.withReplicas(ReplicaId.fromProtos(change.getReplicasList()), List.of()),
-          change.getEndPosition());
+      ClosedStream moved =
+          stream.withReplicas(ReplicaId.fromProtos(change.getReplicasList()), List.of());
+      if (change.getResumePosition() == 0) {
+        markLostAbove(moved, change.getEndPosition());
+      } else {
+        markLostBetween(moved, change.getEndPosition(), change.getResumePosition());
+      }
     }
   }
 
   /** Ends the stream at {@code endPosition}, and marks what its runs own above that as lost. */
   void markLostAbove(ClosedStream stream, long endPosition) {
-    Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
     List<Run> runs = new ArrayList<>();
     for (Run run : stream.runs()) {
       long lossStart = Math.max(run.startPosition(), endPosition);
@@ -62,13 +65,7 @@ final class LossChanges {
         continue;
       }
       if (lossStart > run.startPosition()) {
-        runs.add(
-            new Run(
-                run.streamId(),
-                run.interval(),
-                run.startPosition(),
-                lossStart,
-                run.lastRecordPosition()));
+        runs.add(sliceRun(run, run.startPosition(), lossStart));
       }
       // Its end counts as a record, so that a cursor below it expires with the run (I2).
       runs.add(
@@ -80,6 +77,44 @@ final class LossChanges {
               /* lastRecordPosition= */ run.endPosition(),
               /* lost= */ true));
     }
+    replaceRuns(stream, runs, endPosition);
+  }
+
+  /** Marks all that the runs own between the positions as lost, so a filler may replace it. */
+  private void markLostBetween(ClosedStream stream, long afterPosition, long throughPosition) {
+    List<Run> runs = new ArrayList<>();
+    for (Run run : stream.runs()) {
+      long lossStart = Math.max(run.startPosition(), afterPosition);
+      long lossEnd = Math.min(run.endPosition(), throughPosition);
+      if (run.lost() || lossStart >= lossEnd) {
+        runs.add(run);
+        continue;
+      }
+      if (lossStart > run.startPosition()) {
+        runs.add(sliceRun(run, run.startPosition(), lossStart));
+      }
+      runs.add(
+          new Run(
+              run.streamId(),
+              run.interval(),
+              lossStart,
+              lossEnd,
+              /* lastRecordPosition= */ lossEnd,
+              /* lost= */ true));
+      if (lossEnd < run.endPosition()) {
+        runs.add(sliceRun(run, lossEnd, run.endPosition()));
+      }
+    }
+    replaceRuns(stream, runs, stream.endPosition());
+  }
+
+  private static Run sliceRun(Run run, long startPosition, long endPosition) {
+    return new Run(
+        run.streamId(), run.interval(), startPosition, endPosition, run.lastRecordPosition());
+  }
+
+  private void replaceRuns(ClosedStream stream, List<Run> runs, long endPosition) {
+    Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
     stream.runs().forEach(topic.runIndex::remove);
     runs.forEach(topic.runIndex::add);
     editor.raiseLossEpoch(topic);

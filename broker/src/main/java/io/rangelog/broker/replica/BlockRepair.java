@@ -13,13 +13,14 @@ import io.rangelog.storage.Storage;
 import io.rangelog.storage.Verification;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Heals one copy in place: verifies it from a suspected boundary to its end, and overwrites each
  * damaged block with the same block from any other replica. Nothing is deleted, so copies that are
  * damaged at different offsets heal each other, also within one block. One step is in progress at a
- * time.
+ * time. Blocks whose loss was accepted are replaced by a filler block.
  */
 final class BlockRepair {
   private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
@@ -41,6 +42,7 @@ final class BlockRepair {
   private boolean stepRunning;
 
   private boolean sourceMissing;
+  private long resumePosition;
   private final TickDeadline retryDeadline = new TickDeadline(DataPlaneConfig.TICK_NANOS, 0);
   private final Backoff backoff;
 
@@ -60,6 +62,16 @@ final class BlockRepair {
 
   long getIntactPosition() {
     return boundary.position();
+  }
+
+  /** Returns the position after which intact blocks follow the missing ones, or 0. */
+  long getResumePosition() {
+    return resumePosition;
+  }
+
+  /** A new closure may have given up the missing blocks. */
+  void retryAtNextTick() {
+    retryDeadline.restart(0);
   }
 
   void addSuspectedDamage(BlockBoundary suspected) {
@@ -157,7 +169,32 @@ final class BlockRepair {
       overwriteBlocks(blocks);
       return;
     }
+    if (replica.isClosed()) {
+      new GapFinder(replica, storage, boundary, this::fillGapIfLost).startSearch();
+    } else {
+      reportMissingSource(0);
+    }
+  }
+
+  private void fillGapIfLost(Optional<GapFinder.Gap> found) {
+    GapFinder.Gap gap = found.orElse(null);
+    if (gap == null || !replica.isGivenUp(boundary.position(), gap.lastPosition())) {
+      reportMissingSource(gap == null ? 0 : gap.lastPosition());
+      return;
+    }
+    overwriteBlocks(
+        List.of(
+            Block.createFiller(
+                replica.getStreamId(),
+                boundary.position(),
+                gap.lastPosition(),
+                gap.lastRecordPosition(),
+                gap.sizeBytes())));
+  }
+
+  private void reportMissingSource(long newResumePosition) {
     sourceMissing = true;
+    resumePosition = newResumePosition;
     retryDeadline.restart(backoff.computeNextDelayNanos());
     stepRunning = false;
     replica.reportStatus();

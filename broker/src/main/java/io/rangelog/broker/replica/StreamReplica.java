@@ -263,6 +263,9 @@ public final class StreamReplica {
     if (!wasClosed) {
       setState(new Closed(closure));
       applyClosure();
+      if (repair != null) {
+        repair.retryAtNextTick();
+      }
     }
   }
 
@@ -285,7 +288,7 @@ public final class StreamReplica {
     ReplicaStatus.Builder status = createStatus(getReportedState());
     long position = Math.min(durablePosition, getEndPosition());
     if (repair != null && repair.isSourceMissing()) {
-      status.setUnreadablePosition(position);
+      status.setUnreadablePosition(position).setResumePosition(repair.getResumePosition());
       position = Math.min(position, repair.getIntactPosition());
     }
     if (!isClosed()) {
@@ -352,6 +355,18 @@ public final class StreamReplica {
   /** Returns the position through which this copy's blocks matter. */
   long getEndPosition() {
     return isClosed() ? metadata.getClosure().getEndPosition() : lastPosition;
+  }
+
+  /** Returns whether, after an accepted loss, the closure needs no block of these positions. */
+  boolean isGivenUp(long afterPosition, long throughPosition) {
+    StreamClosure closure = metadata.getClosure();
+    return closure.getLossEpoch() > 0
+        && closure.getRunsList().stream()
+            .allMatch(
+                run ->
+                    run.getLost()
+                        || run.getEndPosition() <= afterPosition
+                        || run.getStartPosition() >= throughPosition);
   }
 
   /** Has the copy verified from {@code boundary}, and repaired, beginning with the next tick. */

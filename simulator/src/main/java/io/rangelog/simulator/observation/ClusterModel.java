@@ -47,6 +47,8 @@ public final class ClusterModel {
   private final Map<Integer, Boolean> reconcilingByShard = new HashMap<>();
   private final RaftLogs raftLogs = new RaftLogs();
 
+  private boolean fillersAllowed;
+
   public ClusterModel(History history, LongSupplier clock) {
     this.history = history;
     this.clock = clock;
@@ -189,6 +191,11 @@ public final class ClusterModel {
     publish(listener -> listener.onCommand(coordinatorId, targetBrokerId, command));
   }
 
+  /** Lets a filler replace other blocks, in a run that destroys every copy of them. */
+  public void allowFillerBlocks() {
+    fillersAllowed = true;
+  }
+
   public void recordAppend(int brokerId, Block encoded) {
     StreamModel stream = getStream(encoded.getStreamId());
     long contentHash =
@@ -196,6 +203,10 @@ public final class ClusterModel {
             .hashBytesToLong(encoded.getArray(), encoded.getOffset(), encoded.getSizeBytes());
     Map.Entry<Long, BlockModel> known =
         stream.getBlocksByLastPosition().higherEntry(encoded.getPreviousPosition());
+    if (fillersAllowed && encoded.getRecordCount() == 0 && encoded.readMarkers().isEmpty()) {
+      stream.getCopy(brokerId).appendedPosition = encoded.getLastPosition();
+      return;
+    }
     if (known != null && known.getValue().contentHash() != contentHash) {
       throw new Violation(
           Property.REPLICA_AGREEMENT,

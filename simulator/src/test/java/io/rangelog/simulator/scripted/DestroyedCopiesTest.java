@@ -70,7 +70,7 @@ class DestroyedCopiesTest {
   }
 
   @SeededTest
-  void closedStreamEndsBeforeABlockThatIsDamagedInItsLastCopy(long seed) {
+  void closedStreamLosesOnlyABlockThatIsDamagedInItsLastCopy(long seed) {
     startCluster(seed);
     StreamModel stream = handOffTopic(replicaIds);
     List<Integer> sequences = IntStream.range(0, RECORD_COUNT).boxed().toList();
@@ -92,10 +92,17 @@ class DestroyedCopiesTest {
     acceptLosses(List.of(holder.getBrokerId()));
 
     List<SendResult> results = sequences.stream().map(this::sendRecord).toList();
-    int survivingCount = results.indexOf(SendResult.APPENDED);
-    assertThat(survivingCount).isPositive();
+    assertThat(results).containsOnlyOnce(SendResult.APPENDED);
+    int lostSequence = results.indexOf(SendResult.APPENDED);
+    assertThat(lostSequence).isBetween(1, RECORD_COUNT - 2);
     List<Integer> expected = new ArrayList<>(sequences);
-    expected.add(survivingCount, DATA_LOST);
+    expected.set(lostSequence, DATA_LOST);
+    expected.add(lostSequence);
+    assertThat(readSequences()).isEqualTo(expected);
+
+    scheduler.runFor(Duration.ofSeconds(10).toNanos());
+    assertThat(stream.countCompleteReplicas()).isEqualTo(3);
+    holder.destroy();
     assertThat(readSequences()).isEqualTo(expected);
   }
 
@@ -111,14 +118,14 @@ class DestroyedCopiesTest {
     damageCopies(newer, replicaIds);
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
     replicaIds.forEach(this::acceptLossIfAwaited);
-    assertThat(readSequences()).containsExactly(0, DATA_LOST);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1);
 
     damageCopies(older, replicaIds);
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
     damageCopies(older, replicaIds.subList(0, 1));
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
 
-    assertThat(readSequences()).containsExactly(0, DATA_LOST);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1);
   }
 
   @SeededTest
@@ -184,6 +191,7 @@ class DestroyedCopiesTest {
     scheduler = new Scheduler(seed);
     SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
     model = new ClusterModel(new History(), scheduler::getNowNanos);
+    model.allowFillerBlocks();
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
     IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
     scheduler.runFor(Duration.ofSeconds(2).toNanos());

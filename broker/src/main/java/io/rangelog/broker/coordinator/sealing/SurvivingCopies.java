@@ -77,6 +77,18 @@ public final class SurvivingCopies {
         .orElse(0);
   }
 
+  /** Returns the lowest position after which a copy that ends at a damaged block resumes, or 0. */
+  long getResumePosition() {
+    long endPosition = getEndPosition();
+    return listSurvivors().stream()
+        .map(this::getStatus)
+        .filter(status -> status.getLastPosition() == endPosition)
+        .mapToLong(ReplicaStatus::getResumePosition)
+        .filter(position -> position > endPosition)
+        .min()
+        .orElse(0);
+  }
+
   /**
    * Returns the listed brokers that lack blocks through the end, or none if a majority holds them.
    * A broker counts with its present disk, and not at all if that is declared lost.

@@ -22,9 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Shortens a closed stream to its longest surviving copy, once no copy is complete and an operator
- * has accepted the loss. The stream then stops blocking consumers and producer state. Every listed
- * disk must have replied or be declared lost, so a broker that is only down loses nothing. All
- * other brokers are searched for a copy too, and a longer one is listed instead.
+ * has accepted the loss. If intact blocks follow damaged ones, only those are given up. The stream
+ * then stops blocking consumers and producer state. Every listed disk must have replied or be
+ * declared lost, so a broker that is only down loses nothing. All other brokers are searched for a
+ * copy too, and a longer one is listed instead.
  */
 public final class TruncationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
@@ -111,13 +112,10 @@ public final class TruncationDriver {
   }
 
   private static long computeDamageId(ClosedStream stream) {
-    return DeclaredLosses.computeDamageId(stream.streamId(), stream.endPosition());
+    return DeclaredLosses.computeDamageId(stream.streamId(), stream.lossEpoch() + 1);
   }
 
-  /**
-   * An end at a damaged block also gives up the blocks after it, so it needs its own acceptance,
-   * from after the damage was found.
-   */
+  /** A damaged block needs its own acceptance, from after the damage was found. */
   private long getRetainedPosition(
       ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     DeclaredLosses losses = services.brokers().getLosses();
@@ -168,6 +166,8 @@ public final class TruncationDriver {
       unsearchedIds.forEach(brokerId -> services.sender().sendCloseIfPresent(brokerId, stream));
       return;
     }
+    long resumePosition =
+        copies.getResumePosition() < stream.endPosition() ? copies.getResumePosition() : 0;
     copies
         .selectMembers(services.loop().getRandom())
         .ifPresent(
@@ -176,7 +176,7 @@ public final class TruncationDriver {
                   "Giving up the blocks of stream {} in ({}, {}], of which no copy survives",
                   Long.toHexString(stream.streamId()),
                   endPosition,
-                  stream.endPosition());
+                  resumePosition == 0 ? stream.endPosition() : resumePosition);
               services
                   .proposer()
                   .propose(
@@ -186,6 +186,7 @@ public final class TruncationDriver {
                                   .setStreamId(stream.streamId())
                                   .setExpectedReplicaListVersion(stream.replicaListVersion())
                                   .setEndPosition(endPosition)
+                                  .setResumePosition(resumePosition)
                                   .addAllReplicas(members.getReplicasList())));
             });
   }
