@@ -13,7 +13,11 @@ frame was considered, but a forwarded channel shares its socket with others and 
 Lead L21 named a second way in, which reading confirmed. A connection that `ClientAccounts` evicted kept its incomplete frame until a later task, while the same
 pass of the loop allocated a frame for every other connection. Eviction now frees the frame at once (`FrameDecoder.abandonInput`).
 
-**Tests.** `MemoryLimitTest#requestsOfManyConnectionsAreRejectedAboveTheQueueLimit` and `FrameDecoderTest#abandonedDecoderFreesItsFrameAndCompletesNoOther`.
+With those two changes no broker halted, but 2,000 such clients got only 495 of 4,000 records acknowledged, at about 3 per second. Their incomplete frames exceeded the 128 MiB of
+`ClientAccounts`, so each was evicted before it was complete. `FramePacer` now lets 32 MiB of large frames be read at a time, and the others wait in their sockets. A permit ends after 1 s, so a stalled
+sender cannot keep it. The same load then ran at about 40 records per second, near the 50 MiB/s of its disks. With 2 GB waiting, 774 sends still reached their timeout.
 
-**Cost.** Above the hard limit, records cross the network more than once. A client that is rejected for 3 s treats the keys as unavailable, so a full send buffer
+**Tests.** `FramePacerTest`, `MemoryLimitTest#requestsOfManyConnectionsAreRejectedAboveTheQueueLimit` and `FrameDecoderTest#abandonedDecoderFreesItsFrameAndCompletesNoOther`.
+
+**Cost.** A large frame takes a lock and a timer. Above the hard limit, records cross the network more than once. A client that is rejected for 3 s treats the keys as unavailable, so a full send buffer
 then fails sends with `KEY_UNAVAILABLE` instead of blocking them.

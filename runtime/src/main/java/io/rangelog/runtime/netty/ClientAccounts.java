@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientAccounts {
   private static final int TOTAL_LIMIT_FACTOR = 2;
+  private static final int PACED_FRAME_DIVISOR = 4;
 
   private static final class Account {
     final String clientName;
@@ -32,11 +33,13 @@ final class ClientAccounts {
   }
 
   private final ClientLimits limits;
+  private final FramePacer pacer;
   private final Map<String, Account> accountsByName = new HashMap<>();
   private long totalBufferedBytes;
 
   ClientAccounts(ClientLimits limits) {
     this.limits = limits;
+    this.pacer = new FramePacer(limits.maxBufferedBytes() / PACED_FRAME_DIVISOR);
   }
 
   /**
@@ -89,6 +92,10 @@ final class ClientAccounts {
     private Lease(Account account, Consumer<String> evictor) {
       this.account = account;
       this.evictor = evictor;
+    }
+
+    FramePacer.Permit createPermit(int sizeBytes, Consumer<FramePacer.Permit> onGranted) {
+      return pacer.new Permit(account.clientName, sizeBytes, onGranted);
     }
 
     void setBufferedBytes(long sizeBytes) {

@@ -30,6 +30,7 @@ final class FrameDecoder {
   private volatile boolean isAbandoned;
   private byte[] completePayload = EMPTY;
   private int payloadByteCount;
+  private boolean isPreallocating = true;
 
   static ByteBuf writeHeader(ByteBuf output, FrameType type, int payloadLength) {
     return output.writeInt(payloadLength).writeByte(type.getCode());
@@ -55,8 +56,11 @@ final class FrameDecoder {
     int copiedBytes = Math.min(input.readableBytes(), payloadLength - payloadByteCount);
     int receivedBytes = payloadByteCount + copiedBytes;
     if (receivedBytes > payload.length) {
-      payload =
-          Arrays.copyOf(payload, Math.min(payloadLength, receivedBytes * MAX_ALLOCATION_FACTOR));
+      int capacity =
+          isPreallocating
+              ? receivedBytes * MAX_ALLOCATION_FACTOR
+              : Math.max(receivedBytes, 2 * payload.length);
+      payload = Arrays.copyOf(payload, Math.min(payloadLength, capacity));
     }
     input.readBytes(payload, payloadByteCount, copiedBytes);
     payloadByteCount = receivedBytes;
@@ -81,6 +85,16 @@ final class FrameDecoder {
   void setMaxPayloadBytes(int sizeBytes) {
     maxPayloadBytes = sizeBytes;
     maxLaterPayloadBytes = sizeBytes;
+  }
+
+  /** Sets whether an incomplete payload may occupy more than twice its received bytes. */
+  void setPreallocating(boolean preallocating) {
+    isPreallocating = preallocating;
+  }
+
+  /** Returns the declared length of the incomplete frame, or 0. */
+  int getIncompletePayloadLength() {
+    return type == null ? 0 : payloadLength;
   }
 
   /** Returns the memory that the incomplete frame occupies. */

@@ -48,6 +48,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private ClientAccounts.@Nullable Lease lease;
 
   private EventLoop.@Nullable Timer handshakeTimer;
+
+  /** For the incomplete frame, if that is large. Reading stops until it is granted. */
+  private FramePacer.@Nullable Permit permit;
+
+  /** Set once {@link #permit} is granted. */
+  private EventLoop.@Nullable Timer permitTimer;
+
   private boolean handshakeComplete;
   private boolean closed;
   private boolean readEnabled = true;
@@ -70,6 +77,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   void applyClientLimits(ClientAccounts.Lease clientLease) {
     lease = clientLease;
     decoder.setMaxPayloadBytes(ClientLimits.MAX_REQUEST_BYTES);
+    decoder.setPreallocating(false);
   }
 
   /**
@@ -193,7 +201,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
     if (handshakeComplete && !closed) {
-      Objects.requireNonNull(channel).config().setAutoRead(enabled);
+      Objects.requireNonNull(channel)
+          .config()
+          .setAutoRead(enabled && (permit == null || permitTimer != null));
     }
   }
 
@@ -208,6 +218,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     unflushedBuffers.forEach(ByteBuf::release);
     unflushedBuffers.clear();
     cancelHandshakeTimer();
+    releasePermit();
     if (channel != null) {
       TlsContext.closeChannel(channel);
     }
@@ -269,8 +280,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     try {
       FrameType type;
       while (handler != null && (type = decoder.readFrame(input)) != null) {
+        releasePermit();
         dispatchFrame(handler, type, decoder.takePayload());
       }
+      requestPermit();
       reportBufferedBytes();
     } catch (MalformedDataException e) {
       evict("malformed frame: " + e.getMessage());
@@ -301,6 +314,45 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       loop.reportFatalError(error);
     }
     fail(String.valueOf(error.getMessage()));
+  }
+
+  private void requestPermit() {
+    int lengthBytes = decoder.getIncompletePayloadLength();
+    if (lease != null
+        && !closed
+        && readEnabled
+        && permit == null
+        && lengthBytes >= FramePacer.MIN_FRAME_BYTES) {
+      FramePacer.Permit requested =
+          lease.createPermit(lengthBytes, granted -> loop.execute(() -> onPermitGranted(granted)));
+      permit = requested;
+      if (requested.tryAcquire()) {
+        onPermitGranted(requested);
+      } else {
+        setReadEnabled(readEnabled);
+      }
+    }
+  }
+
+  private void onPermitGranted(FramePacer.Permit granted) {
+    if (granted.equals(permit)) {
+      permitTimer = loop.schedule(FramePacer.PERMIT_NANOS, granted::release);
+      decoder.setPreallocating(true);
+      setReadEnabled(readEnabled);
+    }
+  }
+
+  private void releasePermit() {
+    if (permit != null) {
+      permit.release();
+      permit = null;
+      if (permitTimer != null) {
+        permitTimer.cancel();
+        permitTimer = null;
+      }
+      decoder.setPreallocating(false);
+      setReadEnabled(readEnabled);
+    }
   }
 
   /** Takes no lock while frames arrive whole and the socket accepts every write. */

@@ -1,0 +1,130 @@
+package io.rangelog.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FramePacerTest {
+  private static final int FRAME_BYTES = 1 << 20;
+  private static final int FIRST_PART_BYTES = 900_000;
+  private static final int SOCKET_COUNT = 40;
+
+  private final CountDownLatch startedFrames = new CountDownLatch(SOCKET_COUNT);
+  private final BlockingQueue<String> outcomes = new LinkedBlockingQueue<>();
+
+  @Test
+  void clientsTakeTurnsAndAReleasedWaitIsNeverGranted() {
+    FramePacer pacer = new FramePacer(1);
+    List<FramePacer.Permit> granted = new ArrayList<>();
+    List<FramePacer.Permit> permits = new ArrayList<>();
+    for (String clientName : List.of("a", "a", "a", "a", "b")) {
+      permits.add(pacer.new Permit(clientName, 1, granted::add));
+      assertThat(permits.get(permits.size() - 1).tryAcquire()).isEqualTo(permits.size() == 1);
+    }
+
+    for (int index : new int[] {2, 0, 0, 1, 4}) {
+      permits.get(index).release();
+    }
+
+    assertThat(granted).containsExactly(permits.get(1), permits.get(4), permits.get(3));
+  }
+
+  @Test
+  void concurrentFramesAboveTheBufferLimitAllArrive() throws Exception {
+    int port;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = probe.getLocalPort();
+    }
+    List<Socket> sockets = new ArrayList<>();
+    try (NettyRuntime runtime =
+        new NettyRuntime("test", Assertions::fail, null, new ClientLimits(64, 64, 16 << 20))) {
+      EventLoop loop = runtime.createLoop("server");
+      runtime
+          .getNetwork()
+          .listen("127.0.0.1:" + port, hello -> new Network.Accept(loop, unused -> new Receiver()));
+      for (int index = 0; index < SOCKET_COUNT; index++) {
+        sockets.add(openSocket(port));
+      }
+
+      sockets.forEach(socket -> new Thread(() -> sendFrame(socket)).start());
+
+      for (int index = 0; index < SOCKET_COUNT; index++) {
+        assertThat(outcomes.take()).isEqualTo("frame");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static Socket openSocket(int port) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    ByteBuf hello =
+        Handshake.encodeHello(Hello.newBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).build());
+    output.write(ByteBufUtil.getBytes(hello));
+    hello.release();
+    assertThat(socket.getInputStream().read()).isNotNegative();
+    return socket;
+  }
+
+  /** No frame is complete before the server has seen the start of all. */
+  private void sendFrame(Socket socket) {
+    try {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(FRAME_BYTES);
+      output.writeByte(FrameType.PRODUCE.getCode());
+      output.write(new byte[FIRST_PART_BYTES]);
+      startedFrames.await();
+      Thread.sleep(100);
+      output.write(new byte[FRAME_BYTES - FIRST_PART_BYTES]);
+    } catch (IOException | InterruptedException e) {
+      outcomes.add(e.toString());
+    }
+  }
+
+  private final class Receiver implements ConnectionHandler {
+    private boolean hasStarted;
+
+    @Override
+    public void onPartialFrame() {
+      if (!hasStarted) {
+        hasStarted = true;
+        startedFrames.countDown();
+      }
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      outcomes.add("frame");
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      outcomes.add(failure.getMessage());
+    }
+  }
+}
