@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GetHealth;
@@ -56,7 +57,7 @@ public final class HealthRequests {
     Runnable start =
         brokerIds.isEmpty()
             ? () -> readGeneralHealth(onScanned)
-            : () -> startScan(brokerIds, mode, onScanned);
+            : () -> startStopScan(brokerIds, mode, onScanned);
     if (mode == BrokerMode.DECOMMISSIONED) {
       // A change that was proposed before the mode was known may list the broker. It applies first.
       services
@@ -93,6 +94,22 @@ public final class HealthRequests {
           cachedNanos = services.getElapsedNanos();
           generalCallbacks.forEach(waiting -> waiting.accept(health));
           generalCallbacks.clear();
+        });
+  }
+
+  /** A new coordinator refuses a stop only once the leaders have had time to answer its probes. */
+  private void startStopScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
+    long unsettledNanos = waitsKnownNanos - services.getElapsedNanos();
+    startScan(
+        stoppedIds,
+        mode,
+        health -> {
+          if (unsettledNanos > 0
+              && health.getFindingsList().stream().anyMatch(Findings::isUnavailable)) {
+            services.loop().schedule(unsettledNanos, () -> startScan(stoppedIds, mode, callback));
+          } else {
+            callback.accept(health);
+          }
         });
   }
 

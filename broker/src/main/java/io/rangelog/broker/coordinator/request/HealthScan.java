@@ -24,10 +24,8 @@ import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * streams that existed when their topic was added, so one that closes meanwhile is not missed.
  */
 final class HealthScan {
-  /** The copies of a stream report that they are complete within this time of its closure. */
+  /** For this long after a closure, a running majority is evidence of one whole copy. */
   private static final long COMPLETION_GRACE_NANOS = 2_000_000_000;
 
   /** A week of history takes 50 ms to scan, which must not be one task of the control loop. */
@@ -54,7 +52,7 @@ final class HealthScan {
   private record TopicScan(
       String name,
       Map<Finding.Kind, FindingBuilder> findings,
-      Iterator<ClosedStream> closedStreams) {
+      ArrayDeque<ClosedStream> closedStreams) {
     FindingBuilder getFinding(Finding.Kind kind) {
       return findings.computeIfAbsent(kind, _ -> new FindingBuilder());
     }
@@ -94,7 +92,7 @@ final class HealthScan {
         new TopicScan(
             topic.getName(),
             new EnumMap<>(Finding.Kind.class),
-            new ArrayList<>(topic.getClosedStreams()).iterator());
+            new ArrayDeque<>(topic.getClosedStreams()));
     unfinishedTopics.add(scan);
     topic.getOpenStreams().forEach(stream -> addOpenStream(scan, stream));
     SealLog seals = topic.getSealLog();
@@ -118,17 +116,21 @@ final class HealthScan {
     int remainingCount = MAX_STREAMS_PER_TASK;
     while (!unfinishedTopics.isEmpty()) {
       TopicScan scan = unfinishedTopics.getFirst();
-      while (scan.closedStreams().hasNext()) {
+      while (!scan.closedStreams().isEmpty()) {
         if (remainingCount-- == 0) {
           return false;
         }
-        ClosedStream stream = scan.closedStreams().next();
+        ClosedStream stream = scan.closedStreams().getFirst();
         // The marks of an incomplete stream may have been committed since the start.
         ClosedStream current =
             stream.isComplete() ? stream : services.metadata().findClosedStream(stream.streamId());
         if (current != null) {
+          if (isAwaitingClosureReports(current)) {
+            return false;
+          }
           addClosedStream(scan, current);
         }
+        scan.closedStreams().removeFirst();
       }
       scan.findings()
           .forEach(
@@ -142,6 +144,13 @@ final class HealthScan {
       unfinishedTopics.removeFirst();
     }
     return true;
+  }
+
+  /** A copy counts only once it is reported complete, which must not make each roll a finding. */
+  private boolean isAwaitingClosureReports(ClosedStream stream) {
+    return services.getElapsedNanos() - stream.closeElapsedNanos()
+            < services.config().seal().responseTimeoutNanos()
+        && closures.getIncompleteReplicas(stream).stream().anyMatch(this::isRunning);
   }
 
   Health createHealth(BrokerMode mode) {
@@ -193,13 +202,17 @@ final class HealthScan {
     }
   }
 
-  /** Before its leader's first status, no replica is known to have the state of a pending Open. */
+  /**
+   * Before its leader's first status in this term, no replica is known to have the blocks or the
+   * producer state of the stream's keys. The keys of a new topic have neither.
+   */
   private List<Integer> listStatelessBrokerIds(OpenStream stream) {
     LeaderStatus status = assignments.getStatus(stream);
     boolean isUnknown =
         status.getStreamId() != stream.getStreamId()
+            && !stream.getOwnedIntervals().isEmpty()
             && stream.getOperations().stream()
-                .anyMatch(operation -> operation.getOpen().getStartPosition() > 0);
+                .noneMatch(operation -> operation.hasOpen() && operation.getOpen().getStartPosition() == 0);
     return isUnknown ? stream.getBrokerIds() : status.getStatelessBrokerIdsList();
   }
 
@@ -336,15 +349,16 @@ final class HealthScan {
             .toList();
     // A stop is safe only if a checked copy remains.
     List<ReplicaId> available = stoppedIds.isEmpty() ? counted : checked;
+    List<ReplicaId> proven = checked.stream().filter(complete::contains).toList();
     Finding.Kind kind = null;
     // A majority held the end at the closure, so any majority includes a whole copy.
     if (complete.stream().noneMatch(available::contains)
         && 2 * available.size() <= brokerIds.size()) {
       kind = Finding.Kind.HISTORY_UNAVAILABLE;
-    } else if (checked.size() < cluster.getReplicationFactor()) {
+    } else if (proven.size() < cluster.getReplicationFactor()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
-    List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? available : checked;
+    List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? available : proven;
     return new Verdict(
         isSelected(brokerIds) ? kind : null,
         stream.replicas().stream()
