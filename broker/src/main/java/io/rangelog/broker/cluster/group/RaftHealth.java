@@ -1,15 +1,19 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.FollowerStatus;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The part of a health report that describes a Raft group's members. */
@@ -60,7 +64,36 @@ final class RaftHealth {
                   : Finding.Kind.METADATA_UNAVAILABLE)
           .setShard(shard.getShard())
           .addAllMissingBrokerIds(missingIds);
+    } else if (stoppedIds.isEmpty()
+        && hasAvoidableRackMajority(environment.directory().getBrokers(), workingVoters, placement.size())) {
+      health
+          .addFindingsBuilder()
+          .setKind(Finding.Kind.METADATA_UNDER_REPLICATED)
+          .setShard(shard.getShard())
+          .setError("the loss of one rack would leave no majority of members");
     }
+  }
+
+  /** Returns whether the group needs one rack, although the active brokers allow a safe spread. */
+  private static boolean hasAvoidableRackMajority(
+      List<BrokerInfo> brokers, List<MemberId> voters, int groupSize) {
+    List<Integer> voterIds = voters.stream().map(MemberId::brokerId).toList();
+    long safeMemberCount =
+        countBrokersPerRack(brokers, broker -> broker.alive() && broker.mode() == BrokerMode.ACTIVE)
+            .stream()
+            .mapToLong(count -> Math.min(count, (groupSize - 1) / 2))
+            .sum();
+    return safeMemberCount >= groupSize
+        && countBrokersPerRack(brokers, broker -> voterIds.contains(broker.getBrokerId())).stream()
+            .anyMatch(count -> 2 * count >= voters.size());
+  }
+
+  private static Collection<Long> countBrokersPerRack(
+      List<BrokerInfo> brokers, Predicate<BrokerInfo> filter) {
+    return brokers.stream()
+        .filter(filter)
+        .collect(Collectors.groupingBy(broker -> broker.endpoint().getRack(), Collectors.counting()))
+        .values();
   }
 
   private static List<MemberId> findWorkingFollowers(

@@ -26,6 +26,7 @@ final class FindingBuilder {
   private final SortedSet<Integer> awaitedBrokerIds = new TreeSet<>();
   private final SortedSet<Long> damageIds = new TreeSet<>();
   private boolean needsDataLoss;
+  private String error = "";
   private int addedIntervalCount;
   private int streamCount;
   private long startPosition = Long.MAX_VALUE;
@@ -46,6 +47,10 @@ final class FindingBuilder {
       needsDataLoss |= wait.getNeedsDataLoss();
     }
     return this;
+  }
+
+  void setError(String error) {
+    this.error = error;
   }
 
   void addIntervals(List<HashInterval> intervals) {
@@ -78,6 +83,7 @@ final class FindingBuilder {
                 .setNeedsDataLoss(needsDataLoss)
                 .addAllDamageIds(damageIds))
         .setStreamCount(streamCount)
+        .setError(error)
         .addAllIntervals(intervals.toProto())
         .setStartPosition(Math.min(startPosition, endPosition))
         .setEndPosition(endPosition)

@@ -5,6 +5,7 @@ import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -34,6 +35,7 @@ public final class HealthRequests {
 
   private @Nullable Health cachedHealth;
   private long cachedNanos;
+  private List<Integer> cachedAliveIds = List.of();
 
   public HealthRequests(
       Services services,
@@ -70,7 +72,7 @@ public final class HealthRequests {
   }
 
   private void readGeneralHealth(Consumer<Health> callback) {
-    if (cachedHealth != null && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS) {
+    if (cachedHealth != null && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS && cachedAliveIds.equals(listAliveBrokerIds())) {
       callback.accept(cachedHealth);
       return;
     }
@@ -80,7 +82,13 @@ public final class HealthRequests {
     }
   }
 
+  private List<Integer> listAliveBrokerIds() {
+    PlacementView cluster = services.brokers().getView();
+    return cluster.getBrokerIds().stream().filter(cluster::isAlive).toList();
+  }
+
   private void startGeneralScan() {
+    List<Integer> aliveIds = listAliveBrokerIds();
     long unsettledNanos = waitsKnownNanos - services.getElapsedNanos();
     startScan(
         List.of(),
@@ -91,6 +99,7 @@ public final class HealthRequests {
             return;
           }
           cachedHealth = health;
+          cachedAliveIds = aliveIds;
           cachedNanos = services.getElapsedNanos();
           generalCallbacks.forEach(waiting -> waiting.accept(health));
           generalCallbacks.clear();

@@ -41,13 +41,16 @@ final class HealthScan {
   /** A week of history takes 50 ms to scan, which must not be one task of the control loop. */
   private static final int MAX_STREAMS_PER_TASK = 8192;
 
+  private static final String SHARED_RACK_ERROR =
+      "copies share a rack while a running rack has none of them";
+
   /**
    * The state of a closed stream's copies.
    *
    * @param kind null if there is nothing to report
    */
   private record Verdict(
-      Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker) {}
+      Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker, boolean hasUnusedRack) {}
 
   private record TopicScan(
       String name,
@@ -64,6 +67,7 @@ final class HealthScan {
   private final ClosureDriver closures;
   private final PlacementView cluster;
   private final List<Integer> stoppedIds;
+  private final int activeRackCount;
   private final Health.Builder health = Health.newBuilder();
   private final Health.Shard.Builder totals = Health.Shard.newBuilder();
   private final Health.Roles.Builder roles = Health.Roles.newBuilder();
@@ -85,6 +89,11 @@ final class HealthScan {
     this.closures = closures;
     this.cluster = services.brokers().getView();
     this.stoppedIds = stoppedIds;
+    this.activeRackCount =
+        cluster.countRacks(
+            cluster.getBrokerIds().stream()
+                .filter(id -> cluster.isAlive(id) && !cluster.isDraining(id))
+                .toList());
   }
 
   void addTopic(Topic topic) {
@@ -199,7 +208,18 @@ final class HealthScan {
       scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
           .addStream(incompleteIds)
           .addIntervals(stream.getOwnedIntervals());
+    } else if (hasUnusedRack(stream.getReplicas())) {
+      FindingBuilder finding = scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED);
+      finding.addStream(List.of()).addIntervals(stream.getOwnedIntervals());
+      finding.setError(SHARED_RACK_ERROR);
     }
+  }
+
+  /** Returns whether the copies span fewer racks than the active brokers allow. */
+  private boolean hasUnusedRack(List<ReplicaId> replicas) {
+    return stoppedIds.isEmpty()
+        && cluster.countRacks(ReplicaId.getBrokerIds(replicas))
+            < Math.min(cluster.getReplicationFactor(), activeRackCount);
   }
 
   /**
@@ -326,6 +346,9 @@ final class HealthScan {
         finding.addWait(
             TruncationDriver.describeWait(services.brokers(), stream, verdict.missingIds()));
       }
+      if (verdict.hasUnusedRack()) {
+        finding.setError(SHARED_RACK_ERROR);
+      }
       for (Run run : stream.runs()) {
         finding.addRun(run);
       }
@@ -358,6 +381,10 @@ final class HealthScan {
     } else if (proven.size() < cluster.getReplicationFactor()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
+    boolean hasUnusedRack = kind == null && hasUnusedRack(proven);
+    if (hasUnusedRack) {
+      kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
+    }
     List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? available : proven;
     return new Verdict(
         isSelected(brokerIds) ? kind : null,
@@ -365,7 +392,7 @@ final class HealthScan {
             .filter(replica -> !present.contains(replica))
             .map(ReplicaId::brokerId)
             .toList(),
-        brokerIds.stream().anyMatch(stoppedIds::contains));
+        brokerIds.stream().anyMatch(stoppedIds::contains), hasUnusedRack);
   }
 
   private boolean isSelected(List<Integer> brokerIds) {

@@ -1,0 +1,40 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.Health.Finding;
+import java.time.Duration;
+import java.util.List;
+
+class RackHealthTest {
+  @SeededTest
+  void healthAfterARackReturnsIsOkOnlyOnceAnyRackCanFail(long seed) {
+    ScriptedRun run =
+        new RunBuilder(seed)
+            .setBrokerCount(4)
+            .setRepairDelay(Duration.ofSeconds(5))
+            .setMemberReplacementDelay(Duration.ofSeconds(5))
+            .start();
+    run.startProducer("producer").sendBacklog(2);
+    run.getBroker(2).crash();
+    run.runFor(Duration.ofSeconds(20));
+    assertThat(listFindings(run, List.of())).isEmpty();
+
+    run.getBroker(2).start();
+    run.pollUntil(
+        "a status in which all brokers are alive",
+        () ->
+            run.await(run.getAdmin().getClusterStatusAsync()).getBrokersList().stream()
+                .allMatch(broker -> broker.getAlive()));
+    run.pollUntil("a report without findings", () -> listFindings(run, List.of()).isEmpty());
+
+    assertThat(listFindings(run, run.listRackMemberIds(0))).noneMatch(Findings::isUnavailable);
+    assertThat(run.getReplicaIds(Keys.UPPER)).contains(2);
+    assertThat(run.getShardMemberIds()).contains(2);
+  }
+
+  private static List<Finding> listFindings(ScriptedRun run, List<Integer> stoppedIds) {
+    return run.await(run.getAdmin().getHealthWithoutAsync(stoppedIds)).getFindingsList();
+  }
+}
