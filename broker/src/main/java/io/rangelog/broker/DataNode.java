@@ -70,7 +70,7 @@ final class DataNode {
         new LeaderServices(
             context,
             clock,
-            new FollowerLinks(context),
+            new FollowerLinks(context, totals),
             new FlushPacer(context.loop(), flushPolicy, totals),
             producerStates,
             new CommitWatcher(replicas, transferClient),

@@ -162,6 +162,11 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public long getWriteBytesPerSecond() {
+    return log.getWriteBytesPerSecond();
+  }
+
+  @Override
   public DiskSpace getDiskSpace() {
     return spaceMonitor.getLevel();
   }

@@ -48,6 +48,11 @@ public interface Storage {
    */
   long getWriteHeadroomBytes();
 
+  /**
+   * Returns the bandwidth of the log's recent writes, or 0 before one. Any thread may call this.
+   */
+  long getWriteBytesPerSecond();
+
   /** Returns which writes the free disk space admits. Any thread may call this. */
   DiskSpace getDiskSpace();
 

@@ -3,6 +3,7 @@ package io.rangelog.broker.leader;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.producerstate.ProducerAdmission;
+import io.rangelog.broker.proto.FollowerHeartbeat;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.replica.PositionBatch;
 import io.rangelog.protocol.FrameType;
@@ -36,6 +37,7 @@ final class FollowerLink implements ConnectionHandler {
   private @Nullable Connection connection;
   private @Nullable PositionBatch commits;
   private ProducerAdmission admission = ProducerAdmission.ALL;
+  private long catchUpBytesPerSecond;
   private boolean open;
   private final TickDeadline silenceDeadline;
   private final TickDeadline redialDeadline =
@@ -84,6 +86,10 @@ final class FollowerLink implements ConnectionHandler {
 
   ProducerAdmission getAdmission() {
     return admission;
+  }
+
+  long getCatchUpBytesPerSecond() {
+    return isSilent() ? 0 : catchUpBytesPerSecond;
   }
 
   boolean isOpen() {
@@ -147,7 +153,7 @@ final class FollowerLink implements ConnectionHandler {
           progress.onNotice(notice);
         }
       }
-      case HEARTBEAT -> admission = ProducerAdmission.decode(payload);
+      case HEARTBEAT -> onHeartbeat(Messages.parse(FollowerHeartbeat.parser(), payload));
       default -> throw new MalformedDataException("unexpected " + type + " from a follower");
     }
   }
@@ -155,6 +161,11 @@ final class FollowerLink implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {
     connection = null;
+  }
+
+  private void onHeartbeat(FollowerHeartbeat heartbeat) {
+    admission = ProducerAdmission.fromProto(heartbeat.getProducerLimits());
+    catchUpBytesPerSecond = heartbeat.getCatchUpBytesPerSecond();
   }
 
   private void onAcknowledgements(StreamPositions acknowledgements) {

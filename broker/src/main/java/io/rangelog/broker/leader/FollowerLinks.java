@@ -9,15 +9,22 @@ import java.util.Map;
 /** One replication connection per follower broker, for as long as a stream needs it. */
 public final class FollowerLinks {
   private final DataContext context;
+  private final LeaderTotals totals;
   private final Map<BrokerEndpoint, FollowerLink> linksByEndpoint = new LinkedHashMap<>();
 
-  public FollowerLinks(DataContext context) {
+  public FollowerLinks(DataContext context, LeaderTotals totals) {
     this.context = context;
+    this.totals = totals;
   }
 
   public void onTick() {
     List.copyOf(linksByEndpoint.values()).forEach(FollowerLink::onTick);
     linksByEndpoint.values().removeIf(FollowerLink::closeIfUnused);
+    totals.catchUpBytesPerSecond =
+        linksByEndpoint.values().stream()
+            .mapToLong(FollowerLink::getCatchUpBytesPerSecond)
+            .max()
+            .orElse(0);
   }
 
   FollowerLink getLink(BrokerEndpoint endpoint) {

@@ -5,6 +5,7 @@ public final class LeaderTotals {
   long uncommittedBytes;
   long appendedRecordCount;
   int leaderCount;
+  long catchUpBytesPerSecond;
 
   /** Returns the bytes of uncommitted blocks, without those of stalled streams. */
   public long getUncommittedBytes() {
@@ -13,6 +14,13 @@ public final class LeaderTotals {
 
   public long getAppendedRecordCount() {
     return appendedRecordCount;
+  }
+
+  /**
+   * Returns the highest disk bandwidth of the followers whose disks limit their catching up, or 0.
+   */
+  public long getCatchUpBytesPerSecond() {
+    return catchUpBytesPerSecond;
   }
 
   public int getLeaderCount() {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.produce;
 
+import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.LeaderTotals;
 import io.rangelog.storage.Storage;
@@ -22,6 +23,7 @@ final class AdmissionBudget {
 
   private final Storage storage;
   private final LeaderTotals totals;
+  private final CatchUpThrottle catchUpThrottle;
   private long currentTickBytes;
   private long lastSyncCounter;
   private long nanosWithoutSync;
@@ -29,10 +31,11 @@ final class AdmissionBudget {
   /** The uncommitted bytes that are admitted whatever the state of this broker's own disk. */
   private long commitWindowBytes;
 
-  AdmissionBudget(DataPlaneConfig config, Storage storage, LeaderTotals totals) {
-    this.blockBytes = config.maxBlockBytes();
+  AdmissionBudget(DataContext context, LeaderTotals totals) {
+    this.blockBytes = context.config().maxBlockBytes();
     this.quantumBytes = Math.ceilDiv(blockBytes, QUANTUM_DIVISOR);
-    this.storage = storage;
+    this.storage = context.storage();
+    this.catchUpThrottle = new CatchUpThrottle(context, totals);
     this.totals = totals;
   }
 
@@ -46,16 +49,20 @@ final class AdmissionBudget {
 
   /**
    * Returns what the disks can take now, which may be negative. One quantum may always be
-   * uncommitted, even if other leaders take all of this disk's headroom.
+   * uncommitted, even if other leaders take all of this disk's headroom, unless a follower catches
+   * up.
    */
   long computeDiskBytes() {
-    return Math.max(
-        storage.getWriteHeadroomBytes() / HEADROOM_DIVISOR,
-        quantumBytes + commitWindowBytes - totals.getUncommittedBytes());
+    long diskBytes =
+        Math.max(
+            storage.getWriteHeadroomBytes() / HEADROOM_DIVISOR,
+            quantumBytes + commitWindowBytes - totals.getUncommittedBytes());
+    return Math.min(diskBytes, catchUpThrottle.computeAllowedBytes());
   }
 
   void addAdmittedBytes(long sizeBytes) {
     currentTickBytes += sizeBytes;
+    catchUpThrottle.addAdmittedBytes(sizeBytes);
   }
 
   /**

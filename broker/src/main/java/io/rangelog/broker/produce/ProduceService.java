@@ -43,7 +43,7 @@ public final class ProduceService {
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
     this.context = context;
     this.leaderTotals = leaderTotals;
-    this.admissionBudget = new AdmissionBudget(context.config(), context.storage(), leaderTotals);
+    this.admissionBudget = new AdmissionBudget(context, leaderTotals);
     this.admissionQueue = new AdmissionQueue(context.loop(), admissionBudget);
   }
 

@@ -1,12 +1,11 @@
 package io.rangelog.broker.producerstate;
 
 import io.rangelog.broker.proto.ProducerLimits;
-import io.rangelog.protocol.Messages;
 import java.util.List;
 
 /**
- * The unknown producer IDs for which a broker has room. It is the payload of a follower's
- * heartbeat, because a follower cannot refuse what its leaders have admitted.
+ * The unknown producer IDs for which a broker has room. It is part of a follower's heartbeat,
+ * because a follower cannot refuse what its leaders have admitted.
  *
  * @param fullTopicIds the topics that admit only <i>established</i> producers: those that report
  *     acknowledged sequences, so that another broker has their ID already
@@ -17,20 +16,17 @@ public record ProducerAdmission(
     List<Long> fullTopicIds, boolean exhausted, boolean spansExhausted) {
   public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false, false);
 
-  public static ProducerAdmission decode(byte[] payload) {
-    ProducerLimits limits = Messages.parse(ProducerLimits.parser(), payload);
+  public static ProducerAdmission fromProto(ProducerLimits limits) {
     return new ProducerAdmission(
         limits.getFullTopicIdsList(), limits.getExhausted(), limits.getSpansExhausted());
   }
 
-  /** The usual case is an empty payload. */
-  public byte[] encode() {
+  public ProducerLimits toProto() {
     return ProducerLimits.newBuilder()
         .addAllFullTopicIds(fullTopicIds)
         .setExhausted(exhausted)
         .setSpansExhausted(spansExhausted)
-        .build()
-        .toByteArray();
+        .build();
   }
 
   public boolean admitsProducer(long topicId, boolean established) {

@@ -50,6 +50,9 @@ final class BlockFetcher {
   }
 
   private void onBlocksAppended() {
+    if (services.context().storage().getWriteHeadroomBytes() < 0) {
+      services.catchUpMonitor().recordSaturation();
+    }
     awaitingProgress = false;
     progressDeadline.restart(MIN_RETRY_DELAY_NANOS);
     backoff.reset();

@@ -2,6 +2,7 @@ package io.rangelog.broker.replica;
 
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.proto.FollowerHeartbeat;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.proto.StreamStart;
 import io.rangelog.protocol.Block;
@@ -132,6 +133,7 @@ public final class LeaderConnection implements ConnectionHandler {
     }
     if (!readPaused && hasDiskBacklog()) {
       setReadPaused(true);
+      store.getServices().catchUpMonitor().recordSaturation();
       context.storage().sync(() -> setReadPaused(false));
     }
   }
@@ -185,9 +187,13 @@ public final class LeaderConnection implements ConnectionHandler {
       close();
     } else if (connection.getQueuedBytes() == 0 && (readPaused || !isSilent())) {
       // Heartbeats on a connection that delivers nothing would keep the leader from replacing it.
+      ReplicaServices services = store.getServices();
       connection.send(
           FrameType.HEARTBEAT,
-          store.getServices().producerStates().getBudget().getAdmission().encode());
+          FollowerHeartbeat.newBuilder()
+              .setProducerLimits(services.producerStates().getBudget().getAdmission().toProto())
+              .setCatchUpBytesPerSecond(services.catchUpMonitor().getCatchUpBytesPerSecond())
+              .build());
     }
   }
 }

@@ -14,4 +14,5 @@ record ReplicaServices(
     TransferClient transferClient,
     ReportSender reportSender,
     SyncBatch syncBatch,
-    RepairBudget repairBudget) {}
+    RepairBudget repairBudget,
+    CatchUpMonitor catchUpMonitor) {}

@@ -79,7 +79,8 @@ public final class ReplicaStore {
             transferClient,
             reportSender,
             new SyncBatch(context),
-            new RepairBudget(context.config().repairBytesPerSecond()));
+            new RepairBudget(context.config().repairBytesPerSecond()),
+            new CatchUpMonitor(context));
   }
 
   /** Reports the topic of each stream to {@code control}. Must precede {@link #recoverStreams}. */
@@ -240,6 +241,7 @@ public final class ReplicaStore {
 
   public void onTick() {
     services.repairBudget().onTick();
+    services.catchUpMonitor().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
       if (replica.isUnloadable()) {
         unloadReplica(replica);

@@ -110,6 +110,11 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public long getWriteBytesPerSecond() {
+    return delegate.getWriteBytesPerSecond();
+  }
+
+  @Override
   public @Nullable RecoveredStream findStream(long streamId) {
     return delegate.findStream(streamId);
   }

@@ -86,6 +86,35 @@ class OverloadTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,false"})
+  void followerCatchesUpWhileTheDisksStaySaturated(long seed, boolean isRestarted) {
+    ScriptedRun run = startRun(seed);
+    BROKER_IDS.forEach(id -> run.getBroker(id).getDisk().setWriteBytesPerSecond(1 << 20));
+    int followerId = run.selectReplicas(0).getLast();
+    List<SentRecord> records = startLoad(run, run.createClient(c -> c), run.getTopic(), 800);
+    run.runFor(Duration.ofSeconds(1));
+    if (isRestarted) {
+      run.getBroker(followerId).crash();
+      run.runFor(Duration.ofSeconds(8));
+      run.getBroker(followerId).start();
+    } else {
+      run.getProcess(followerId).pause();
+      run.runFor(Duration.ofSeconds(8));
+      run.getProcess(followerId).resume();
+    }
+    long startNanos = run.getNowNanos();
+    long earlierCount = countAcknowledged(records);
+
+    run.pollUntil(
+        "a health report without findings",
+        () -> run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsCount() == 0);
+
+    Duration duration = Duration.ofNanos(run.getNowNanos() - startNanos);
+    assertThat(duration).isLessThan(Duration.ofSeconds(30));
+    assertThat(countAcknowledged(records) - earlierCount).isGreaterThan(50 * duration.toSeconds());
+  }
+
   @SeededTest
   void slowFsyncsDoNotLimitTheRate(long seed) {
     ScriptedRun run = startRun(seed);

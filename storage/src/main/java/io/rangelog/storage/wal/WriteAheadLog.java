@@ -115,6 +115,10 @@ public final class WriteAheadLog {
     return capacity.getBacklogLimitBytes() - unwrittenBytes;
   }
 
+  public long getWriteBytesPerSecond() {
+    return capacity.getBytesPerSecond();
+  }
+
   /** Returns the age of the oldest commit request that is not durable, or 0. */
   public long getWriteDelayNanos() {
     long requestNanos = oldestRequestNanos;

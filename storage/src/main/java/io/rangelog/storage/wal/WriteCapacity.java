@@ -36,6 +36,7 @@ final class WriteCapacity {
   private double peakBytesPerNano;
 
   private volatile long backlogLimitBytes;
+  private volatile long bytesPerSecond;
   private volatile boolean contended;
 
   WriteCapacity(StorageConfig config) {
@@ -55,6 +56,7 @@ final class WriteCapacity {
     }
     fixedCostNanos = Math.min(fixedCostNanos, commitNanos);
     double bytesPerNano = averageSizeBytes / averageWriteNanos;
+    bytesPerSecond = (long) (bytesPerNano * 1e9);
     boolean isSaturated = averageWriteNanos >= TARGET_DELAY_NANOS / 4.0;
     peakBytesPerNano = isSaturated ? Math.max(peakBytesPerNano, bytesPerNano) : 0;
     contended = isSaturated && (contended || bytesPerNano < peakBytesPerNano / 2);
@@ -70,6 +72,11 @@ final class WriteCapacity {
    */
   boolean isContended() {
     return contended;
+  }
+
+  /** Any thread may call this. */
+  long getBytesPerSecond() {
+    return bytesPerSecond;
   }
 
   /** Any thread may call this. */

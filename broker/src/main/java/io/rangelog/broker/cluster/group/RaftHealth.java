@@ -65,7 +65,8 @@ final class RaftHealth {
           .setShard(shard.getShard())
           .addAllMissingBrokerIds(missingIds);
     } else if (stoppedIds.isEmpty()
-        && hasAvoidableRackMajority(environment.directory().getBrokers(), workingVoters, placement.size())) {
+        && hasAvoidableRackMajority(
+            environment.directory().getBrokers(), workingVoters, placement.size())) {
       health
           .addFindingsBuilder()
           .setKind(Finding.Kind.METADATA_UNDER_REPLICATED)
@@ -92,7 +93,8 @@ final class RaftHealth {
       List<BrokerInfo> brokers, Predicate<BrokerInfo> filter) {
     return brokers.stream()
         .filter(filter)
-        .collect(Collectors.groupingBy(broker -> broker.endpoint().getRack(), Collectors.counting()))
+        .collect(
+            Collectors.groupingBy(broker -> broker.endpoint().getRack(), Collectors.counting()))
         .values();
   }
 

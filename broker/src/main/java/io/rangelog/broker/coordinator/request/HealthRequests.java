@@ -72,7 +72,9 @@ public final class HealthRequests {
   }
 
   private void readGeneralHealth(Consumer<Health> callback) {
-    if (cachedHealth != null && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS && cachedAliveIds.equals(listAliveBrokerIds())) {
+    if (cachedHealth != null
+        && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS
+        && cachedAliveIds.equals(listAliveBrokerIds())) {
       callback.accept(cachedHealth);
       return;
     }

@@ -50,7 +50,10 @@ final class HealthScan {
    * @param kind null if there is nothing to report
    */
   private record Verdict(
-      Finding.@Nullable Kind kind, List<Integer> missingIds, boolean listsStoppedBroker, boolean hasUnusedRack) {}
+      Finding.@Nullable Kind kind,
+      List<Integer> missingIds,
+      boolean listsStoppedBroker,
+      boolean hasUnusedRack) {}
 
   private record TopicScan(
       String name,
@@ -232,7 +235,9 @@ final class HealthScan {
         status.getStreamId() != stream.getStreamId()
             && !stream.getOwnedIntervals().isEmpty()
             && stream.getOperations().stream()
-                .noneMatch(operation -> operation.hasOpen() && operation.getOpen().getStartPosition() == 0);
+                .noneMatch(
+                    operation ->
+                        operation.hasOpen() && operation.getOpen().getStartPosition() == 0);
     return isUnknown ? stream.getBrokerIds() : status.getStatelessBrokerIdsList();
   }
 
@@ -392,7 +397,8 @@ final class HealthScan {
             .filter(replica -> !present.contains(replica))
             .map(ReplicaId::brokerId)
             .toList(),
-        brokerIds.stream().anyMatch(stoppedIds::contains), hasUnusedRack);
+        brokerIds.stream().anyMatch(stoppedIds::contains),
+        hasUnusedRack);
   }
 
   private boolean isSelected(List<Integer> brokerIds) {
