@@ -29,7 +29,8 @@ for elections and recoveries. They have different evidence, so there are two; `d
 
 A first version counted a founder's lineage that ended before its first write as a loss, which `FormationTest` caught. It also took a backup
 for truncated if the next process had found one more group in the page cache, which was never acknowledged. `RandomRestoreTest` caught that
-in 73 of 300 seeds.
+in 73 of 300 seeds. Simulator seed 21000397 found a third false demand: a lagging candidate took an announced term for lost, because its
+outdated membership did not name the disk that held it. Only the candidate with the latest log now judges that (`LossEvidenceTest`).
 
 ## Test
 

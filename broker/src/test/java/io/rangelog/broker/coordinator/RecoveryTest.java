@@ -248,7 +248,8 @@ class RecoveryTest {
     cluster.waitUntilReplaced(stream, 1);
     cluster.runForSeconds(10);
     firstFollower.copies.remove(stream.getStreamId());
-    cluster.dropsCommand = (_, command) -> command.hasClose();
+    cluster.dropsCommand =
+        (_, command) -> command.getStream().getStreamId() == stream.getStreamId();
     firstFollower.restart();
     cluster.runForSeconds(5);
     GetHealth.Builder stop =

@@ -132,7 +132,7 @@ final class Ballot {
 
   /** Returns whether committed entries may be missing from the logs of all the other disks. */
   private boolean mayLackEntries(Predicate<MemberId> isMissing) {
-    return evidence.isCommittedEntryMissing() || !listFailedQuorums(isMissing).isEmpty();
+    return evidence.isCommittedEntryMissing(self) || !listFailedQuorums(isMissing).isEmpty();
   }
 
   /** Returns null if the ballot lacks no response and no decision of an operator. */
@@ -227,7 +227,8 @@ final class Ballot {
     boolean isAccepted =
         evidence.getResponders().stream()
             .filter(
-                responder -> !membership.isVoter(responder) || !evidence.isCommittedEntryMissing())
+                responder ->
+                    !membership.isVoter(responder) || !evidence.isCommittedEntryMissing(self))
             .filter(responder -> suspects.stream().anyMatch(responder::hasSameDisk))
             .anyMatch(disks::isDamageAccepted);
     return isAccepted ? List.of() : suspects;

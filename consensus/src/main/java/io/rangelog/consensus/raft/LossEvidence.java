@@ -4,6 +4,7 @@ import io.rangelog.consensus.proto.VoteResponse;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -45,9 +46,15 @@ final class LossEvidence {
     return committedPosition.term();
   }
 
-  /** Returns whether a responder knows of a committed entry beyond the logs of all responders. */
-  boolean isCommittedEntryMissing() {
-    return !holdsCommittedEntries(_ -> true);
+  /**
+   * Returns whether a responder knows of a committed entry beyond the logs of all responders. A
+   * candidate whose log is not the latest cannot tell, because it may not know whom to ask.
+   */
+  boolean isCommittedEntryMissing(MemberId candidate) {
+    LogPosition end = getLogEnd(Objects.requireNonNull(responsesByMember.get(candidate)));
+    return end.compareTo(committedPosition) < 0
+        && responsesByMember.values().stream()
+            .allMatch(response -> getLogEnd(response).compareTo(end) <= 0);
   }
 
   /** Returns whether the voter's successor has reported a loss of the voter's writes. */
@@ -71,11 +78,15 @@ final class LossEvidence {
                 membership.findMemberOnDisk(responder).filter(this::isRolledBack).isPresent());
   }
 
+  private static LogPosition getLogEnd(VoteResponse response) {
+    return new LogPosition(response.getLastTerm(), response.getLastIndex());
+  }
+
   private boolean holdsCommittedEntries(Predicate<MemberId> isSelected) {
     return responsesByMember.entrySet().stream()
         .filter(entry -> isSelected.test(entry.getKey()))
         .map(Map.Entry::getValue)
-        .map(response -> new LogPosition(response.getLastTerm(), response.getLastIndex()))
+        .map(LossEvidence::getLogEnd)
         .anyMatch(end -> end.compareTo(committedPosition) >= 0);
   }
 
