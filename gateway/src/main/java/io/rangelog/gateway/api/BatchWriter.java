@@ -3,14 +3,23 @@ package io.rangelog.gateway.api;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.rangelog.client.Consumer;
-import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.RecordBatch;
+import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.json.RecordJson;
 import io.rangelog.gateway.json.RecordWriter;
+import io.rangelog.protocol.Limits;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.core.JsonGenerator;
 
 /** Polls the records of one response or event, and writes them as a JSON array on one line. */
@@ -18,7 +27,7 @@ final class BatchWriter {
   /** The budget for unsent responses has room for one batch of this size per consumer. */
   private static final int TARGET_BYTES = 256 << 10;
 
-  private static final int FIRST_POLL_RECORD_COUNT = 16;
+  private static final int FIRST_POLL_RECORD_COUNT = 1;
 
   private static final long DISCONNECT_CHECK_NANOS = 1_000_000_000;
 
@@ -47,13 +56,13 @@ final class BatchWriter {
                 estimateRemainingCount(
                     recordCount, output.readableBytes() + generator.streamWriteOutputBuffered()));
         try {
-          for (ConsumerRecord record : consumer.poll(Duration.ofNanos(waitNanos), pollCount)) {
-            writer.writeRecord(record);
-            recordCount++;
-          }
+          waitForRecords(consumer, waitNanos);
+          recordCount += writeRecords(consumer, pollCount, writer);
         } catch (RangelogException e) {
           if (recordCount == 0) {
-            throw e;
+            throw e.getCode() == ErrorCode.CLOSED
+                ? HttpException.createOverloaded("the records of running polls fill the limit")
+                : e;
           }
           // The caller gets the earlier records first. Every later poll throws again.
           break;
@@ -80,10 +89,40 @@ final class BatchWriter {
     } while (batch.isEmpty() && computeWaitNanos(deadlineNanos) > 0 && request.isConnected());
     try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
       generator.writeStartArray();
-      batch.forEach(new RecordWriter(generator, settings.includeAppendTime())::writeRecord);
+      RecordWriter writer = new RecordWriter(generator, settings.includeAppendTime());
+      GroupBatch records = batch;
+      EncodingBudget.PROCESS.runEncoder(
+          countFrameBytes(records), () -> records.forEach(writer::writeRecord));
       generator.writeEndArray();
     }
     return batch;
+  }
+
+  private static void waitForRecords(Consumer consumer, long timeoutNanos) {
+    if (timeoutNanos > 0 && consumer.getPrefetchedBytes() == 0) {
+      CompletableFuture<Boolean> ready = new CompletableFuture<>();
+      consumer.notifyWhenReady(() -> ready.complete(true));
+      ready.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join();
+    }
+  }
+
+  /** Polls only within the budget, so that the records count as prefetched until then. */
+  private static int writeRecords(Consumer consumer, int maxRecordCount, RecordWriter writer) {
+    AtomicInteger recordCount = new AtomicInteger();
+    EncodingBudget.PROCESS.runEncoder(
+        Math.min(consumer.getPrefetchedBytes(), (long) maxRecordCount * Limits.MAX_RECORD_BYTES),
+        () -> {
+          RecordBatch batch = consumer.pollNow(maxRecordCount);
+          batch.forEach(writer::writeRecord);
+          recordCount.set(batch.getRecordCount());
+        });
+    return recordCount.get();
+  }
+
+  private static long countFrameBytes(GroupBatch batch) {
+    Set<byte[]> frames = Collections.newSetFromMap(new IdentityHashMap<>());
+    batch.forEach(record -> frames.add(record.getArray()));
+    return frames.stream().mapToLong(frame -> frame.length).sum();
   }
 
   /** Polled records cannot be put back, so a poll asks for only as many as are likely to fit. */

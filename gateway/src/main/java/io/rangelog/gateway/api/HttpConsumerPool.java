@@ -8,8 +8,11 @@ import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,12 @@ final class HttpConsumerPool {
   /** Oldest first. Callers at the same cursor have equal keys. */
   private final List<IdleLease> idleLeases = new ArrayList<>();
 
+  /** Oldest first. */
+  private final Set<Lease> activeLeases = new LinkedHashSet<>();
+
+  /** Their consumers are closed, and their requests have not returned them yet. */
+  private final Set<Lease> evictedLeases = new HashSet<>();
+
   private final Map<Session, Integer> countsBySession = new HashMap<>();
   private int consumerCount;
 
@@ -51,8 +60,9 @@ final class HttpConsumerPool {
     reserveConsumer(session);
     long openGeneration = generation;
     try {
-      return new Lease(
-          session, session.getClient().createConsumer(topic, start, options), openGeneration);
+      return addActiveLease(
+          new Lease(
+              session, session.getClient().createConsumer(topic, start, options), openGeneration));
     } catch (RuntimeException e) {
       releaseConsumer(session);
       throw e;
@@ -64,14 +74,15 @@ final class HttpConsumerPool {
     for (int i = idleLeases.size() - 1; i >= 0; i--) {
       IdleLease idle = idleLeases.get(i);
       if (idle.lease().session().equals(session) && idle.key().equals(key)) {
-        return idleLeases.remove(i).lease();
+        return addActiveLease(idleLeases.remove(i).lease());
       }
     }
     return null;
   }
 
   synchronized void releaseLease(Lease lease, Object key) {
-    if (lease.generation() == generation) {
+    if (lease.generation() == generation && !evictedLeases.contains(lease)) {
+      activeLeases.remove(lease);
       idleLeases.add(new IdleLease(key, lease, clock.getAsLong()));
     } else {
       closeLease(lease);
@@ -86,6 +97,10 @@ final class HttpConsumerPool {
   }
 
   void closeLease(Lease lease) {
+    synchronized (this) {
+      activeLeases.remove(lease);
+      evictedLeases.remove(lease);
+    }
     lease.consumer().close();
     releaseConsumer(lease.session());
   }
@@ -95,7 +110,8 @@ final class HttpConsumerPool {
    * count alone bounds little: each broker may exceed a consumer's prefetch limit by one frame.
    */
   synchronized void closeIdleLeases() {
-    long keptBytes = 0;
+    // Running polls may use the memory of the idle consumers, and as much again.
+    long keptBytes = Math.max(0, evictActiveLeases(2 * maxPrefetchedBytes) - maxPrefetchedBytes);
     for (int i = idleLeases.size() - 1; i >= 0; i--) {
       IdleLease idle = idleLeases.get(i);
       long sizeBytes = idle.lease().consumer().getPrefetchedBytes();
@@ -130,6 +146,27 @@ final class HttpConsumerPool {
     consumerCount--;
     countsBySession.computeIfPresent(session, (_, count) -> count == 1 ? null : count - 1);
     session.release();
+  }
+
+  private synchronized Lease addActiveLease(Lease lease) {
+    activeLeases.add(lease);
+    return lease;
+  }
+
+  /** Fails the newest polls above {@code maxBytes}, and returns the bytes of the others. */
+  private long evictActiveLeases(long maxBytes) {
+    long keptBytes = 0;
+    for (Lease lease : List.copyOf(activeLeases)) {
+      long sizeBytes = lease.consumer().getPrefetchedBytes();
+      if (keptBytes + sizeBytes > maxBytes) {
+        activeLeases.remove(lease);
+        evictedLeases.add(lease);
+        lease.consumer().close();
+      } else {
+        keptBytes += sizeBytes;
+      }
+    }
+    return keptBytes;
   }
 
   private void closeOldestIdleLease(Predicate<Session> filter, String limitDescription) {

@@ -57,6 +57,21 @@ class HttpConsumerPoolTest {
   }
 
   @Test
+  void closesTheNewestRunningPollsAboveTwiceTheMemoryLimit() {
+    List<String> keys = List.of("a", "b", "c");
+    List<FakeConsumer> consumers = keys.stream().map(this::addIdleConsumer).toList();
+    List<HttpConsumerPool.Lease> leases =
+        keys.stream().map(key -> pool.takeIdleLease(session, key)).toList();
+    consumers.forEach(consumer -> consumer.prefetchedBytes = 80);
+
+    pool.closeIdleLeases();
+
+    assertThat(consumers).map(consumer -> consumer.isClosed).containsExactly(false, false, true);
+    pool.releaseLease(leases.getLast(), "c");
+    assertThat(pool.takeIdleLease(session, "c")).isNull();
+  }
+
+  @Test
   void idleConsumerGoesToOneRequestOfItsOwnToken() {
     addIdleConsumer("a");
     assertThat(pool.takeIdleLease(clients.acquireSession("other"), "a")).isNull();

@@ -1,0 +1,33 @@
+package io.rangelog.gateway.api;
+
+import java.util.concurrent.Semaphore;
+
+/** Bounds the heap of the JSON that all polls of this process encode at one time. Thread-safe. */
+final class EncodingBudget {
+  /** An escaped byte takes six, and a growing buffer exists twice. */
+  private static final int EXPANSION_FACTOR = 12;
+
+  static final EncodingBudget PROCESS =
+      new EncodingBudget(Math.clamp(Runtime.getRuntime().maxMemory() / 8, 1, 1 << 30));
+
+  private final int capacityBytes;
+  private final Semaphore freeBytes;
+
+  EncodingBudget(int capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.freeBytes = new Semaphore(capacityBytes, /* fair= */ true);
+  }
+
+  /**
+   * Waits until records of {@code recordBytes} fit, and runs {@code encoder}, which must not wait.
+   */
+  void runEncoder(long recordBytes, Runnable encoder) {
+    int sizeBytes = Math.clamp(recordBytes * EXPANSION_FACTOR, 0, capacityBytes);
+    freeBytes.acquireUninterruptibly(sizeBytes);
+    try {
+      encoder.run();
+    } finally {
+      freeBytes.release(sizeBytes);
+    }
+  }
+}
