@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FileWatcher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_RETRY_POLL_COUNT = 20;
 
   /** Loads the files, or throws and leaves the previous version in use. */
   interface Loader {
@@ -32,16 +33,25 @@ final class FileWatcher {
   private static void pollFiles(List<Path> files, Loader loader) {
     List<Optional<ByteBuffer>> loadedContents = List.of();
     List<Optional<ByteBuffer>> previousContents = List.of();
-    while (true) {
+    int failureCount = 0;
+    for (long pollCount = 0; ; pollCount++) {
       List<Optional<ByteBuffer>> contents = files.stream().map(FileWatcher::readFile).toList();
+      boolean isChanged = !contents.equals(loadedContents);
+      // The same contents may load later, such as a certificate that is not valid yet.
+      boolean isRetryDue =
+          failureCount > 0 && pollCount % Math.min(failureCount, MAX_RETRY_POLL_COUNT) == 0;
       // Two equal reads in a row keep a partly written file from revoking tokens.
-      if (contents.equals(previousContents) && !contents.equals(loadedContents)) {
+      if (contents.equals(previousContents) && (isChanged || isRetryDue)) {
         loadedContents = contents;
         try {
           loader.loadFiles();
+          failureCount = 0;
         } catch (IOException | IllegalArgumentException e) {
-          LoggerFactory.getLogger(FileWatcher.class)
-              .error("The previous contents of {} stay in use: {}", files, e.toString());
+          failureCount = isChanged ? 1 : failureCount + 1;
+          if (isChanged) {
+            LoggerFactory.getLogger(FileWatcher.class)
+                .error("The previous contents of {} stay in use: {}", files, e.toString());
+          }
         }
       }
       previousContents = contents;

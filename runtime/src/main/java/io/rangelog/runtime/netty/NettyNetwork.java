@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import java.util.ArrayList;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -58,6 +59,7 @@ final class NettyNetwork implements Network {
   private final long handshakeTimeoutNanos;
   private final Supplier<NettyLoop> acceptorLoopFactory;
   private final ExecutorService resolver;
+  private final HostResolver hostResolver;
   private final @Nullable TlsContext tls;
   private final ClientLimits limits;
   private final ThrottledLog log = new ThrottledLog();
@@ -85,6 +87,7 @@ final class NettyNetwork implements Network {
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
             resolverThreadFactory);
+    this.hostResolver = new HostResolver(resolver, NettyNetwork::resolveAllAddresses);
   }
 
   @Override
@@ -181,13 +184,13 @@ final class NettyNetwork implements Network {
       return;
     }
     if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
-      openChannel(loop, connection, target, resolveAllAddresses(target, hello), hello);
+      openChannel(loop, connection, target, resolveAllAddresses(target.host()), hello);
       return;
     }
     try {
-      resolver.execute(
-          () -> {
-            List<InetAddress> candidates = resolveAllAddresses(target, hello);
+      var unused = hostResolver.resolveHost(target.host()).thenAccept(
+          addresses -> {
+            List<InetAddress> candidates = orderAddresses(addresses, hello);
             loop.execute(() -> openChannel(loop, connection, target, candidates, hello));
           });
     } catch (RejectedExecutionException e) {
@@ -250,15 +253,19 @@ final class NettyNetwork implements Network {
             });
   }
 
-  /** Returns the addresses in the order in which to try them, or none for an unknown host. */
-  private static List<InetAddress> resolveAllAddresses(HostAndPort target, Hello hello) {
-    List<InetAddress> addresses;
+  /** Returns no address for an unknown host. */
+  private static List<InetAddress> resolveAllAddresses(String host) {
     try {
-      addresses = Arrays.asList(InetAddress.getAllByName(target.host()));
+      return Arrays.asList(InetAddress.getAllByName(host));
     } catch (UnknownHostException e) {
       return List.of();
     }
-    if (hello.getKind() == ConnectionKind.CLIENT_CONTROL) {
+  }
+
+  /** Returns the addresses in the order in which to try them. */
+  private static List<InetAddress> orderAddresses(List<InetAddress> resolved, Hello hello) {
+    List<InetAddress> addresses = new ArrayList<>(resolved);
+    if (hello.getKind() == ConnectionKind.CLIENT_CONTROL && !addresses.isEmpty()) {
       // A bootstrap name may stand for several brokers, and one that hangs still accepts
       // connections.
       int preferredLength = addresses.get(0).getAddress().length;
