@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One running broker. It lives as long as its runtime, and is safe to kill at any moment. */
 public final class Broker {
+  private static final long HUNG_READ_NANOS = 10_000_000_000L;
+
   private final BrokerConfig config;
   private final BrokerRuntime runtime;
   private final Network network;
@@ -300,7 +303,17 @@ public final class Broker {
       DataNode node = dataNode;
       return node == null
           ? BrokerLoad.NONE
-          : leaderWeight.addLeaderWeight(node.getLoad().withDelays(delays));
+          : leaderWeight.addLeaderWeight(node.getLoad().withDelays(delays).withChecks(createChecks()));
+    }
+
+    private BrokerChecks createChecks() {
+      return BrokerChecks.newBuilder()
+          .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
+          .setImpairment(
+              delivery.getReadDelayNanos() >= HUNG_READ_NANOS
+                  ? BrokerChecks.Impairment.READS_HANG
+                  : BrokerChecks.Impairment.NONE)
+          .build();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.data.DataContext;
@@ -82,7 +83,7 @@ final class LoadSampler {
             context.storage().getDiskSpace(),
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
-            BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())));
+            BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())), BrokerChecks.getDefaultInstance());
     replicas.setHeadroom(load.utilization().getHeadroom());
     previous = current;
     writeDelaySumNanos = 0;

@@ -35,6 +35,7 @@ public final class Findings {
           METADATA_UNDER_REPLICATED,
           DISK_LOW,
           DESCRIPTORS_LOW,
+          BROKER_IMPAIRED,
           PRODUCER_IDS_EXHAUSTED ->
           false;
       case KEYS_UNAVAILABLE,

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
@@ -9,7 +10,7 @@ import java.util.List;
  * A broker's measured load over all topics.
  *
  * @param writeDelayNanos the recent time for a write to become durable
- * @param draining whether the broker is about to stop, and should lead and follow nothing
+ * @param draining whether the broker is about to stop or is impaired, and should lead and follow nothing
  * @param producerIdSketch summarizes the producer IDs that the broker holds; empty if they are few
  * @param delays only shown to operators; no decision depends on them
  */
@@ -24,7 +25,8 @@ public record BrokerLoad(
     DiskSpace diskSpace,
     boolean shortOfDescriptors,
     BrokerDelays delays,
-    BrokerUtilization utilization) {
+    BrokerUtilization utilization,
+ BrokerChecks checks) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -52,7 +54,7 @@ public record BrokerLoad(
         DiskSpace.SUFFICIENT,
         /* shortOfDescriptors= */ false,
         BrokerDelays.getDefaultInstance(),
-        BrokerUtilization.IDLE);
+        BrokerUtilization.IDLE, BrokerChecks.getDefaultInstance());
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -69,19 +71,23 @@ public record BrokerLoad(
   }
 
   public BrokerLoad withDraining() {
-    return copyLoad(/* isDraining= */ true, delays, utilization);
+    return copyLoad(/* isDraining= */ true, delays, utilization, checks);
   }
 
   public BrokerLoad withDelays(BrokerDelays newDelays) {
-    return copyLoad(draining, newDelays, utilization);
+    return copyLoad(draining, newDelays, utilization, checks);
   }
 
   public BrokerLoad withUtilization(BrokerUtilization newUtilization) {
-    return copyLoad(draining, delays, newUtilization);
+    return copyLoad(draining, delays, newUtilization, checks);
+  }
+
+  public BrokerLoad withChecks(BrokerChecks newChecks) {
+    return copyLoad(draining, delays, utilization, newChecks);
   }
 
   private BrokerLoad copyLoad(
-      boolean isDraining, BrokerDelays newDelays, BrokerUtilization newUtilization) {
+      boolean isDraining, BrokerDelays newDelays, BrokerUtilization newUtilization, BrokerChecks newChecks) {
     return new BrokerLoad(
         ledRecordsPerSecond,
         replicatedBytesPerSecond,
@@ -93,6 +99,6 @@ public record BrokerLoad(
         diskSpace,
         shortOfDescriptors,
         newDelays,
-        newUtilization);
+        newUtilization, newChecks);
   }
 }

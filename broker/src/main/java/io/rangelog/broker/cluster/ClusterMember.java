@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.group.RaftGroups;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -41,6 +42,7 @@ final class ClusterMember implements ControlPlane {
   private final GroupEnvironment environment;
   private final LocalBroker local;
   private final DiskProbe diskProbe;
+  private final ImpairmentDetector impairmentDetector;
   private final CallGate declareLostGate;
   private final DataPlane dataPlane;
   private final CoalescedTask leaderChangeTask;
@@ -67,6 +69,7 @@ final class ClusterMember implements ControlPlane {
     this.environment = environment;
     this.local = environment.local();
     this.diskProbe = new DiskProbe(local);
+    this.impairmentDetector = new ImpairmentDetector(local, environment.links());
     this.dataPlane = dataPlane;
     this.leaderChangeTask = new CoalescedTask(local.getLoop(), this::onLeadersChanged);
     this.leaders =
@@ -195,8 +198,9 @@ final class ClusterMember implements ControlPlane {
     if (swim != null) {
       swim.tick();
       checkDisk();
+      impairmentDetector.tick();
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
-        load = dataPlane.getLoad();
+        load = impairmentDetector.addChecks(dataPlane.getLoad(), environment.directory().getBrokers());
         publishState();
         dataPlane.onBrokers(environment.directory().getBrokers());
       }

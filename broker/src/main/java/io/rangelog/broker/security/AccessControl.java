@@ -49,6 +49,11 @@ public final class AccessControl {
     connections.forEach(connection -> connection.closeIfGrantChanged(newTokens));
   }
 
+  /** Returns a value that is equal on brokers with the same tokens and rights. */
+  public long getTokensHash() {
+    return tokens.getHash();
+  }
+
   public void addStream(long streamId, long topicId) {
     names.addStream(streamId, topicId);
   }

@@ -1,5 +1,8 @@
 package io.rangelog.broker.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.TreeMap;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.Tokens;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -21,6 +24,8 @@ public final class TokenTable {
   private static final Pattern HASH = Pattern.compile("sha256:[0-9a-f]{64}");
 
   private final Map<String, Grant> grantsByHash = new HashMap<>();
+
+  private long hash;
 
   private TokenTable() {}
 
@@ -53,6 +58,7 @@ public final class TokenTable {
     if (!hasHeader) {
       throw new IllegalArgumentException("the first line must be '" + Tokens.FILE_HEADER + "'");
     }
+    table.hash = Hashes.hashKey(new TreeMap<>(table.grantsByHash).toString().getBytes(UTF_8));
     return table;
   }
 
@@ -73,6 +79,11 @@ public final class TokenTable {
 
   public boolean containsToken(String token) {
     return !token.isEmpty() && grantsByHash.containsKey(Tokens.hashToken(token));
+  }
+
+  /** Ignores comments and the order of the lines. */
+  public long getHash() {
+    return hash;
   }
 
   @Nullable Grant findGrant(String tokenHash) {

@@ -6,6 +6,7 @@ import static io.rangelog.protocol.proto.DiskSpace.LOW;
 import static io.rangelog.protocol.proto.DiskSpace.SUFFICIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
@@ -51,7 +52,7 @@ class DiskSpacePolicyTest {
                             spaces[id],
                             false,
                             BrokerDelays.getDefaultInstance(),
-                            BrokerUtilization.IDLE)))
+                            BrokerUtilization.IDLE, BrokerChecks.getDefaultInstance())))
             .toList();
     PlacementView cluster = new PlacementView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();

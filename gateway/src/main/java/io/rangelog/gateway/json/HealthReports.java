@@ -41,6 +41,7 @@ public final class HealthReports {
       case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
       case DISK_FULL, DISK_LOW -> "disk";
       case DELETION_PENDING -> "deletion";
+      case BROKER_IMPAIRED -> "broker";
       case DESCRIPTORS_LOW -> "descriptors";
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";

@@ -1,5 +1,7 @@
 package io.rangelog.runtime.netty;
 
+import java.time.Instant;
+import java.security.cert.X509Certificate;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class TlsContext {
   private static final String PROTOCOL = "TLSv1.3";
   private static final int HANDSHAKE_ROUND_TRIP_COUNT = 3;
+
+  /** A resumed session skips the check of the certificate, which would hide its expiry. */
+  private static final long SESSION_TIMEOUT_SECONDS = 1;
 
   private record Contexts(SslContext connecting, @Nullable SslContext listening) {}
 
@@ -107,10 +112,17 @@ public final class TlsContext {
     return contexts.connecting().newHandler(allocator, target.host(), target.port());
   }
 
-  /** A handshake with an untrusted certificate fails, so any certificate here is trusted. */
+  /**
+   * A handshake with an untrusted certificate fails, but a resumed one does not check it again, so
+   * it may have expired since.
+   */
   static boolean hasPeerCertificate(SslHandler handler) {
     try {
-      return handler.engine().getSession().getPeerCertificates().length > 0;
+      X509Certificate certificate =
+          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      // A full handshake ignores the expiry of a trusted, self-signed certificate too.
+      return certificate.getNotAfter().toInstant().isAfter(Instant.now())
+          || certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
@@ -167,6 +179,7 @@ public final class TlsContext {
       return builder
           .sslProvider(hasBoringSsl ? SslProvider.OPENSSL : SslProvider.JDK)
           .protocols(PROTOCOL)
+          .sessionTimeout(SESSION_TIMEOUT_SECONDS)
           .endpointIdentificationAlgorithm("HTTPS")
           .build();
     } catch (SSLException e) {

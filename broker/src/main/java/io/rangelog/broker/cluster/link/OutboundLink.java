@@ -52,6 +52,14 @@ final class OutboundLink implements ConnectionHandler {
     dial();
   }
 
+  static Hello createHello(LocalBroker local) {
+    return        Hello.newBuilder()
+            .setKind(ConnectionKind.PEER_CONTROL)
+            .setClusterId(local.getSender().getClusterId())
+            .setSender(local.getIdentity())
+            .build();
+  }
+
   boolean isDown() {
     return down;
   }
@@ -141,15 +149,9 @@ final class OutboundLink implements ConnectionHandler {
 
   private FrameChannel dial() {
     close();
-    Hello hello =
-        Hello.newBuilder()
-            .setKind(ConnectionKind.PEER_CONTROL)
-            .setClusterId(local.getSender().getClusterId())
-            .setSender(local.getIdentity())
-            .build();
     dialNanos = local.getUptimeNanos();
     waitingSinceNanos = dialNanos;
-    channel = new FrameChannel(local, network.connect(local.getLoop(), address, hello, this));
+    channel = new FrameChannel(local, network.connect(local.getLoop(), address, createHello(local), this));
     return channel;
   }
 

@@ -61,6 +61,14 @@ public final class PeerLinks {
     send(address, PeerFrame.newBuilder());
   }
 
+  /** Starts a check of {@code address} on a connection of its own, which affects no link. */
+  public ConnectionCheck startCheck(String address, int paddingBytes, long transferTimeoutNanos) {
+    return new ConnectionCheck(
+        local,
+        handler -> network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
+        paddingBytes, transferTimeoutNanos);
+  }
+
   /** Returns whether a recently used link was reset or refused, or is silent. */
   public boolean isDown(String address) {
     OutboundLink link = outboundLinks.get(address);

@@ -75,6 +75,7 @@ public final class SwimDriver implements SwimHost {
           slowDisk != publishedSlowDisk
               || gossip.getServing() != published.getServing()
               || load.draining() != published.getLoad().getDraining()
+              || !load.checks().equals(published.getLoad().getChecks())
               || load.diskSpace() != published.getLoad().getDiskSpace()
               || gossip.getLoad().getLeaderWeightReductionPercent()
                   != published.getLoad().getLeaderWeightReductionPercent()
@@ -144,7 +145,7 @@ public final class SwimDriver implements SwimHost {
             load.getShortOfDescriptors(),
             load.getDelays(),
             new BrokerUtilization(
-                load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent())));
+                load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()), load.getChecks()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -173,6 +174,9 @@ public final class SwimDriver implements SwimHost {
         .addAllLedGroups(ledGroups);
     if (load.delays().getSerializedSize() > 0) {
       gossip.getLoadBuilder().setDelays(load.delays());
+    }
+    if (load.checks().getSerializedSize() > 0) {
+      gossip.getLoadBuilder().setChecks(load.checks());
     }
     return gossip.build();
   }

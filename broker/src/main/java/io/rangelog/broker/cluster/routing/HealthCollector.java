@@ -1,5 +1,9 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
+import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
+import java.util.function.Predicate;
+import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -42,26 +46,51 @@ public final class HealthCollector {
     }
   }
 
-  /** Names the brokers that are short of file descriptors, unless the request is about a stop. */
-  static ControlResponse addDescriptorShortage(
+  /**
+   * Names the brokers that are impaired or short of file descriptors, unless the request is about a
+   * stop.
+   */
+  static ControlResponse addBrokerFindings(
       GetHealth request, List<BrokerInfo> brokers, ControlResponse response) {
-    List<Integer> brokerIds =
-        brokers.stream()
-            .filter(broker -> broker.alive() && broker.load().shortOfDescriptors())
-            .map(BrokerInfo::getBrokerId)
-            .toList();
-    if (brokerIds.isEmpty() || request.getBrokerIdsCount() > 0 || !response.hasHealth()) {
+    if (request.getBrokerIdsCount() > 0 || !response.hasHealth()) {
       return response;
     }
-    ControlResponse.Builder builder = response.toBuilder();
-    builder
-        .getHealthBuilder()
-        .addFindingsBuilder()
-        .setKind(Finding.Kind.DESCRIPTORS_LOW)
-        .setShard(ClusterView.ROOT_GROUP)
-        .addAllMissingBrokerIds(brokerIds)
-        .setError("short of file descriptors: close unused consumers, or raise ulimit -n");
-    return builder.build();
+    Health.Builder health = response.getHealth().toBuilder();
+    addFinding(
+        health,
+        Finding.Kind.DESCRIPTORS_LOW,
+        listLiveBrokerIds(brokers, BrokerLoad::shortOfDescriptors),
+        "short of file descriptors: close unused consumers, or raise ulimit -n");
+    for (Impairment impairment : Impairment.values()) {
+      if (impairment != Impairment.NONE) {
+        addFinding(
+            health,
+            Finding.Kind.BROKER_IMPAIRED,
+            listLiveBrokerIds(brokers, load -> load.checks().getImpairment() == impairment),
+            ImpairmentDetector.describeImpairment(impairment));
+      }
+    }
+    return response.toBuilder().setHealth(health).build();
+  }
+
+  private static List<Integer> listLiveBrokerIds(
+      List<BrokerInfo> brokers, Predicate<BrokerLoad> filter) {
+    return brokers.stream()
+        .filter(broker -> broker.alive() && filter.test(broker.load()))
+        .map(BrokerInfo::getBrokerId)
+        .toList();
+  }
+
+  private static void addFinding(
+      Health.Builder health, Finding.Kind kind, List<Integer> brokerIds, String error) {
+    if (!brokerIds.isEmpty()) {
+      health
+          .addFindingsBuilder()
+          .setKind(kind)
+          .setShard(ClusterView.ROOT_GROUP)
+          .addAllMissingBrokerIds(brokerIds)
+          .setError(error);
+    }
   }
 
   private ControlResponse combineResponses() {

@@ -156,7 +156,7 @@ public final class RequestRouter {
           this::routeRequest,
           response ->
               responder.accept(
-                  HealthCollector.addDescriptorShortage(
+                  HealthCollector.addBrokerFindings(
                       request.getGetHealth(), directory.getBrokers(), addGroupWaits(response))));
     } else if (request.hasShard() && view.hasGroup(request.getShard())) {
       admitCall(request.getShard(), request, responder);

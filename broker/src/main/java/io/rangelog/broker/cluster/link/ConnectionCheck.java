@@ -1,0 +1,95 @@
+package io.rangelog.broker.cluster.link;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.function.Function;
+
+/**
+ * Does to a peer what a new producer does: opens a connection, and sends a large frame. The peer
+ * acknowledges each frame without a body at once.
+ */
+public final class ConnectionCheck implements ConnectionHandler {
+  public static final long HANDSHAKE_TIMEOUT_NANOS = 3_000_000_000L;
+
+  /** The progress of a check. */
+  public enum State {
+    CONNECTING,
+    SENDING,
+    PASSED,
+    FAILED
+  }
+
+  private final LocalBroker local;
+  private final Connection connection;
+  private final int paddingBytes;
+  private final long transferTimeoutNanos;
+  private final long startNanos;
+  private long handshakeNanos = HANDSHAKE_TIMEOUT_NANOS;
+  private long deadlineNanos;
+  private long durationNanos;
+  private State state = State.CONNECTING;
+
+  ConnectionCheck(
+      LocalBroker local, Function<ConnectionHandler, Connection> connector, int paddingBytes, long transferTimeoutNanos) {
+    this.transferTimeoutNanos = transferTimeoutNanos;
+    this.local = local;
+    this.paddingBytes = paddingBytes;
+    this.startNanos = local.getUptimeNanos();
+    this.deadlineNanos = startNanos + HANDSHAKE_TIMEOUT_NANOS;
+    this.connection = connector.apply(this);
+    sendFrame(PeerFrame.newBuilder().setSender(local.getSender()));
+  }
+
+  /** Returns the state, after failing an overdue check. */
+  public State pollState() {
+    if (isRunning() && local.getUptimeNanos() >= deadlineNanos) {
+      finishCheck(State.FAILED);
+    }
+    return state;
+  }
+
+  /** Returns how long the first acknowledgement took, or its timeout if there was none. */
+  public long getHandshakeNanos() {
+    return handshakeNanos;
+  }
+
+  /** Returns how long a finished check took. */
+  public long getDurationNanos() {
+    return durationNanos;
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    if (state == State.CONNECTING) {
+      state = State.SENDING;
+      handshakeNanos = local.getUptimeNanos() - startNanos;
+      deadlineNanos = local.getUptimeNanos() + transferTimeoutNanos;
+      sendFrame(PeerFrame.newBuilder().setPadding(ByteString.copyFrom(new byte[paddingBytes])));
+    } else {
+      finishCheck(State.PASSED);
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    finishCheck(State.FAILED);
+  }
+
+  private boolean isRunning() {
+    return state == State.CONNECTING || state == State.SENDING;
+  }
+
+  private void sendFrame(PeerFrame.Builder frame) {
+    connection.send(FrameType.PEER_CONTROL, FrameChannel.stamp(local, frame.build()).build());
+  }
+
+  private void finishCheck(State result) {
+    state = result;
+    durationNanos = local.getUptimeNanos() - startNanos;
+    connection.close();
+  }
+}

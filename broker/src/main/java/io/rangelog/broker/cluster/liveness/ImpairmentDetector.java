@@ -1,0 +1,145 @@
+package io.rangelog.broker.cluster.liveness;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.PeerLinks;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
+import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this broker is <i>impaired</i>: alive, but unable to serve clients. It checks
+ * the two live brokers that follow it by ID, and the gossip carries the results. No evidence comes
+ * from a client.
+ */
+public final class ImpairmentDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(ImpairmentDetector.class);
+
+  /** A single checker's failure may be its own fault, or that of one path. */
+  private static final int CHECKER_COUNT = 2;
+
+  /** Tolerates a tokens file that reaches the brokers one after another. */
+  private static final long TOKENS_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final LocalBroker local;
+  private final PeerLinks links;
+
+  /** By the incarnation of the checked process. */
+  private final Map<Long, PeerChecker> checkers = new LinkedHashMap<>();
+
+  private List<BrokerInfo> targets = List.of();
+  private long tokensMatchedNanos;
+  private Impairment impairment = Impairment.NONE;
+
+  public ImpairmentDetector(LocalBroker local, PeerLinks links) {
+    this.local = local;
+    this.links = links;
+  }
+
+  public void tick() {
+    checkers
+        .entrySet()
+        .removeIf(
+            entry -> targets.stream().noneMatch(target -> target.incarnation() == entry.getKey()) && !entry.getValue().pollCheck());
+    for (BrokerInfo target : targets) {
+      checkers
+          .computeIfAbsent(target.incarnation(), _ -> new PeerChecker(local, links))
+          .tick(target.endpoint().getAddress());
+    }
+  }
+
+  /**
+   * Returns {@code load} with the results of the checks. An impaired broker drains, unless half of
+   * the live brokers are impaired, in which case moving streams would not help.
+   */
+  public BrokerLoad addChecks(BrokerLoad load, List<BrokerInfo> brokers) {
+    List<BrokerInfo> peers =
+        brokers.stream()
+            .filter(broker -> broker.alive() && broker.getBrokerId() != local.getBrokerId())
+            .toList();
+    selectTargets(peers);
+    List<BrokerChecks> peerChecks = peers.stream().map(peer -> peer.load().checks()).toList();
+    setImpairment(findImpairment(load.checks(), peerChecks));
+    BrokerChecks.Builder checks = load.checks().toBuilder().setImpairment(impairment);
+    checkers.forEach(
+        (incarnation, checker) -> {
+          if (checker.hasFailed()) {
+            checks.addFailedIncarnations(incarnation);
+          }
+        });
+    long impairedPeerCount =
+        peerChecks.stream().filter(peer -> peer.getImpairment() != Impairment.NONE).count();
+    BrokerLoad checked = load.withChecks(checks.build());
+    return impairment != Impairment.NONE && 2 * (impairedPeerCount + 1) < peers.size() + 1
+        ? checked.withDraining()
+        : checked;
+  }
+
+  /** Returns what an operator should know about an impairment. */
+  public static String describeImpairment(Impairment impairment) {
+    return switch (impairment) {
+      case CONNECTIONS_FAIL ->
+          "other brokers cannot open a connection to it and send 1 MiB in time: check its"
+              + " certificate, firewall, MTU and inbound bandwidth";
+      case TOKENS_DIFFER -> "its tokens file differs from that of most brokers";
+      case READS_HANG -> "a read from its disk does not return";
+      case NONE, UNRECOGNIZED -> "no known impairment";
+    };
+  }
+
+  private void selectTargets(List<BrokerInfo> peers) {
+    int firstIndex =
+        (int) peers.stream().filter(peer -> peer.getBrokerId() < local.getBrokerId()).count();
+    targets =
+        IntStream.range(0, peers.size() < CHECKER_COUNT ? 0 : CHECKER_COUNT)
+            .mapToObj(i -> peers.get((firstIndex + i) % peers.size()))
+            .toList();
+  }
+
+  private Impairment findImpairment(BrokerChecks ownChecks, List<BrokerChecks> peerChecks) {
+    if (!hasOtherTokensMajority(ownChecks.getTokensHash(), peerChecks)) {
+      tokensMatchedNanos = local.getUptimeNanos();
+    }
+    long incarnation = local.getIdentity().getIncarnation();
+    if (peerChecks.stream()
+            .filter(peer -> peer.getFailedIncarnationsList().contains(incarnation))
+            .count()
+        >= CHECKER_COUNT) {
+      return Impairment.CONNECTIONS_FAIL;
+    }
+    return local.getUptimeNanos() - tokensMatchedNanos >= TOKENS_TIMEOUT_NANOS
+        ? Impairment.TOKENS_DIFFER
+        : ownChecks.getImpairment();
+  }
+
+  private static boolean hasOtherTokensMajority(long ownHash, List<BrokerChecks> peerChecks) {
+    return peerChecks.stream()
+        .map(BrokerChecks::getTokensHash)
+        .filter(hash -> hash != 0 && hash != ownHash)
+        .collect(groupingBy(hash -> hash, counting()))
+        .values()
+        .stream()
+        .anyMatch(count -> 2 * count > peerChecks.size() + 1);
+  }
+
+  private void setImpairment(Impairment newImpairment) {
+    if (newImpairment == impairment) {
+      return;
+    }
+    impairment = newImpairment;
+    if (impairment == Impairment.NONE) {
+      LOG.info("Broker {} is no longer impaired", local.getBrokerId());
+    } else {
+      LOG.warn("Broker {} is impaired: {}", local.getBrokerId(), describeImpairment(impairment));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.simulated.Frame;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Brokers that answer heartbeats, but cannot serve clients. */
+class ImpairedBrokerTest {
+  private static final int LARGE_VALUE_BYTES = 8000;
+  private static final Duration MAX_DELAY = Duration.ofSeconds(25);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void leaderThatLosesLargeFramesGivesUpItsKeysUntilItRecovers(int brokerCount) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).start();
+    int leaderId = selectLeader(run);
+    TestProducer producer = run.startProducer("producer");
+    producer.setValueBytes(LARGE_VALUE_BYTES);
+
+    FrameRules.Rule fault = run.getFrameRules().hold(Frames.isTo(leaderId).and(isLarge()));
+    producer.sendAndWait(Keys.UPPER);
+
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(MAX_DELAY);
+    assertThat(listImpairedBrokerIds(run)).containsExactly(leaderId);
+    fault.release();
+    run.pollUntil("no broker is impaired", () -> listImpairedBrokerIds(run).isEmpty());
+    assertThat(run.finish()).containsExactlyElementsOf(producer.getRecords());
+  }
+
+  @Test
+  void leaderThatAcceptsNoNewConnectionGivesUpItsKeys() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    int leaderId = selectLeader(run);
+    long lastConnectionId =
+        run.getNetwork().listConnections().stream().mapToLong(c -> c.id()).max().orElseThrow();
+
+    run.getFrameRules()
+        .hold(Frames.isTo(leaderId).and(frame -> frame.connection().id() > lastConnectionId));
+    TestProducer producer = run.startProducer("producer");
+    producer.sendAndWait(Keys.UPPER);
+
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(MAX_DELAY);
+    assertThat(listImpairedBrokerIds(run)).containsExactly(leaderId);
+  }
+
+  @Test
+  void faultOfAllBrokersIsReportedAndDrainsNone() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+
+    run.getFrameRules().hold(isLarge());
+    run.runFor(MAX_DELAY);
+
+    assertThat(listImpairedBrokerIds(run)).containsExactly(0, 1, 2);
+    int leaderId = (run.getReplicaIds(Keys.UPPER).getFirst() + 1) % 3;
+    run.handOff(Keys.UPPER, List.of(leaderId, (leaderId + 1) % 3, (leaderId + 2) % 3));
+    run.runFor(Duration.ofSeconds(10));
+    assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isEqualTo(leaderId);
+  }
+
+  @Test
+  void faultOfOneSenderImpairsNoOtherBroker() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    int senderId = (selectLeader(run) + 1) % 3;
+
+    run.getFrameRules().hold(Frames.isFrom(senderId).and(isLarge()));
+    run.runFor(MAX_DELAY);
+
+    assertThat(listImpairedBrokerIds(run)).isEmpty();
+  }
+
+  private static int selectLeader(ScriptedRun run) {
+    List<Integer> replicaIds = run.selectReplicas(1);
+    run.handOff(Keys.UPPER, replicaIds);
+    return replicaIds.getFirst();
+  }
+
+  private static Predicate<Frame> isLarge() {
+    return frame -> frame.payload().length >= LARGE_VALUE_BYTES;
+  }
+
+  private static List<Integer> listImpairedBrokerIds(ScriptedRun run) {
+    return run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList().stream()
+        .filter(finding -> finding.getKind() == Finding.Kind.BROKER_IMPAIRED)
+        .flatMap(finding -> finding.getMissingBrokerIdsList().stream())
+        .toList();
+  }
+}
