@@ -41,8 +41,9 @@ final class SpaceMonitor {
    */
   private volatile boolean allocationFailed;
 
-  /** The budget when this process had appended {@code appendedBytes} of blocks. */
-  private record Measurement(SpaceBudget budget, DiskSpace level, long appendedBytes) {}
+  /** The budget when this process had appended {@code appendedBytes} of blocks, and the log
+   * lacked {@code unloggedBytes}. */
+  private record Measurement(SpaceBudget budget, DiskSpace level, long appendedBytes, long unloggedBytes) {}
 
   /** Takes the first measurement, blocking the calling thread. */
   SpaceMonitor(
@@ -54,7 +55,7 @@ final class SpaceMonitor {
     this.streams = streams;
     this.log = log;
     this.queue = disk.createQueue("space");
-    this.measurement = new Measurement(measureBudget(), DiskSpace.SUFFICIENT, 0);
+    this.measurement = new Measurement(measureBudget(), DiskSpace.SUFFICIENT, 0, 0);
     disk.setSpaceReleaser(
         () -> {
           allocationFailed = true;
@@ -67,7 +68,13 @@ final class SpaceMonitor {
   /** Counts the blocks since the last measurement, so a burst cannot overrun a level. */
   DiskSpace getLevel() {
     Measurement last = measurement;
-    return last.budget().projectLevel(last.level(), appendedBytes.get() - last.appendedBytes());
+    long addedBytes = appendedBytes.get() - last.appendedBytes();
+    DiskSpace level = projectLevel(last);
+    // Until a checkpoint, a block is also in the log. A repair must stop before that fills the disk.
+    long peakBytes = 2 * addedBytes + last.unloggedBytes();
+    return level == DiskSpace.SUFFICIENT && last.budget().projectLevel(level, peakBytes) != level
+        ? DiskSpace.LOW
+        : level;
   }
 
   boolean hasRecoverySpace() {
@@ -90,6 +97,10 @@ final class SpaceMonitor {
     requestMeasurement();
   }
 
+  private DiskSpace projectLevel(Measurement last) {
+    return last.budget().projectLevel(last.level(), appendedBytes.get() - last.appendedBytes());
+  }
+
   private void requestMeasurement() {
     if (!measurementQueued.getAndSet(true)) {
       queue.submit(this::measureSpace, () -> {});
@@ -102,8 +113,9 @@ final class SpaceMonitor {
       reserve.deleteSharedFile();
     }
     long measuredBytes = appendedBytes.get();
+    long unloggedBytes = log.getUnsyncedBytes();
     SpaceBudget budget = measureBudget();
-    DiskSpace level = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(getLevel());
+    DiskSpace level = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(projectLevel(measurement));
     if (level != measurement.level()) {
       LOGGER.warn(
           "Disk space is now {}, with {} MiB available beside the reserve: {}",
@@ -111,7 +123,7 @@ final class SpaceMonitor {
           Math.max(0, budget.getAvailableBytes()) >> 20,
           describeLevel(level));
     }
-    measurement = new Measurement(budget, level, measuredBytes);
+    measurement = new Measurement(budget, level, measuredBytes, unloggedBytes);
     log.setSpaceLimitBytes(
         Math.max(config.logSegmentBytes(), budget.getAvailableBytes() / LOG_SPACE_DIVISOR));
     if (refillDue.getAndSet(false) && isReserveFileNeeded(budget)) {
