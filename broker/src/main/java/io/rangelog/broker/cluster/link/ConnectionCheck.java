@@ -13,7 +13,11 @@ import java.util.function.Function;
  * acknowledges each frame without a body at once.
  */
 public final class ConnectionCheck implements ConnectionHandler {
-  public static final long HANDSHAKE_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final long MIN_TRANSFER_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** A handshake has two or three round trips, and TCP's slow start takes about eight. */
+  private static final int HANDSHAKES_PER_TRANSFER = 4;
 
   /** The progress of a check. */
   public enum State {
@@ -26,16 +30,15 @@ public final class ConnectionCheck implements ConnectionHandler {
   private final LocalBroker local;
   private final Connection connection;
   private final int paddingBytes;
-  private final long transferTimeoutNanos;
   private final long startNanos;
-  private long handshakeNanos = HANDSHAKE_TIMEOUT_NANOS;
+  private long minHandshakeNanos;
   private long deadlineNanos;
   private long durationNanos;
   private State state = State.CONNECTING;
 
   ConnectionCheck(
-      LocalBroker local, Function<ConnectionHandler, Connection> connector, int paddingBytes, long transferTimeoutNanos) {
-    this.transferTimeoutNanos = transferTimeoutNanos;
+      LocalBroker local, Function<ConnectionHandler, Connection> connector, int paddingBytes, long minHandshakeNanos) {
+    this.minHandshakeNanos = minHandshakeNanos;
     this.local = local;
     this.paddingBytes = paddingBytes;
     this.startNanos = local.getUptimeNanos();
@@ -52,9 +55,9 @@ public final class ConnectionCheck implements ConnectionHandler {
     return state;
   }
 
-  /** Returns how long the first acknowledgement took, or its timeout if there was none. */
-  public long getHandshakeNanos() {
-    return handshakeNanos;
+  /** Returns the shortest handshake of this and earlier checks, which measures the distance. */
+  public long getMinHandshakeNanos() {
+    return minHandshakeNanos;
   }
 
   /** Returns how long a finished check took. */
@@ -66,8 +69,8 @@ public final class ConnectionCheck implements ConnectionHandler {
   public void onFrame(FrameType type, byte[] payload) {
     if (state == State.CONNECTING) {
       state = State.SENDING;
-      handshakeNanos = local.getUptimeNanos() - startNanos;
-      deadlineNanos = local.getUptimeNanos() + transferTimeoutNanos;
+      minHandshakeNanos = Math.min(minHandshakeNanos, local.getUptimeNanos() - startNanos);
+      deadlineNanos = local.getUptimeNanos() + MIN_TRANSFER_TIMEOUT_NANOS + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
       sendFrame(PeerFrame.newBuilder().setPadding(ByteString.copyFrom(new byte[paddingBytes])));
     } else {
       finishCheck(State.PASSED);

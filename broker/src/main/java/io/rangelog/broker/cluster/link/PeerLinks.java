@@ -62,11 +62,11 @@ public final class PeerLinks {
   }
 
   /** Starts a check of {@code address} on a connection of its own, which affects no link. */
-  public ConnectionCheck startCheck(String address, int paddingBytes, long transferTimeoutNanos) {
+  public ConnectionCheck startCheck(String address, int paddingBytes, long minHandshakeNanos) {
     return new ConnectionCheck(
         local,
         handler -> network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
-        paddingBytes, transferTimeoutNanos);
+        paddingBytes, minHandshakeNanos);
   }
 
   /** Returns whether a recently used link was reset or refused, or is silent. */

@@ -23,11 +23,6 @@ final class PeerChecker {
   /** Every small check of a distant peer is slow, so it gets a large one only this often. */
   private static final long LARGE_INTERVAL_NANOS = 30_000_000_000L;
 
-  private static final long MIN_TRANSFER_TIMEOUT_NANOS = 2_000_000_000L;
-
-  /** A handshake has two or three round trips, and TCP's slow start takes about eight. */
-  private static final int HANDSHAKES_PER_TRANSFER = 4;
-
   private static final int REPORTED_FAILURE_COUNT = 2;
 
   private final LocalBroker local;
@@ -37,7 +32,7 @@ final class PeerChecker {
   private int largeFailureCount;
 
   /** Measures the distance of the peer. The latest handshake would include its congestion. */
-  private long minHandshakeNanos = ConnectionCheck.HANDSHAKE_TIMEOUT_NANOS;
+  private long minHandshakeNanos = Long.MAX_VALUE;
 
   private long nextCheckNanos;
   private long nextLargeCheckNanos;
@@ -68,13 +63,13 @@ final class PeerChecker {
   void tick(String address) {
     if (!pollCheck() && local.getUptimeNanos() >= nextCheckNanos) {
       check =
-          links.startCheck(address, usesLargePadding ? LARGE_PADDING_BYTES : SMALL_PADDING_BYTES, MIN_TRANSFER_TIMEOUT_NANOS + HANDSHAKES_PER_TRANSFER * minHandshakeNanos);
+          links.startCheck(address, usesLargePadding ? LARGE_PADDING_BYTES : SMALL_PADDING_BYTES, minHandshakeNanos);
     }
   }
 
   private void finishCheck(boolean passed, ConnectionCheck finished) {
     long durationNanos = finished.getDurationNanos();
-    minHandshakeNanos = Math.min(minHandshakeNanos, finished.getHandshakeNanos());
+    minHandshakeNanos = finished.getMinHandshakeNanos();
     long nowNanos = local.getUptimeNanos();
     check = null;
     if (usesLargePadding) {
