@@ -1,6 +1,5 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
@@ -9,6 +8,7 @@ import io.rangelog.broker.cluster.DataPlane;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.consumergroup.GroupShard;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
@@ -303,7 +303,8 @@ public final class Broker {
       DataNode node = dataNode;
       return node == null
           ? BrokerLoad.NONE
-          : leaderWeight.addLeaderWeight(node.getLoad().withDelays(delays).withChecks(createChecks()));
+          : leaderWeight.addLeaderWeight(
+              node.getLoad().withDelays(delays).withChecks(createChecks()));
     }
 
     private BrokerChecks createChecks() {

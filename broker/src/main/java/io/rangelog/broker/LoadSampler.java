@@ -1,8 +1,8 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
@@ -83,7 +83,8 @@ final class LoadSampler {
             context.storage().getDiskSpace(),
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
-            BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())), BrokerChecks.getDefaultInstance());
+            BrokerUtilization.fromUsage(current.usage().subtract(previous.usage())),
+            BrokerChecks.getDefaultInstance());
     replicas.setHeadroom(load.utilization().getHeadroom());
     previous = current;
     writeDelaySumNanos = 0;

@@ -41,9 +41,12 @@ final class SpaceMonitor {
    */
   private volatile boolean allocationFailed;
 
-  /** The budget when this process had appended {@code appendedBytes} of blocks, and the log
-   * lacked {@code unloggedBytes}. */
-  private record Measurement(SpaceBudget budget, DiskSpace level, long appendedBytes, long unloggedBytes) {}
+  /**
+   * The budget when this process had appended {@code appendedBytes} of blocks, and the log lacked
+   * {@code unloggedBytes}.
+   */
+  private record Measurement(
+      SpaceBudget budget, DiskSpace level, long appendedBytes, long unloggedBytes) {}
 
   /** Takes the first measurement, blocking the calling thread. */
   SpaceMonitor(
@@ -70,7 +73,8 @@ final class SpaceMonitor {
     Measurement last = measurement;
     long addedBytes = appendedBytes.get() - last.appendedBytes();
     DiskSpace level = projectLevel(last);
-    // Until a checkpoint, a block is also in the log. A repair must stop before that fills the disk.
+    // Until a checkpoint, a block is also in the log. A repair must stop before that fills the
+    // disk.
     long peakBytes = 2 * addedBytes + last.unloggedBytes();
     return level == DiskSpace.SUFFICIENT && last.budget().projectLevel(level, peakBytes) != level
         ? DiskSpace.LOW
@@ -115,7 +119,8 @@ final class SpaceMonitor {
     long measuredBytes = appendedBytes.get();
     long unloggedBytes = log.getUnsyncedBytes();
     SpaceBudget budget = measureBudget();
-    DiskSpace level = allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(projectLevel(measurement));
+    DiskSpace level =
+        allocationFailed ? DiskSpace.EXHAUSTED : budget.computeLevel(projectLevel(measurement));
     if (level != measurement.level()) {
       LOGGER.warn(
           "Disk space is now {}, with {} MiB available beside the reserve: {}",

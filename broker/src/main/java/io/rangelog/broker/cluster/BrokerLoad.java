@@ -1,7 +1,7 @@
 package io.rangelog.broker.cluster;
 
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
@@ -10,7 +10,8 @@ import java.util.List;
  * A broker's measured load over all topics.
  *
  * @param writeDelayNanos the recent time for a write to become durable
- * @param draining whether the broker is about to stop or is impaired, and should lead and follow nothing
+ * @param draining whether the broker is about to stop or is impaired, and should lead and follow
+ *     nothing
  * @param producerIdSketch summarizes the producer IDs that the broker holds; empty if they are few
  * @param delays only shown to operators; no decision depends on them
  */
@@ -26,7 +27,7 @@ public record BrokerLoad(
     boolean shortOfDescriptors,
     BrokerDelays delays,
     BrokerUtilization utilization,
- BrokerChecks checks) {
+    BrokerChecks checks) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -54,7 +55,8 @@ public record BrokerLoad(
         DiskSpace.SUFFICIENT,
         /* shortOfDescriptors= */ false,
         BrokerDelays.getDefaultInstance(),
-        BrokerUtilization.IDLE, BrokerChecks.getDefaultInstance());
+        BrokerUtilization.IDLE,
+        BrokerChecks.getDefaultInstance());
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -87,7 +89,10 @@ public record BrokerLoad(
   }
 
   private BrokerLoad copyLoad(
-      boolean isDraining, BrokerDelays newDelays, BrokerUtilization newUtilization, BrokerChecks newChecks) {
+      boolean isDraining,
+      BrokerDelays newDelays,
+      BrokerUtilization newUtilization,
+      BrokerChecks newChecks) {
     return new BrokerLoad(
         ledRecordsPerSecond,
         replicatedBytesPerSecond,
@@ -99,6 +104,7 @@ public record BrokerLoad(
         diskSpace,
         shortOfDescriptors,
         newDelays,
-        newUtilization, newChecks);
+        newUtilization,
+        newChecks);
   }
 }

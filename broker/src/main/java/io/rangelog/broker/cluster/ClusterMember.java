@@ -1,9 +1,9 @@
 package io.rangelog.broker.cluster;
 
-import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.group.RaftGroups;
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.liveness.SwimDriver;
 import io.rangelog.broker.cluster.loss.DeclareLostHandler;
 import io.rangelog.broker.cluster.loss.LossTable;
@@ -200,7 +200,8 @@ final class ClusterMember implements ControlPlane {
       checkDisk();
       impairmentDetector.tick();
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
-        load = impairmentDetector.addChecks(dataPlane.getLoad(), environment.directory().getBrokers());
+        load =
+            impairmentDetector.addChecks(dataPlane.getLoad(), environment.directory().getBrokers());
         publishState();
         dataPlane.onBrokers(environment.directory().getBrokers());
       }

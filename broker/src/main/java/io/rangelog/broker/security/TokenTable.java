@@ -1,7 +1,7 @@
 package io.rangelog.broker.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.TreeMap;
+
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.Tokens;
 import java.util.ArrayList;
@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

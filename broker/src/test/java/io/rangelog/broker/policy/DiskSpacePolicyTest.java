@@ -6,10 +6,10 @@ import static io.rangelog.protocol.proto.DiskSpace.LOW;
 import static io.rangelog.protocol.proto.DiskSpace.SUFFICIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
@@ -52,7 +52,8 @@ class DiskSpacePolicyTest {
                             spaces[id],
                             false,
                             BrokerDelays.getDefaultInstance(),
-                            BrokerUtilization.IDLE, BrokerChecks.getDefaultInstance())))
+                            BrokerUtilization.IDLE,
+                            BrokerChecks.getDefaultInstance())))
             .toList();
     PlacementView cluster = new PlacementView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();

@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import java.util.ArrayList;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -28,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -188,11 +188,14 @@ final class NettyNetwork implements Network {
       return;
     }
     try {
-      var unused = hostResolver.resolveHost(target.host()).thenAccept(
-          addresses -> {
-            List<InetAddress> candidates = orderAddresses(addresses, hello);
-            loop.execute(() -> openChannel(loop, connection, target, candidates, hello));
-          });
+      var unused =
+          hostResolver
+              .resolveHost(target.host())
+              .thenAccept(
+                  addresses -> {
+                    List<InetAddress> candidates = orderAddresses(addresses, hello);
+                    loop.execute(() -> openChannel(loop, connection, target, candidates, hello));
+                  });
     } catch (RejectedExecutionException e) {
       connection.fail(MAX_CONCURRENT_RESOLUTIONS + " name resolutions are already in progress");
     }

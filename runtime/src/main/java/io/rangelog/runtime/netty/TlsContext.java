@@ -1,7 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import java.time.Instant;
-import java.security.cert.X509Certificate;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -16,6 +14,8 @@ import io.rangelog.runtime.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;

@@ -37,7 +37,10 @@ public final class ConnectionCheck implements ConnectionHandler {
   private State state = State.CONNECTING;
 
   ConnectionCheck(
-      LocalBroker local, Function<ConnectionHandler, Connection> connector, int paddingBytes, long minHandshakeNanos) {
+      LocalBroker local,
+      Function<ConnectionHandler, Connection> connector,
+      int paddingBytes,
+      long minHandshakeNanos) {
     this.minHandshakeNanos = minHandshakeNanos;
     this.local = local;
     this.paddingBytes = paddingBytes;
@@ -70,7 +73,10 @@ public final class ConnectionCheck implements ConnectionHandler {
     if (state == State.CONNECTING) {
       state = State.SENDING;
       minHandshakeNanos = Math.min(minHandshakeNanos, local.getUptimeNanos() - startNanos);
-      deadlineNanos = local.getUptimeNanos() + MIN_TRANSFER_TIMEOUT_NANOS + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
+      deadlineNanos =
+          local.getUptimeNanos()
+              + MIN_TRANSFER_TIMEOUT_NANOS
+              + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
       sendFrame(PeerFrame.newBuilder().setPadding(ByteString.copyFrom(new byte[paddingBytes])));
     } else {
       finishCheck(State.PASSED);

@@ -53,11 +53,11 @@ final class OutboundLink implements ConnectionHandler {
   }
 
   static Hello createHello(LocalBroker local) {
-    return        Hello.newBuilder()
-            .setKind(ConnectionKind.PEER_CONTROL)
-            .setClusterId(local.getSender().getClusterId())
-            .setSender(local.getIdentity())
-            .build();
+    return Hello.newBuilder()
+        .setKind(ConnectionKind.PEER_CONTROL)
+        .setClusterId(local.getSender().getClusterId())
+        .setSender(local.getIdentity())
+        .build();
   }
 
   boolean isDown() {
@@ -151,7 +151,9 @@ final class OutboundLink implements ConnectionHandler {
     close();
     dialNanos = local.getUptimeNanos();
     waitingSinceNanos = dialNanos;
-    channel = new FrameChannel(local, network.connect(local.getLoop(), address, createHello(local), this));
+    channel =
+        new FrameChannel(
+            local, network.connect(local.getLoop(), address, createHello(local), this));
     return channel;
   }
 

@@ -65,8 +65,10 @@ public final class PeerLinks {
   public ConnectionCheck startCheck(String address, int paddingBytes, long minHandshakeNanos) {
     return new ConnectionCheck(
         local,
-        handler -> network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
-        paddingBytes, minHandshakeNanos);
+        handler ->
+            network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
+        paddingBytes,
+        minHandshakeNanos);
   }
 
   /** Returns whether a recently used link was reset or refused, or is silent. */

@@ -49,7 +49,9 @@ public final class ImpairmentDetector {
     checkers
         .entrySet()
         .removeIf(
-            entry -> targets.stream().noneMatch(target -> target.incarnation() == entry.getKey()) && !entry.getValue().pollCheck());
+            entry ->
+                targets.stream().noneMatch(target -> target.incarnation() == entry.getKey())
+                    && !entry.getValue().pollCheck());
     for (BrokerInfo target : targets) {
       checkers
           .computeIfAbsent(target.incarnation(), _ -> new PeerChecker(local, links))

@@ -63,7 +63,10 @@ final class PeerChecker {
   void tick(String address) {
     if (!pollCheck() && local.getUptimeNanos() >= nextCheckNanos) {
       check =
-          links.startCheck(address, usesLargePadding ? LARGE_PADDING_BYTES : SMALL_PADDING_BYTES, minHandshakeNanos);
+          links.startCheck(
+              address,
+              usesLargePadding ? LARGE_PADDING_BYTES : SMALL_PADDING_BYTES,
+              minHandshakeNanos);
     }
   }
 

@@ -145,7 +145,8 @@ public final class SwimDriver implements SwimHost {
             load.getShortOfDescriptors(),
             load.getDelays(),
             new BrokerUtilization(
-                load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()), load.getChecks()));
+                load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()),
+            load.getChecks()));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 

@@ -1,10 +1,9 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
-import java.util.function.Predicate;
-import io.rangelog.broker.cluster.BrokerLoad;
-import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -17,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Asks several Raft groups for their health, once each, and combines the answers. */
 public final class HealthCollector {
