@@ -6,7 +6,6 @@ import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulated.Frame;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +23,8 @@ class ImpairedBrokerTest {
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(LARGE_VALUE_BYTES);
 
-    FrameRules.Rule fault = run.getFrameRules().hold(Frames.isTo(leaderId).and(isLarge()));
+    FrameRules.Rule fault =
+        run.getFrameRules().hold(Frames.isTo(leaderId).and(ImpairedBrokerTest::isLarge));
     producer.sendAndWait(Keys.UPPER);
 
     assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(MAX_DELAY);
@@ -54,7 +54,7 @@ class ImpairedBrokerTest {
   void faultOfAllBrokersIsReportedAndDrainsNone() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
 
-    run.getFrameRules().hold(isLarge());
+    run.getFrameRules().hold(ImpairedBrokerTest::isLarge);
     run.runFor(MAX_DELAY);
 
     assertThat(listImpairedBrokerIds(run)).containsExactly(0, 1, 2);
@@ -69,7 +69,7 @@ class ImpairedBrokerTest {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
     int senderId = (selectLeader(run) + 1) % 3;
 
-    run.getFrameRules().hold(Frames.isFrom(senderId).and(isLarge()));
+    run.getFrameRules().hold(Frames.isFrom(senderId).and(ImpairedBrokerTest::isLarge));
     run.runFor(MAX_DELAY);
 
     assertThat(listImpairedBrokerIds(run)).isEmpty();
@@ -81,8 +81,8 @@ class ImpairedBrokerTest {
     return replicaIds.getFirst();
   }
 
-  private static Predicate<Frame> isLarge() {
-    return frame -> frame.payload().length >= LARGE_VALUE_BYTES;
+  private static boolean isLarge(Frame frame) {
+    return frame.payload().length >= LARGE_VALUE_BYTES;
   }
 
   private static List<Integer> listImpairedBrokerIds(ScriptedRun run) {
