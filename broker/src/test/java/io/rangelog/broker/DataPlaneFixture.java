@@ -63,6 +63,8 @@ abstract class DataPlaneFixture {
         defaults.maxFlushDelayNanos(),
         defaults.repairBytesPerSecond(),
         /* maxProducerCount= */ 100,
+        defaults.producerIdleTimeoutNanos(),
+        /* maxSpanCount= */ 200,
         /* maxResolvedSpanCount= */ 4,
         /* producerPageBytes= */ 1);
   }

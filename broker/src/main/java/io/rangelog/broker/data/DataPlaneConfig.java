@@ -1,5 +1,7 @@
 package io.rangelog.broker.data;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Limits and timeouts of the data plane.
  *
@@ -13,6 +15,9 @@ package io.rangelog.broker.data;
  * @param maxReadBytes size of one read for a subscriber, a lagging follower or a repair
  * @param maxFlushDelayNanos longest pause between two flushes of a busy delivery loop
  * @param maxProducerCount producer IDs over all topics, above which new IDs are refused
+ * @param producerIdleTimeoutNanos how long an idle named producer is kept, unless its topic's
+ *     retention is longer
+ * @param maxSpanCount spans of sequences over all topics, around which the oldest are dropped
  * @param maxResolvedSpanCount spans kept per producer below its lowest unresolved sequence, memory
  *     permitting
  * @param producerPageBytes size of one page of producer state
@@ -28,6 +33,8 @@ public record DataPlaneConfig(
     long maxFlushDelayNanos,
     long repairBytesPerSecond,
     int maxProducerCount,
+    long producerIdleTimeoutNanos,
+    int maxSpanCount,
     int maxResolvedSpanCount,
     int producerPageBytes) {
   /**
@@ -38,6 +45,9 @@ public record DataPlaneConfig(
 
   /** A gapless producer takes 80 bytes, so the tables fill 16% of the heap at the ID limit. */
   private static final int HEAP_BYTES_PER_PRODUCER = 512;
+
+  /** A span takes 16 to 40 bytes. */
+  private static final int HEAP_BYTES_PER_SPAN = 256;
 
   public static DataPlaneConfig createDefault() {
     return new DataPlaneConfig(
@@ -51,6 +61,8 @@ public record DataPlaneConfig(
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
         /* maxProducerCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PRODUCER),
+        /* producerIdleTimeoutNanos= */ TimeUnit.DAYS.toNanos(7),
+        /* maxSpanCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SPAN),
         /* maxResolvedSpanCount= */ 1 << 21,
         /* producerPageBytes= */ 64 << 10);
   }

@@ -36,8 +36,6 @@ public final class ProducerState {
    */
   static final int FORMAT_VERSION = 3;
 
-  private static final long MIN_IDLE_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
-
   /**
    * A page that a seal waits for is this many times larger, to save round trips and loop passes.
    */
@@ -49,6 +47,7 @@ public final class ProducerState {
   private final EventLoop loop;
   private final SendClock sendClock = new SendClock();
   private final int pageBytes;
+  private final long minIdleTimeoutNanos;
   private final long tableId;
   private final ProducerTable table;
   private final ProducerBudget budget;
@@ -70,6 +69,7 @@ public final class ProducerState {
       Runnable onCoverageAdded) {
     this.loop = loop;
     this.topicId = topicId;
+    this.minIdleTimeoutNanos = config.producerIdleTimeoutNanos();
     this.pageBytes = config.producerPageBytes();
     this.tableId = loop.getRandom().nextLong();
     this.table = new ProducerTable(budget, topicId, tableId);
@@ -286,7 +286,7 @@ public final class ProducerState {
   }
 
   long getIdleTimeoutNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(Math.max(retentionMillis, MIN_IDLE_TIMEOUT_MILLIS));
+    return Math.max(TimeUnit.MILLISECONDS.toNanos(retentionMillis), minIdleTimeoutNanos);
   }
 
   /** Removes automatic producers. {@link RowReconciler} removes the named ones. */

@@ -25,9 +25,6 @@ final class RowSequences {
   /** A smaller set is not worth a lookup while the budget has room. */
   private static final int SMALL_SET_SPAN_COUNT = 1 << 15;
 
-  /** The records of a producer with at most this many spans are never refused. */
-  private static final int ALWAYS_ADMITTED_SPAN_COUNT = 64;
-
   private final ProducerRows rows;
   private final SpanBudget budget;
   private final IntConsumer onRewritten;
@@ -87,8 +84,7 @@ final class RowSequences {
   boolean extendsLargeSet(int row, long sequence) {
     SparseSequences sequences = findSparseSequences(row);
     return sequences != null
-        && sequences.spans.getSpanCount() > ALWAYS_ADMITTED_SPAN_COUNT
-        && sequences.spans.getSpanCount() > budget.getShareSpanCount()
+        && budget.isLargeSet(sequences.spans.getSpanCount())
         && (sequence < sequences.spans.getFirst(0) - 1 || sequence > sequences.spans.getEnd());
   }
 

@@ -16,24 +16,27 @@ import java.util.Set;
  * </ol>
  */
 final class SpanBudget {
-  /** Per producer ID of the ID limit. The levels are around 2 M spans per 512 MiB of heap. */
-  private static final double TARGET_FACTOR = 1.75;
+  /** The levels are multiples of {@link DataPlaneConfig#maxSpanCount}. */
+  private static final double TARGET_FACTOR = 0.875;
 
-  private static final double SOFT_LIMIT_FACTOR = 2.25;
-  private static final double ADMISSION_LIMIT_FACTOR = 2.75;
-  private static final double HARD_LIMIT_FACTOR = 3.5;
+  private static final double SOFT_LIMIT_FACTOR = 1.125;
+  private static final double ADMISSION_LIMIT_FACTOR = 1.375;
+  private static final double HARD_LIMIT_FACTOR = 1.75;
 
   /** What a set's objects count in addition to its spans. */
   private static final int OVERHEAD_SPAN_COUNT = 1;
 
-  private final int maxProducerCount;
+  /** A set of at most this part of the budget is never refused: 64 spans by default. */
+  private static final int SMALL_SET_DIVISOR = 1 << 15;
+
+  private final int maxSpanCount;
   private final int maxResolvedSpanCount;
   private final Set<RowSequences> tables = new LinkedHashSet<>();
   private long sparseRowCount;
   private long spanCount;
 
   SpanBudget(DataPlaneConfig config) {
-    maxProducerCount = config.maxProducerCount();
+    maxSpanCount = config.maxSpanCount();
     maxResolvedSpanCount = config.maxResolvedSpanCount();
   }
 
@@ -60,28 +63,33 @@ final class SpanBudget {
 
   /** Returns one row's equal share of the target. */
   int getShareSpanCount() {
-    long targetCount = (long) (maxProducerCount * TARGET_FACTOR);
+    long targetCount = (long) (maxSpanCount * TARGET_FACTOR);
     return Math.clamp(
         targetCount / Math.max(1, sparseRowCount) - OVERHEAD_SPAN_COUNT, 1, Integer.MAX_VALUE / 2);
   }
 
+  /** Returns whether a set is large enough for its records to be refused. */
+  boolean isLargeSet(int setSpanCount) {
+    return setSpanCount > maxSpanCount / SMALL_SET_DIVISOR && setSpanCount > getShareSpanCount();
+  }
+
   boolean exceedsTarget() {
-    return spanCount > maxProducerCount * TARGET_FACTOR;
+    return spanCount > maxSpanCount * TARGET_FACTOR;
   }
 
   boolean exceedsSoftLimit() {
-    return spanCount > maxProducerCount * SOFT_LIMIT_FACTOR;
+    return spanCount > maxSpanCount * SOFT_LIMIT_FACTOR;
   }
 
   boolean isExhausted() {
-    return spanCount > maxProducerCount * ADMISSION_LIMIT_FACTOR;
+    return spanCount > maxSpanCount * ADMISSION_LIMIT_FACTOR;
   }
 
   /**
    * Must follow each union. It drops unresolved spans only if dropping the others is not enough.
    */
   void enforceHardLimit(long nowNanos) {
-    if (spanCount > maxProducerCount * HARD_LIMIT_FACTOR) {
+    if (spanCount > maxSpanCount * HARD_LIMIT_FACTOR) {
       tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ true, nowNanos));
       if (isExhausted()) {
         tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ false, nowNanos));

@@ -120,6 +120,8 @@ class SpanBudgetTest {
             defaults.maxFlushDelayNanos(),
             defaults.repairBytesPerSecond(),
             maxProducerCount,
+            defaults.producerIdleTimeoutNanos(),
+            /* maxSpanCount= */ 2 * maxProducerCount,
             defaults.maxResolvedSpanCount(),
             defaults.producerPageBytes()));
   }

@@ -53,6 +53,7 @@ final class TuningBounds {
             "storage.writeBufferBytes", limits.directBytes() / 32,
             "dataPlane.maxBufferedBytes", limits.heapBytes() / 4,
             "dataPlane.maxProducerCount", limits.heapBytes() / 256,
+            "dataPlane.maxSpanCount", limits.heapBytes() / 128,
             "cluster.raft.maxPendingBytes", limits.heapBytes() / 4,
             "cluster.raft.maxInFlightBytes", limits.heapBytes() / 32,
             "cluster.raft.snapshotThresholdBytes", limits.heapBytes() / 64);

@@ -17,7 +17,7 @@ final class AnswerChecker {
 
   static void checkHistory(History history, KeyLogs logs) {
     for (SentRecord record : history.getRecords()) {
-      checkFailures(record, logs, history.isLossAccepted());
+      checkFailures(record, logs, history);
     }
     for (Read read : history.getReads()) {
       for (Read.End end : read.getEnds()) {
@@ -26,7 +26,7 @@ final class AnswerChecker {
     }
   }
 
-  private static void checkFailures(SentRecord record, KeyLogs logs, boolean lossAccepted) {
+  private static void checkFailures(SentRecord record, KeyLogs logs, History history) {
     List<SentRecord.Send> sends = record.getSends();
     if (logs.contains(record)
         && sends.stream().allMatch(send -> send.outcome() == SentRecord.Outcome.NOT_STORED)) {
@@ -36,12 +36,39 @@ final class AnswerChecker {
     boolean resolved = false;
     for (SentRecord.Send send : sends) {
       // After an accepted loss, a broker cannot tell an expired record from a lost one.
-      boolean ambiguous = lossAccepted && record.mayBeExpired(send.endNanos());
-      if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE && !resolved && !ambiguous) {
+      boolean ambiguous = history.isLossAccepted() && record.mayBeExpired(send.endNanos());
+      if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE
+          && !resolved
+          && !ambiguous
+          && countBacklog(history, send) < history.getMaxSpanCount()) {
         throw new Violation(Property.P5, "%s was refused as stale while unresolved", record);
       }
       resolved |= send.outcome() != SentRecord.Outcome.UNRESOLVED;
     }
+  }
+
+  /**
+   * Bounds the spans that waiting sends protected during {@code stale}: it counts the records from
+   * the start of the oldest of those sends on.
+   */
+  private static long countBacklog(History history, SentRecord.Send stale) {
+    long oldestNanos =
+        history.getRecords().stream()
+            .flatMap(record -> record.getSends().stream())
+            .filter(send -> send.outcome() != SentRecord.Outcome.UNRESOLVED)
+            .filter(send -> send.endNanos() >= stale.startNanos())
+            .mapToLong(SentRecord.Send::startNanos)
+            .min()
+            .orElseThrow();
+    return history.getRecords().stream()
+        .filter(
+            record ->
+                record.getSends().stream()
+                    .anyMatch(
+                        send ->
+                            send.startNanos() >= oldestNanos
+                                && send.startNanos() <= stale.endNanos()))
+        .count();
   }
 
   private static void checkEnd(Read read, Read.End end, KeyLogs logs) {

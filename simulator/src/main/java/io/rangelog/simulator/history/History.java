@@ -28,6 +28,7 @@ public final class History {
 
   private final Set<String> declaredHosts = new HashSet<>();
   private boolean lossAccepted;
+  private int maxSpanCount = Integer.MAX_VALUE;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
   public SentRecord createRecord(
@@ -103,6 +104,15 @@ public final class History {
   public void addDeclarationRequest(String host, boolean acceptDataLoss) {
     declaredHosts.add(host);
     lossAccepted |= acceptDataLoss;
+  }
+
+  /** Returns the brokers' span budget, beyond which no deduplication window is promised. */
+  public int getMaxSpanCount() {
+    return maxSpanCount;
+  }
+
+  public void setMaxSpanCount(int spanCount) {
+    maxSpanCount = spanCount;
   }
 
   public boolean isLossAccepted() {

@@ -81,7 +81,11 @@ final class ConfigDraws {
             PlacementConfig.createDefault().slowWriteDelayNanos()));
   }
 
-  static DataPlaneConfig drawDataPlane(RandomGenerator random, int maxProducerCount) {
+  static DataPlaneConfig drawDataPlane(
+      RandomGenerator random,
+      int maxProducerCount,
+      int maxSpanCount,
+      long producerIdleTimeoutNanos) {
     DataPlaneConfig defaults = DataPlaneConfig.createDefault();
     return new DataPlaneConfig(
         defaults.leaderTimeoutNanos(),
@@ -94,6 +98,8 @@ final class ConfigDraws {
         defaults.maxFlushDelayNanos(),
         /* repairBytesPerSecond= */ Draws.drawLogUniform(random, 100 << 10, 50 << 20),
         maxProducerCount,
+        producerIdleTimeoutNanos,
+        maxSpanCount,
         /* maxResolvedSpanCount= */ Draws.drawCount(random, 1, 1024),
         /* producerPageBytes= */ Draws.drawCount(random, 32, 128 << 10));
   }

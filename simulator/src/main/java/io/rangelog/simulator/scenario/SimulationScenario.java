@@ -52,6 +52,9 @@ public record SimulationScenario(
   /** Exceeds the two minutes after which an idle automatic producer ID may expire. */
   private static final long EXPIRY_DURATION_NANOS = TimeUnit.SECONDS.toNanos(200);
 
+  /** In a run in which named producers expire. Its topics have no longer retention. */
+  private static final long SHORT_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+
   public static SimulationScenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int brokerCount =
@@ -59,7 +62,16 @@ public record SimulationScenario(
     // Clients forward their records only in a large cluster, and only to many leaders.
     boolean manyLeaders = brokerCount >= 9;
     boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
-    boolean expiresProducerIds = Draws.drawChance(new SplittableRandom(~seed), 0.02);
+    RandomGenerator limitRandom = new SplittableRandom(~seed);
+    boolean expiresProducerIds = Draws.drawChance(limitRandom, 0.02);
+    long idleTimeoutNanos =
+        Draws.drawChance(limitRandom, 0.03)
+            ? SHORT_IDLE_TIMEOUT_NANOS
+            : DataPlaneConfig.createDefault().producerIdleTimeoutNanos();
+    int maxSpanCount =
+        Draws.drawChance(limitRandom, 0.3)
+            ? Draws.drawCount(limitRandom, 64, 2048)
+            : 2 * LARGE_PRODUCER_LIMIT;
     FaultPlan faults = FaultPlan.draw(random, brokerCount);
 
     return new SimulationScenario(
@@ -73,7 +85,7 @@ public record SimulationScenario(
         Draws.drawLogUniform(random, 1_000, 1_000_000),
         Draws.drawLogUniform(random, 1_000, 10_000_000),
         Draws.drawNanos(random, 1, 1_000),
-        expiresProducerIds
+        expiresProducerIds || idleTimeoutNanos == SHORT_IDLE_TIMEOUT_NANOS
             ? EXPIRY_DURATION_NANOS
             : faults.serial()
                 ? TimeUnit.SECONDS.toNanos(100)
@@ -85,15 +97,23 @@ public record SimulationScenario(
         ConfigDraws.drawCoordinator(random, manyLeaders ? 1 : 8),
         StorageConfig.createForSimulation(1 << random.nextInt(7)),
         ConfigDraws.drawDataPlane(
-            random, expiresProducerIds ? SMALL_PRODUCER_LIMIT : LARGE_PRODUCER_LIMIT),
+            random,
+            expiresProducerIds ? SMALL_PRODUCER_LIMIT : LARGE_PRODUCER_LIMIT,
+            maxSpanCount,
+            idleTimeoutNanos),
         IntStream.range(0, Draws.drawChance(random, 0.25) && !expiresProducerIds ? 2 : 1)
             .mapToObj(index -> TopicPlan.draw(random, "topic" + index, manyLeaders ? 8 : 1))
+            .map(plan -> plan.limitRetention(idleTimeoutNanos))
             .toList(),
         faults);
   }
 
   public boolean expiresProducerIds() {
     return dataPlane.maxProducerCount() == SMALL_PRODUCER_LIMIT;
+  }
+
+  public boolean expiresNamedProducers() {
+    return dataPlane.producerIdleTimeoutNanos() == SHORT_IDLE_TIMEOUT_NANOS;
   }
 
   public List<String> getSeedAddresses() {

@@ -26,6 +26,15 @@ public record TopicPlan(
         Draws.drawCount(random, 2, 300));
   }
 
+  TopicPlan limitRetention(long maxRetentionNanos) {
+    return new TopicPlan(
+        new HistoryTopic(topic.name(), Math.min(topic.retentionNanos(), maxRetentionNanos)),
+        rangeCount,
+        autoscale,
+        splitRecordsPerSecond,
+        keyCount);
+  }
+
   public TopicSettings createSettings() {
     return TopicSettings.newBuilder()
         .setRetentionMillis(TimeUnit.NANOSECONDS.toMillis(topic.retentionNanos()))

@@ -43,9 +43,17 @@ final class Traffic {
     return plan.topic();
   }
 
+  String drawKey() {
+    return drawKey(random, plan);
+  }
+
   SentRecord createRecord(String producerName) {
     int valueBytes = Draws.drawCount(random, Integer.BYTES, maxValueBytes);
-    return history.createRecord(plan.topic(), producerName, drawKey(random, plan), valueBytes);
+    return history.createRecord(plan.topic(), producerName, drawKey(), valueBytes);
+  }
+
+  SentRecord createRecord(String producerName, String key) {
+    return history.createRecord(plan.topic(), producerName, key, Integer.BYTES);
   }
 
   List<SentRecord> createBurst(String producerName) {

@@ -50,6 +50,7 @@ public final class Workload {
     this.random = scheduler.splitRandom();
     this.history = history;
     this.scenario = scenario;
+    history.setMaxSpanCount(scenario.dataPlane().maxSpanCount());
     List<String> seeds = scenario.getSeedAddresses();
     this.probeHost =
         new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
@@ -219,6 +220,12 @@ public final class Workload {
       ClientHost host = Draws.drawElement(random, clientHosts);
       String name = host.getHost() + "/writer" + index;
       Traffic traffic = new Traffic(random, history, plan);
+      if (scenario.expiresNamedProducers()) {
+        // The other named writers may repeat a record after they have been idle.
+        addWriter(host, new SlowWriter(name, traffic));
+        addWriter(host, new AutomaticWriter(random, name + "/automatic", traffic));
+        continue;
+      }
       addWriter(
           host,
           // Named IDs do not expire, so one per record would exhaust a small limit.

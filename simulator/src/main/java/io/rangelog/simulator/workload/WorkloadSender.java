@@ -44,10 +44,15 @@ public final class WorkloadSender {
     session.handleResult(future, _ -> {}, failure -> checkFailure(record, failure));
   }
 
-  /** A refusal for lack of space is logged instead, for the disk checker to judge. */
+  /**
+   * A refusal for lack of space is logged instead, for the disk checker to judge. One at the span
+   * budget is an ordinary failure.
+   */
   static void requireSendFailure(SentRecord record, Throwable failure, ErrorCode... expectedCodes) {
     if (ClientSession.hasCode(failure, ErrorCode.RESOURCE_EXHAUSTED)) {
-      record.markRefusedForSpace();
+      if (!String.valueOf(failure.getMessage()).contains("no room for more gaps")) {
+        record.markRefusedForSpace();
+      }
     } else {
       ClientSession.requireCode(failure, expectedCodes);
     }

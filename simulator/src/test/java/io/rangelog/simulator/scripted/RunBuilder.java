@@ -174,6 +174,8 @@ final class RunBuilder {
         defaults.maxFlushDelayNanos(),
         repairBytesPerSecond,
         maxProducerCount,
+        defaults.producerIdleTimeoutNanos(),
+        /* maxSpanCount= */ 2 * maxProducerCount,
         defaults.maxResolvedSpanCount(),
         defaults.producerPageBytes());
   }
