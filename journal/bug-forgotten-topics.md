@@ -12,6 +12,8 @@ again, so `topic list` timed out for the whole cluster.
 - Copies with skipped stream IDs are no longer deleted ([bug-reused-stream-ids.md](bug-reused-stream-ids.md)).
 - Once the loss of every member is accepted, each broker writes the group's first entry, which it derives from the cluster's initial
   state. It is then an outdated former member, and the existing ballot of all disks lets the shard continue empty.
+- Former members with equal logs told each other that they were removed, so none campaigned. They no longer do while a majority of the
+  voters is declared lost. The first test had one survivor and missed this; the case showed it.
 
 `RestoreTest#shardWithoutASurvivingMemberContinuesEmptyOnceEveryLossIsAccepted` and
 `AcceptedLossTest#shardThatLostEntriesWaitsUntilForgottenStreamsAreFenced` show these. The kept files cost their space.

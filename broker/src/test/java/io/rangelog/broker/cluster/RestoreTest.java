@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard continues by itself after a complete restore, and after no other loss of a majority. */
 class RestoreTest {
@@ -110,8 +111,9 @@ class RestoreTest {
     assertWaitUntilAcceptance(damaged.getFirst());
   }
 
-  @Test
-  void shardWithoutASurvivingMemberContinuesEmptyOnceEveryLossIsAccepted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWithoutASurvivingMemberContinuesEmptyOnceEveryLossIsAccepted(boolean returnsEmpty) {
     cluster.writeName(voters.getFirst(), "lost");
     cluster.getHistory(0).clear();
     TestBroker survivor =
@@ -120,6 +122,10 @@ class RestoreTest {
             .findFirst()
             .orElseThrow();
     voters.forEach(TestBroker::losePower);
+    if (returnsEmpty) {
+      voters.forEach(voter -> voter.disk.wipe());
+      voters.forEach(TestBroker::startProcess);
+    }
     cluster.runFor(10_000);
     voters.subList(0, 2).forEach(voter -> cluster.declareLost(survivor, voter.getBrokerId(), true));
     cluster.runFor(10_000);

@@ -403,7 +403,9 @@ public final class RaftNode<R> {
     if (logOrder < 0 && log.getMembership().findMemberOnDisk(candidate).isPresent()) {
       removalIndex = 0;
     }
-    if ((leaderAlive || logOrder <= 0)
+    // Without its voters, a group needs a former member to lead, so equal ones remove no other.
+    boolean needsFormerMember = log.getMembership().hasMajority(host::isDeclaredLost);
+    if ((leaderAlive || logOrder < 0 || (logOrder == 0 && !needsFormerMember))
         && commitIndex > 0
         && log.getMembershipAt(commitIndex).findMemberOnDisk(candidate).isEmpty()) {
       RemovalNotice.Builder notice = RemovalNotice.newBuilder().setCommitIndex(commitIndex);
