@@ -32,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Maps admin calls to control requests. Thread-safe. */
 public final class AdminClient implements Admin {
@@ -70,7 +71,22 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Health> getHealthWithoutAsync(List<Integer> brokerIds) {
-    return submitRequest(ModeChange.createHealthRequest(brokerIds), ControlResponse::getHealth);
+    return calls.submitCall(future -> requestHealth(brokerIds, future));
+  }
+
+  /** Repeats the request until it also assumes the stop of each broker that was drained earlier. */
+  private void requestHealth(List<Integer> brokerIds, CompletableFuture<Health> future) {
+    control.sendRequest(
+        ModeChange.createHealthRequest(brokerIds),
+        response -> {
+          List<Integer> priorIds = response.getHealth().getPriorDrainedBrokerIdsList();
+          if (priorIds.isEmpty()) {
+            future.complete(response.getHealth());
+          } else {
+            requestHealth(Stream.concat(brokerIds.stream(), priorIds.stream()).toList(), future);
+          }
+        },
+        future::completeExceptionally);
   }
 
   @Override

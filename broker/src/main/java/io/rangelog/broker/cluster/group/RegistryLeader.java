@@ -157,6 +157,7 @@ final class RegistryLeader implements GroupService.Role {
           request.getBrokerId(),
           broker.toBuilder()
               .setMode(mode)
+              .setModeChangeNumber(ModeRules.computeNextChangeNumber(brokersById.values()))
               .clearModeCallKeys()
               .addAllModeCallKeys(
                   keys.reversed().stream().limit(MAX_MODE_CALL_COUNT).toList().reversed())
@@ -192,6 +193,8 @@ final class RegistryLeader implements GroupService.Role {
                 .setShard(ClusterView.ROOT_GROUP)
                 .getRolesBuilder()
                 .setMode(BrokerModes.getLowestMode(request.getBrokerIdsList(), view::getMode));
+            health.addAllPriorDrainedBrokerIds(
+                ModeRules.listPriorDrainedIds(view.getBrokers(), request.getBrokerIdsList()));
             RaftHealth.addMembers(health, request, environment, node);
           }
           responder.accept(response);

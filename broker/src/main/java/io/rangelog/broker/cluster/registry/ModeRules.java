@@ -7,6 +7,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.SetBrokerMode;
 import io.rangelog.protocol.proto.StatusCode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,35 @@ public final class ModeRules {
   private static final int REPLICA_COUNT = 3;
 
   private ModeRules() {}
+
+  public static long computeNextChangeNumber(Collection<Registration> brokers) {
+    return brokers.stream().mapToLong(Registration::getModeChangeNumber).max().orElse(0) + 1;
+  }
+
+  /**
+   * Lists the other brokers that were drained before one of {@code stoppedIds}, or all other
+   * drained ones if one of {@code stoppedIds} is not drained. Of two maintenance scripts, the later
+   * thus allows for the earlier one's stop, and the earlier does not wait for the later.
+   */
+  public static List<Integer> listPriorDrainedIds(
+      List<Registration> brokers, List<Integer> stoppedIds) {
+    long lastChangeNumber =
+        brokers.stream()
+            .filter(broker -> stoppedIds.contains(broker.getEndpoint().getBrokerId()))
+            .mapToLong(
+                broker ->
+                    broker.getMode() == BrokerMode.DRAINED
+                        ? broker.getModeChangeNumber()
+                        : Long.MAX_VALUE)
+            .max()
+            .orElse(-1);
+    return brokers.stream()
+        .filter(broker -> broker.getMode() == BrokerMode.DRAINED)
+        .filter(broker -> broker.getModeChangeNumber() <= lastChangeNumber)
+        .map(broker -> broker.getEndpoint().getBrokerId())
+        .filter(id -> !stoppedIds.contains(id))
+        .toList();
+  }
 
   /** Returns why {@code request} is refused. {@code brokersById} holds all registered brokers. */
   public static Optional<Failure> findRefusal(
