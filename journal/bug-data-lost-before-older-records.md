@@ -13,12 +13,15 @@ a fifth of them, although all were older than the time that the error names.
 
 ## Fix
 
-The error now also waits until every other key has reached the loss's start, or the consumer's end. A quiet key's position
+The error now also waits until every other key has reached the loss's end, or the consumer's end. A quiet key's position
 never gets that far by itself, so a consumer without an end asks for the topic's present end once, and takes that as the limit for such keys.
+
+The first attempt waited only for the loss's start, and `reads/11` still failed: the start is the lost stream's last surviving
+block, and other streams had taken most of their records between that and the failure.
 
 ## Test
 
-`LossOrderTest`.
+`LossOrderTest` and `LossTrackerTest#errorWaitsUntilOtherKeysHavePassedTheEndOfTheLoss`.
 
 ## Cost
 

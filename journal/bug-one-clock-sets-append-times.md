@@ -32,6 +32,8 @@ whatever the client's clock says, key by key, and is refused with `INVALID_ARGUM
 can tell that from the passing of time, and positions stay ahead after the correction. A read with an end sees that in its
 barriers. It then fails with `INVALID_ARGUMENT`, unless its times lie in streams that were sealed before the jump.
 
+That check first also refused a start without an end when it happened to take a barrier, which random seed 6102 showed. It now applies only to reads with an end.
+
 ## Options that were dropped
 
 - Letting the barrier carry `until`, and raising the position to it. A leader cannot tell a past time from a future one

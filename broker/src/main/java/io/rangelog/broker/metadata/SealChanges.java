@@ -24,8 +24,10 @@ final class SealChanges {
   private final ShardMetadata metadata;
   private final StreamEditor editor;
   private final LossChanges losses;
+  private final int formatVersion;
 
-  SealChanges(ShardMetadata metadata, StreamEditor editor) {
+  SealChanges(ShardMetadata metadata, StreamEditor editor, int formatVersion) {
+    this.formatVersion = formatVersion;
     this.metadata = metadata;
     this.editor = editor;
     this.losses = new LossChanges(metadata, editor);
@@ -133,11 +135,15 @@ final class SealChanges {
                 : change.getEndPosition());
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
       if (Operations.isSealedEnd(operation)) {
+        // A log that reaches the end has all records below it. Commands of format versions 1 and 2
+        // are replayed without that rule.
+        boolean mayLackRecords =
+            change.getPossibleLoss()
+                && (formatVersion < 3
+                    || change.getEndPosition() < operation.getEnd().getSealedPosition());
         // The seal stands, whether or not the recovered log has the marker (I4).
         editor.finishEnd(
-            stream,
-            operation,
-            change.getPossibleLoss() ? Long.MAX_VALUE : change.getLastRecordPosition());
+            stream, operation, mayLackRecords ? Long.MAX_VALUE : change.getLastRecordPosition());
       } else {
         editor.removeOperation(stream, operation);
       }

@@ -60,7 +60,7 @@ public final class ShardMetadata {
     elapsedNanos = Math.max(elapsedNanos, command.getElapsedNanos());
     StreamEditor editor = new StreamEditor(this, command.getWallClockNanos());
     TopicChanges topics = new TopicChanges(this, editor);
-    SealChanges seals = new SealChanges(this, editor);
+    SealChanges seals = new SealChanges(this, editor, command.getFormatVersion());
     HistoryChanges history = new HistoryChanges(this, editor, command.getWallClockNanos());
     LossChanges losses = new LossChanges(this, editor);
     for (Change change : command.getChangesList()) {

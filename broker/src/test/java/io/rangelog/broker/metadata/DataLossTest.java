@@ -73,6 +73,28 @@ class DataLossTest {
     assertThat(topic.getLostRuns()).isEmpty();
   }
 
+  @Test
+  void runThatSurvivesThroughItsPromisedEndExpiresNoCaughtUpCursor() {
+    OpenStream source = fixture.getTopic().getOwner(0);
+    fixture.completeAll(fixture.startHandoff(HashInterval.ALL, 3, 4, 5), 0, 0);
+    fixture.complete(
+        MetadataFixture.createCompletion(source, source.getOperations().iterator().next(), 50)
+            .setMarkerPending(true));
+    fixture.apply(
+        Change.newBuilder()
+            .setRecoverStream(
+                Change.RecoverStream.newBuilder()
+                    .setStreamId(source.getStreamId())
+                    .setEndPosition(50)
+                    .setLastRecordPosition(40)
+                    .setPossibleLoss(true)));
+    fixture.advanceClocks(MetadataFixture.RETENTION_NANOS + 1);
+    fixture.expire(source.getStreamId());
+
+    assertThat(fixture.locate(0, 39).expired()).isTrue();
+    assertThat(fixture.locate(0, 40).expired()).isFalse();
+  }
+
   private void recoverWithLoss(OpenStream stream, long endPosition) {
     fixture.apply(
         Change.newBuilder()

@@ -63,17 +63,9 @@ final class LossTracker {
     if (stoppedIntervals.isEmpty() || hasEarlierRecords()) {
       return Optional.empty();
     }
-    IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
-    long startPosition = PositionLines.findMinPosition(lossEnds);
-    for (TopicState.Run run : lostRuns) {
-      for (IntervalMap.Entry<Long> entry : lossEnds.getEntries(getInterval(run))) {
-        if (run.getStartPosition() <= entry.value() && entry.value() < run.getEndPosition()) {
-          lossEnds.put(entry.interval(), run.getEndPosition());
-        }
-      }
-    }
-    long endPosition =
-        lossEnds.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElseThrow();
+    IntervalMap<Long> lossEnds = computeLossEnds();
+    long startPosition = PositionLines.findMinPosition(progress.getPositions(stoppedIntervals));
+    long endPosition = StartResolver.findMaxPosition(lossEnds);
     if (lostRuns.stream().anyMatch(run -> run.getStartPosition() < endPosition && isAhead(run))) {
       return Optional.empty();
     }
@@ -89,9 +81,25 @@ final class LossTracker {
             detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
   }
 
-  /** Returns whether a key that is still being read may have a record before the first loss. */
+  /** Returns, for each stopped key, the position after its loss. */
+  private IntervalMap<Long> computeLossEnds() {
+    IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
+    for (TopicState.Run run : lostRuns) {
+      for (IntervalMap.Entry<Long> entry : lossEnds.getEntries(getInterval(run))) {
+        if (run.getStartPosition() <= entry.value() && entry.value() < run.getEndPosition()) {
+          lossEnds.put(entry.interval(), run.getEndPosition());
+        }
+      }
+    }
+    return lossEnds;
+  }
+
+  /**
+   * Returns whether a key that is still being read may have a record before the loss's end. Its
+   * start is only the lost stream's last surviving block, which may be long before the failure.
+   */
   private boolean hasEarlierRecords() {
-    long lossPosition = PositionLines.findMinPosition(progress.getPositions(stoppedIntervals));
+    long lossPosition = StartResolver.findMaxPosition(computeLossEnds());
     IntervalSet intervals = progress.getUnfinishedIntervals().subtract(stoppedIntervals);
     for (IntervalMap.Entry<Long> entry : progress.getPositions(intervals).getEntries()) {
       if (entry.value() < lossPosition

@@ -211,7 +211,7 @@ public final class StartResolver {
         new ResolvedStart(
             topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null);
     OptionalLong position = findLatestTimePosition(findMaxPosition(line) - 1);
-    if (position.isEmpty()) {
+    if (position.isEmpty() || !options.hasEnd()) {
       onResolved.accept(resolved);
       return;
     }

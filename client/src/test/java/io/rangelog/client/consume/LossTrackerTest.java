@@ -44,6 +44,18 @@ class LossTrackerTest {
     assertThat(getResumePositions()).containsExactly(50L, 15L);
   }
 
+  @Test
+  void errorWaitsUntilOtherKeysHavePassedTheEndOfTheLoss() {
+    startTracker(createLine(100));
+    progress.advanceIntervals(IntervalSet.of(LOWER), 10);
+    tracker.stopIntervals(IntervalSet.of(LOWER), List.of(createRun(LOWER, 10, 20)));
+
+    progress.advanceIntervals(IntervalSet.of(UPPER), 19);
+    assertThat(tracker.findError()).isEmpty();
+    progress.advanceIntervals(IntervalSet.of(UPPER), 20);
+    assertThat(getResumePositions()).containsExactly(20L);
+  }
+
   private void startTracker(IntervalMap<Long> endLine) {
     ResolvedStart start =
         new ResolvedStart("parcels", new TopicCursor(1, 1, createLine(0)), endLine);

@@ -97,6 +97,9 @@ class WrongClockTest {
       assertThatThrownBy(() -> countRecords(StartPosition.at(time), TO_END))
           .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
     }
+    // Without an end, a start is not refused, also if the client's clock makes it take a barrier.
+    host.getProcess().setWallClockOffsetNanos(Duration.ofSeconds(2).toNanos());
+    run.await(client.resolveCursorAsync(topic, StartPosition.at(getTime())));
     assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(sealedTime))).isEqualTo(4);
     assertThat(countRecords(StartPosition.at(sealedTime), TO_END.withUntil(Instant.MAX)))
         .isEqualTo(8);
