@@ -178,7 +178,8 @@ class GroupIT {
       }
       JsonNode group = describeGroup("weights parser");
       assertThat(group.get("lagSeconds").asDouble()).isZero();
-      assertThat(group.at("/workers/0/cursorAgeSeconds").asDouble()).isStrictlyBetween(0.0, 120.0);
+      // The worker has no uncommitted record. Only the offset between the clocks remains.
+      assertThat(group.at("/workers/0/cursorAgeSeconds").asDouble(-1)).isBetween(0.0, 0.1);
     }
 
     assertThat(weights).hasSize(200).doesNotHaveDuplicates();
