@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
@@ -68,6 +69,8 @@ final class FakeProduceConnection implements ConnectionHandler {
   public void onFrame(FrameType type, byte[] payload) {
     if (type == FrameType.BARRIER_REQUEST) {
       answerBarrier(Messages.parse(BarrierRequest.parser(), payload));
+    } else if (type == FrameType.LEADER_PROBE) {
+      answerProbe(Messages.parse(BarrierRequest.parser(), payload));
     } else {
       requestCount++;
       receivedBytes += payload.length;
@@ -169,6 +172,19 @@ final class FakeProduceConnection implements ConnectionHandler {
                 .setPosition(++topic.lastPosition)
                 .build());
       }
+    }
+  }
+
+  private void answerProbe(BarrierRequest request) {
+    FakeTopic topic = cluster.findTopic(request.getTopicId());
+    if (topic == null) {
+      return;
+    }
+    IntervalSet intervals =
+        topic.activeRuns.findIntervals(run -> run.stream().leaderIndex() == brokerIndex)
+            .subtract(topic.stalledIntervals.findIntervals(stalled -> true));
+    if (!intervals.isEmpty()) {
+      connection.send(FrameType.BARRIER_RESPONSE, BarrierResponse.newBuilder().addAllIntervals(intervals.toProto()).build());
     }
   }
 

@@ -25,6 +25,8 @@ public enum FrameType {
   CHANNEL_OPEN(26),
   /** Only within a batch. The payload is a Failure. */
   CHANNEL_CLOSE(27),
+  /** A producer's BarrierRequest. Its responses have the intervals that commit, and no position. */
+  LEADER_PROBE(28),
   SUBSCRIBE(30),
   CREDIT(31),
   /** See {@link Delivery}. */

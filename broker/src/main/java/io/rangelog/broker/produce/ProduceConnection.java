@@ -80,7 +80,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
       case PRODUCE -> onProduce(payload);
-      case BARRIER_REQUEST -> onBarrier(Messages.parse(BarrierRequest.parser(), payload));
+      case BARRIER_REQUEST, LEADER_PROBE -> onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a producer");
     }
@@ -254,8 +254,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     }
   }
 
-  private void onBarrier(BarrierRequest request) {
-    TopicRouter router = findRouter(FrameType.BARRIER_REQUEST, request.getTopicId());
+  private void onBarrier(FrameType type, BarrierRequest request) {
+    TopicRouter router = findRouter(type, request.getTopicId());
     if (router != null) {
       router.appendBarriers(
           (intervals, position) ->
@@ -264,7 +264,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
                   BarrierResponse.newBuilder()
                       .setRequestId(request.getRequestId())
                       .addAllIntervals(intervals.toProto())
-                      .setPosition(position)
+                      .setPosition(type == FrameType.BARRIER_REQUEST ? position : 0)
                       .build()));
     }
   }

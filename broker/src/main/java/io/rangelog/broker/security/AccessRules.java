@@ -80,7 +80,7 @@ final class AccessRules {
   /** Returns the right on its topic that a client's frame needs, or null if it names no topic. */
   static @Nullable Right findTopicRight(FrameType type) {
     return switch (type) {
-      case PRODUCE -> Right.PRODUCE;
+      case PRODUCE, LEADER_PROBE -> Right.PRODUCE;
       case BARRIER_REQUEST, SUBSCRIBE -> Right.CONSUME;
       // The handler of each connection kind closes the connection on a type that is not its own.
       case HELLO,

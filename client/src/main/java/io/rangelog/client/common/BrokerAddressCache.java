@@ -56,6 +56,10 @@ public final class BrokerAddressCache {
     }
   }
 
+  public List<String> listAddresses() {
+    return List.copyOf(addresses);
+  }
+
   public boolean hasOnlyAddresses(Set<String> candidates) {
     return candidates.containsAll(List.copyOf(addresses));
   }

@@ -15,6 +15,10 @@ final class RecordShedder {
   /** After an outage of all keys, they return one stream at a time within about this long. */
   private static final long OUTAGE_GRACE_NANOS = 10_000_000_000L;
 
+  /** The probes start this long before keys become unavailable, so that they add no delay. */
+  private static final long PROBE_LEAD_NANOS = 1_000_000_000;
+
+  private final AvailabilityMonitor availability;
   private final SendBuffer buffer;
   private final long capacityBytes;
 
@@ -24,7 +28,8 @@ final class RecordShedder {
   private long remainingGraceNanos;
   private boolean shedding;
 
-  RecordShedder(SendBuffer buffer, long capacityBytes) {
+  RecordShedder(AvailabilityMonitor availability, SendBuffer buffer, long capacityBytes) {
+    this.availability = availability;
     this.buffer = buffer;
     this.capacityBytes = capacityBytes;
   }
@@ -32,6 +37,7 @@ final class RecordShedder {
   void onTick(Iterable<TopicSender> topics, long nowNanos) {
     List<TopicSender> unavailableTopics = new ArrayList<>();
     boolean hasAvailableKeys = false;
+    long failingBytes = 0;
     for (TopicSender topic : topics) {
       IntervalSet unavailable =
           topic.getWaitingBytes() == 0
@@ -41,9 +47,14 @@ final class RecordShedder {
       if (!unavailable.isEmpty()) {
         unavailableTopics.add(topic);
       }
+      if (topic.getWaitingBytes() > 0 && !topic.findUnavailableIntervals(nowNanos + PROBE_LEAD_NANOS).isEmpty()) {
+        failingBytes += topic.getWaitingBytes();
+      }
     }
+    // Below half of the buffer, nothing is shed. The margin covers the time for a probe.
+    availability.onTick(topics, /* needsEvidence= */ failingBytes > capacityBytes / 4, nowNanos);
     // When every key is unavailable, failing sends would help no other key, so they block.
-    boolean isTotalOutage = !hasAvailableKeys && !unavailableTopics.isEmpty();
+    boolean isTotalOutage = (!hasAvailableKeys || availability.areProbesUnanswered()) && !unavailableTopics.isEmpty();
     remainingGraceNanos =
         isTotalOutage
             ? OUTAGE_GRACE_NANOS
@@ -54,7 +65,7 @@ final class RecordShedder {
 
   void shedRecords(long nowNanos) {
     shedding =
-        !sheddableTopics.isEmpty()
+        !sheddableTopics.isEmpty() && availability.hasRecentCommit()
             && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR);
     if (!shedding) {
       return;

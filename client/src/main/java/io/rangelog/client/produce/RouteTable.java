@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
  *
  * <pre>
  * SUSPENDED -- fresh routes, or none for a second --> READY
+ * SUSPENDED, READY -- a leader answers a search -----> READY
  * READY     -- connection is open -------------------> BOUND, or PROBING after repeated failures
  * PROBING   -- the probe is resolved or taken back --> BOUND
  * BOUND, PROBING -- first rejection, with a hint ----> READY
@@ -38,12 +39,21 @@ final class RouteTable {
     BOUND
   }
 
-  /** Consecutive rejections and closed connections. */
-  record Failures(int count, long firstNanos, long lastNanos) {
-    static final Failures NONE = new Failures(0, 0, 0);
+  /**
+   * Rejections and closed connections in short succession.
+   *
+   * @param firstNanos the time of the first one since a record was last answered
+   * @param answered whether a record was answered after the last one
+   */
+  record Failures(int count, long firstNanos, long lastNanos, boolean answered) {
+    static final Failures NONE = new Failures(0, 0, 0, /* answered= */ true);
 
     Failures addFailure(long nowNanos) {
-      return new Failures(count + 1, count == 0 ? nowNanos : firstNanos, nowNanos);
+      return new Failures(count + 1, answered ? nowNanos : firstNanos, nowNanos, /* answered= */ false);
+    }
+
+    Failures markAnswered() {
+      return new Failures(count, firstNanos, lastNanos, /* answered= */ true);
     }
   }
 
@@ -63,7 +73,7 @@ final class RouteTable {
 
     boolean isUnavailable(long nowNanos) {
       return phase != Phase.BOUND
-          && failures.count() > 0
+          && !failures.answered()
           && nowNanos - failures.firstNanos() > UNAVAILABLE_AFTER_NANOS;
     }
   }
@@ -101,6 +111,23 @@ final class RouteTable {
           HashInterval.fromProto(run.getInterval()),
           route -> !route.usesConnection(),
           route -> address.isEmpty() ? suspendRoute(route, nowNanos) : moveRoute(route, address));
+    }
+  }
+
+  /** Routes {@code intervals} to a broker that has just committed a barrier for them. */
+  void applyLeader(IntervalSet intervals, String address) {
+    for (HashInterval interval : intervals) {
+      updateRoutes(interval, route -> !route.usesConnection(), route -> moveRoute(route, address));
+    }
+  }
+
+  /** The leader has answered a record with {@code keyHash}, so its route is not unavailable. */
+  void applyAnswer(long keyHash) {
+    if (hasFailures) {
+      Route route = getRoute(keyHash);
+      if (!route.failures().answered()) {
+        routes.put(getIntervalAt(keyHash), new Route(route.address(), route.phase(), route.failures().markAnswered()));
+      }
     }
   }
 
@@ -187,7 +214,7 @@ final class RouteTable {
   private static Route moveRoute(Route route, String address) {
     Failures failures = route.failures();
     if (!address.equals(route.address()) && failures.count() > 1) {
-      failures = new Failures(1, failures.firstNanos(), failures.lastNanos());
+      failures = new Failures(1, failures.firstNanos(), failures.lastNanos(), failures.answered());
     }
     return new Route(address, Phase.READY, failures);
   }

@@ -22,11 +22,16 @@ final class SendBuffer {
   private long usedBytes;
   private boolean loopPolling;
   private boolean closed;
-  private @Nullable Thread loopThread;
+  private volatile @Nullable Thread loopThread;
 
   SendBuffer(long capacityBytes, Runnable wakeLoop) {
     this.capacityBytes = capacityBytes;
     this.wakeLoop = wakeLoop;
+  }
+
+  /** Makes the current thread the one that releases space, and so never waits for it. */
+  void bindLoopThread() {
+    loopThread = Thread.currentThread();
   }
 
   /**
@@ -63,7 +68,6 @@ final class SendBuffer {
   List<PendingRecord> swapRecords(List<PendingRecord> emptyList) {
     lock.lock();
     try {
-      loopThread = Thread.currentThread();
       List<PendingRecord> added = records;
       records = emptyList;
       return added;

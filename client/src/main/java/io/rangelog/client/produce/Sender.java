@@ -47,6 +47,7 @@ public final class Sender implements Ticker.Listener {
   private final ConnectionPool connections;
   private final TopicRegistry topics;
   private final BarrierRequester barriers;
+  private final AvailabilityMonitor availability;
   private final RecordShedder shedder;
   private final CompletableFuture<Void> closeFuture = new GuardedFuture<>();
   private List<PendingRecord> spareRecordList = new ArrayList<>();
@@ -74,7 +75,8 @@ public final class Sender implements Ticker.Listener {
             loop,
             control,
             (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
-    this.shedder = new RecordShedder(buffer, context.config().sendBufferBytes());
+    this.availability = new AvailabilityMonitor(context);
+    this.shedder = new RecordShedder(availability, buffer, context.config().sendBufferBytes());
     this.barriers = new BarrierRequester(context, control, pool);
   }
 
@@ -136,8 +138,9 @@ public final class Sender implements Ticker.Listener {
     Futures.awaitResult(closeFuture);
   }
 
-  /** Starts the timeouts. */
+  /** Starts the timeouts. It must be the loop's first task, since a later one may send. */
   public void start() {
+    buffer.bindLoopThread();
     context.ticker().addListener(this);
   }
 
@@ -245,6 +248,8 @@ public final class Sender implements Ticker.Listener {
 
     @Override
     public void onOutcome(PendingRecord record, ProduceOutcome outcome) {
+      availability.onCommit();
+      record.producer.topic.onAnswer(record);
       unresolvedRecords.applyOutcome(record, outcome);
     }
 

@@ -44,6 +44,7 @@ final class TopicSender {
   private final long topicId;
   private final RouteTable routes = new RouteTable();
   private final SendClock clock = new SendClock();
+  private final LeaderSearch leaderSearch;
   private final Backoff refreshBackoff;
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
@@ -71,6 +72,7 @@ final class TopicSender {
     this.name = name;
     this.topicId = initialRoutes.getTopicId();
     this.lossEpoch = initialRoutes.getLossEpoch();
+    this.leaderSearch = new LeaderSearch(context, topicId, this::applyLeader);
     this.refreshBackoff = Backoff.createForRequests(loop);
     this.resumeTask = new CoalescedTask(loop, this::resumeWaitingRecords);
     routes.applyRoutes(initialRoutes, loop.getMonotonicNanos());
@@ -148,6 +150,10 @@ final class TopicSender {
     }
   }
 
+  void onAnswer(PendingRecord record) {
+    routes.applyAnswer(record.keyHash);
+  }
+
   void onRejection(ClientProduceConnection connection, IntervalSet intervals, String leaderHint) {
     routes.applyRejection(connection.getAddress(), intervals, leaderHint, loop.getMonotonicNanos());
     connection.removeRecords(
@@ -207,11 +213,23 @@ final class TopicSender {
       refreshStartNanos = nowNanos;
       routes.retryLastLeaders();
       resumeTask.request();
+      if (!unavailableKeys.isEmpty()) {
+        leaderSearch.continueSearch(unavailableKeys, nowNanos);
+      }
     }
   }
 
   IntervalSet findUnavailableIntervals(long nowNanos) {
     return routes.findUnavailableIntervals(nowNanos);
+  }
+
+  /** Returns the addresses of the routes that are not known to be unavailable. */
+  List<String> listAvailableLeaders(long nowNanos) {
+    return routes.listRoutes(HashInterval.ALL).stream()
+        .filter(route -> !route.address().isEmpty() && !route.isUnavailable(nowNanos))
+        .map(Route::address)
+        .distinct()
+        .toList();
   }
 
   /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */
@@ -298,6 +316,7 @@ final class TopicSender {
   }
 
   private void applyRoutes(Routes freshRoutes) {
+    leaderSearch.endSearch();
     refreshing = false;
     if (freshRoutes.getLossEpoch() > lossEpoch) {
       lossEpoch = freshRoutes.getLossEpoch();
@@ -305,6 +324,11 @@ final class TopicSender {
     }
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
+  }
+
+  private void applyLeader(IntervalSet intervals, String address) {
+    routes.applyLeader(intervals, address);
+    requestResume();
   }
 
   private static boolean isAccessRefusal(ErrorCode code) {

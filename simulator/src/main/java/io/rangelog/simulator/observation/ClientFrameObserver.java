@@ -48,6 +48,9 @@ public final class ClientFrameObserver implements FrameObserver {
     final Map<Long, Set<Long>> streamIdsBySessionId = new HashMap<>();
     long requestSessionId;
     long responseSessionId;
+
+    /** The responses of a leader probe have no position, and no reader depends on them. */
+    boolean isLeaderProbe;
   }
 
   private final ClusterModel model;
@@ -69,6 +72,7 @@ public final class ClientFrameObserver implements FrameObserver {
         }
       }
       case SUBSCRIBE -> recordSubscribe(frame);
+      case LEADER_PROBE -> getState(frame).isLeaderProbe = true;
       case BARRIER_REQUEST -> {
         BarrierRequest request = Messages.parse(BarrierRequest.parser(), frame.payload());
         // Retries share the request ID, and a response may belong to the first of them.
@@ -213,6 +217,9 @@ public final class ClientFrameObserver implements FrameObserver {
   }
 
   private void publishBarrier(Frame frame) {
+    if (getState(frame).isLeaderProbe) {
+      return;
+    }
     BarrierResponse response = Messages.parse(BarrierResponse.parser(), frame.payload());
     Barrier barrier =
         Objects.requireNonNull(getState(frame).barriersByRequestId.get(response.getRequestId()));

@@ -64,7 +64,7 @@ final class FrameFormatter {
         yield ProduceOutcome.read(reader) + " serials " + SpanSet.read(reader);
       }
       case PRODUCE_REJECTION -> parseAndFormat(ProduceRejection.parser(), payload);
-      case BARRIER_REQUEST -> parseAndFormat(BarrierRequest.parser(), payload);
+      case BARRIER_REQUEST, LEADER_PROBE -> parseAndFormat(BarrierRequest.parser(), payload);
       case BARRIER_RESPONSE -> parseAndFormat(BarrierResponse.parser(), payload);
       case CHANNEL_BATCH -> formatBatch(new ChannelBatch(payload));
       case CHANNEL_OPEN -> parseAndFormat(ChannelOpen.parser(), payload);

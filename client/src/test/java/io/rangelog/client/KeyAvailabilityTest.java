@@ -1,0 +1,105 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.ClientSimulation.LOWER_HALF;
+import static io.rangelog.client.ClientSimulation.LOWER_KEY;
+import static io.rangelog.client.ClientSimulation.UPPER_KEY;
+import static io.rangelog.client.ClientSimulation.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.HashInterval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a producer takes keys for unavailable, and how it finds their leaders. */
+class KeyAvailabilityTest {
+  private static final byte[] VALUE = new byte[1000];
+
+  private final ClientSimulation simulation =
+      new ClientSimulation(1, builder -> builder.setSendBufferBytes(100_000).setSendTimeout(Duration.ofSeconds(20)));
+  private final List<CompletableFuture<SendResult>> acceptedSends = new ArrayList<>();
+
+  @Test
+  void frequentHandoffsFailNoSend() {
+    Producer producer = simulation.createProducer();
+    simulation.cluster.commitDelayNanos = Duration.ofMillis(10).toNanos();
+    for (int round = 1; round <= 12; round++) {
+      keepBufferFull(producer, 700);
+      simulation.topic.moveInterval(LOWER_HALF, round % 3);
+      // The route stays without a leader for more than a tick.
+      simulation.cluster.metadataAvailable = false;
+      keepBufferFull(producer, 200);
+      simulation.cluster.metadataAvailable = true;
+    }
+    assertAllSendsSucceed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleRoutesDoNotHideATotalOutage(boolean hasIdleTopic) {
+    Producer producer = simulation.createProducer();
+    if (hasIdleTopic) {
+      FakeTopic idleTopic = simulation.cluster.createTopic("audit");
+      simulation.awaitResult(simulation.client.createProducerAsync("audit"));
+      idleTopic.stalledIntervals.put(HashInterval.ALL, true);
+    }
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, true);
+    keepBufferFull(producer, 10_000);
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, null);
+
+    assertAllSendsSucceed();
+  }
+
+  @Test
+  void unavailableTopicLeavesBufferSpaceForAnIdleOne() {
+    Producer producer = simulation.createProducer();
+    simulation.cluster.createTopic("audit");
+    Producer idleProducer = simulation.awaitResult(simulation.client.createProducerAsync("audit"));
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, true);
+
+    for (int durationMillis : List.of(3200, 5000)) {
+      keepBufferFull(producer, durationMillis);
+      simulation.runForMillis(10);
+      assertThat(simulation.awaitResult(idleProducer.trySend(toBytes(UPPER_KEY), VALUE))).isEqualTo(SendResult.APPENDED);
+    }
+  }
+
+  @Test
+  void findsAMovedLeaderWithoutMetadataOrHint() {
+    Producer producer = simulation.createProducer();
+    simulation.awaitResult(producer.trySend(toBytes(LOWER_KEY), VALUE));
+    simulation.topic.moveInterval(LOWER_HALF, 2);
+    simulation.cluster.sendsHints = false;
+    simulation.cluster.metadataAvailable = false;
+
+    assertThat(simulation.awaitResult(producer.trySend(toBytes(LOWER_KEY), VALUE))).isEqualTo(SendResult.APPENDED);
+  }
+
+  /** The simulation runs the client's loop on this thread. */
+  @Test
+  void sendOnTheIoThreadDoesNotBlockBeforeTheFirstDispatch() {
+    Producer producer = simulation.createProducer();
+    var unused = producer.send(toBytes(LOWER_KEY), new byte[100_000]);
+
+    assertThat(simulation.awaitFailure(producer.send(toBytes(LOWER_KEY), VALUE)).getCode()).isEqualTo(ErrorCode.BUFFER_FULL);
+  }
+
+  private void keepBufferFull(Producer producer, int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
+      CompletableFuture<SendResult> send;
+      while (!(send = producer.trySend(toBytes(LOWER_KEY), VALUE)).isDone()) {
+        acceptedSends.add(send);
+      }
+      simulation.runForMillis(5);
+    }
+  }
+
+  private void assertAllSendsSucceed() {
+    acceptedSends.forEach(simulation::awaitResult);
+    assertThat(simulation.topic.log).hasSameSizeAs(acceptedSends);
+  }
+}
