@@ -10,11 +10,17 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.gateway.json.LineReader;
-import io.rangelog.gateway.json.RecordParser;
-import io.rangelog.gateway.json.RecordParser.InputRecord;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import java.io.IOException;
+import io.rangelog.client.produce.KeyAvailability;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,14 @@ import picocli.CommandLine.Parameters;
 public final class ProduceCommand implements Callable<Integer> {
   /** A JSON escape takes up to six bytes for each byte of a record. */
   private static final int MAX_LINE_BYTES = 8 * Limits.MAX_RECORD_BYTES;
+
+  private static final long MAX_OUTSTANDING_BYTES = 32 << 20;
+  private static final long MAX_SPILLED_BYTES = 2L << 30;
+
+  /** Each spilled line of a named producer is a gap in its sequences, which brokers must store. */
+  private static final long MAX_SPILLED_SEQUENCE_COUNT = 500_000;
+
+  private static final long DRAIN_INTERVAL_MILLIS = 20;
 
   private final StandardStreams streams;
 
@@ -69,15 +83,17 @@ public final class ProduceCommand implements Callable<Integer> {
           "--first-sequence must be at least 0, but is " + firstSequence);
     }
     // A full send buffer would refuse the records of unavailable keys before their timeout, so
-    // ProduceProgress bounds the outstanding records instead.
+    // LineDispatcher bounds the outstanding records instead.
     ClientConfig config =
         clientOptions.createConfigBuilder().setSendBufferBytes(Integer.MAX_VALUE).build();
     try (RangelogClient client = RangelogClient.connect(config)) {
-      RecordSender sender = createSender(client);
       ProduceProgress progress = new ProduceProgress(streams);
-      try (SignalHook _ = new SignalHook(progress::finishAfterSignal)) {
+      try (LineDispatcher dispatcher = createDispatcher(client, progress, config.sendTimeout());
+          ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+          SignalHook _ = new SignalHook(progress::finishAfterSignal)) {
+        var _ = timer.scheduleWithFixedDelay(dispatcher::sendSpilledLines, 0, DRAIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         try {
-          sendLines(sender, progress);
+          sendLines(dispatcher, progress);
         } finally {
           progress.finish();
         }
@@ -86,18 +102,28 @@ public final class ProduceCommand implements Callable<Integer> {
     }
   }
 
-  private RecordSender createSender(RangelogClient client) {
+  private LineDispatcher createDispatcher(RangelogClient client, ProduceProgress progress, Duration timeout) {
+    Function<InputLine, CompletableFuture<SendResult>> sender;
+    KeyAvailability availability;
     if (producerId == null || firstSequence == null) {
       Producer producer = client.createProducer(topic);
-      return (_, record) -> producer.send(record.key, record.value, record.headers);
+      availability = (KeyAvailability) producer;
+      sender = line -> producer.send(line.record().key, line.record().value, line.record().headers);
+    } else {
+      SequencedProducer producer = client.createProducer(topic, producerId);
+      long baseSequence = firstSequence;
+      availability = (KeyAvailability) producer;
+      sender = line -> producer.send(baseSequence + line.index(), line.record().key, line.record().value, line.record().headers);
     }
-    SequencedProducer producer = client.createProducer(topic, producerId);
-    long baseSequence = firstSequence;
-    return (index, record) ->
-        producer.send(baseSequence + index, record.key, record.value, record.headers);
+    SpilledLines spilled =
+        new SpilledLines(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            MAX_SPILLED_BYTES,
+            producerId == null ? Long.MAX_VALUE : MAX_SPILLED_SEQUENCE_COUNT);
+    return new LineDispatcher(sender, availability, progress, new OutstandingBytes(MAX_OUTSTANDING_BYTES), spilled, timeout);
   }
 
-  private void sendLines(RecordSender sender, ProduceProgress progress) throws IOException {
+  private void sendLines(LineDispatcher dispatcher, ProduceProgress progress) throws IOException {
     LineReader lines = new LineReader(streams.input(), MAX_LINE_BYTES);
     // A failed line keeps its index, so the corrected input repeats the other lines' sequences.
     for (long index = 0; lines.readLine() && progress.startLine(); index++) {
@@ -111,9 +137,8 @@ public final class ProduceCommand implements Callable<Integer> {
         continue;
       }
       try {
-        InputRecord record =
-            RecordParser.parseLine(lines.getArray(), lines.getOffset(), lines.getLength());
-        progress.trackSend(lineNumber, lines.getLength(), sender.sendRecord(index, record));
+        ByteBuffer text = ByteBuffer.wrap(lines.getArray(), lines.getOffset(), lines.getLength());
+        dispatcher.dispatchLine(InputLine.parse(index, lineNumber, text));
       } catch (MalformedDataException e) {
         progress.recordFailure(lineNumber, "MALFORMED_INPUT", String.valueOf(e.getMessage()));
       } catch (IllegalArgumentException e) {
@@ -121,9 +146,5 @@ public final class ProduceCommand implements Callable<Integer> {
             lineNumber, ErrorCode.INVALID_ARGUMENT.name(), String.valueOf(e.getMessage()));
       }
     }
-  }
-
-  private interface RecordSender {
-    CompletableFuture<SendResult> sendRecord(long index, InputRecord record);
   }
 }

@@ -6,20 +6,16 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendResult;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the outcomes of input lines, reports failed lines and prints the summary. Thread-safe. */
 final class ProduceProgress {
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
-  private static final int MAX_OUTSTANDING_BYTES = 32 << 20;
-  private static final int OVERHEAD_BYTES_PER_RECORD = 256;
 
   private final StandardStreams streams;
-  private final Semaphore freeBytes = new Semaphore(MAX_OUTSTANDING_BYTES);
   private final AtomicLong appendedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong failedCount = new AtomicLong();
@@ -39,24 +35,20 @@ final class ProduceProgress {
     return !stopped;
   }
 
-  /** Blocks while too many bytes are outstanding, which the send timeout bounds. */
-  void trackSend(long lineNumber, int lineBytes, CompletableFuture<SendResult> send) {
-    int sizeBytes = lineBytes + OVERHEAD_BYTES_PER_RECORD;
-    freeBytes.acquireUninterruptibly(sizeBytes);
-    var _ =
-        send.whenComplete(
-            (result, failure) -> {
-              freeBytes.release(sizeBytes);
-              if (failure == null) {
-                (result == SendResult.APPENDED ? appendedCount : duplicateCount).incrementAndGet();
-              } else {
-                String code =
-                    (failure instanceof RangelogException e ? e.getCode() : ErrorCode.INTERNAL)
-                        .name();
-                String detail = String.valueOf(failure.getMessage()).replace(code + ": ", "");
-                recordFailure(lineNumber, code, detail);
-              }
-            });
+  void recordOutcome(long lineNumber, @Nullable SendResult result, @Nullable Throwable failure) {
+    if (failure == null) {
+      (result == SendResult.APPENDED ? appendedCount : duplicateCount).incrementAndGet();
+    } else {
+      String code = (failure instanceof RangelogException e ? e.getCode() : ErrorCode.INTERNAL).name();
+      String detail = String.valueOf(failure.getMessage()).replace(code + ": ", "");
+      recordFailure(lineNumber, code, detail);
+    }
+  }
+
+  /** Reports unsent lines whose numbers are not known. */
+  void recordFailures(long lineCount, String code, String detail) {
+    streams.error().println(code + ": " + lineCount + " lines were not stored: " + detail);
+    failedCount.addAndGet(lineCount);
   }
 
   void recordFailure(long lineNumber, String code, String detail) {

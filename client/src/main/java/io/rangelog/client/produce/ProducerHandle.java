@@ -10,6 +10,7 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
@@ -19,7 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The part of a producer that runs on application threads: it checks and encodes records. */
-abstract class ProducerHandle {
+abstract class ProducerHandle implements KeyAvailability {
   /** Lets {@link WireWriter} write three length varints without growing its array. */
   private static final int LENGTH_PREFIX_CAPACITY_BYTES = 16;
 
@@ -30,6 +31,11 @@ abstract class ProducerHandle {
   private ProducerHandle(Sender sender, ProducerSendState state) {
     this.sender = sender;
     this.state = state;
+  }
+
+  @Override
+  public final IntervalSet getUnavailableKeys() {
+    return state.topic.getUnavailableKeys();
   }
 
   public final void flush() {

@@ -53,6 +53,7 @@ final class TopicSender {
   private int reportEpoch;
   private boolean refreshing;
   private long refreshStartNanos;
+  private volatile IntervalSet unavailableKeys = IntervalSet.EMPTY;
 
   /** Set once the topic is deleted or the client is closed. */
   private @Nullable SendFailure terminalFailure;
@@ -202,6 +203,7 @@ final class TopicSender {
 
   void onTick(long nowNanos) {
     routes.expireFailures(nowNanos, !waitingRecords.isEmpty());
+    unavailableKeys = waitingRecords.isEmpty() ? IntervalSet.EMPTY : findUnavailableIntervals(nowNanos);
     if (waitingRecords.isEmpty()) {
       return;
     }
@@ -221,6 +223,11 @@ final class TopicSender {
 
   IntervalSet findUnavailableIntervals(long nowNanos) {
     return routes.findUnavailableIntervals(nowNanos);
+  }
+
+  /** Returns the unavailable intervals as of the last tick. Thread-safe. */
+  IntervalSet getUnavailableKeys() {
+    return unavailableKeys;
   }
 
   /** Returns the addresses of the routes that are not known to be unavailable. */
