@@ -131,7 +131,8 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             connection.getIdleHandler(),
             connection.getHeadMeter(),
-            new HttpServerCodec(decoderConfig),
+            // The budget for heads bounds pipelined requests, and reading stops while any wait.
+            new HttpServerCodec(decoderConfig, /* maxPipelineDepth= */ Integer.MAX_VALUE),
             connection);
   }
 }

@@ -60,6 +60,15 @@ class HttpServerTest {
   }
 
   @Test
+  void answersMorePipelinedRequestsThanTheCodecAllowsByDefault() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket socket = sendText("POST /echo/n HTTP/1.1\r\n\r\n".repeat(300));
+    for (int i = 0; i < 300; i++) {
+      assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void acceptsChunkedBodyAfterContinue() throws Exception {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
     Socket socket =
