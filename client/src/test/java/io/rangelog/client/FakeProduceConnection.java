@@ -181,10 +181,14 @@ final class FakeProduceConnection implements ConnectionHandler {
       return;
     }
     IntervalSet intervals =
-        topic.activeRuns.findIntervals(run -> run.stream().leaderIndex() == brokerIndex)
+        topic
+            .activeRuns
+            .findIntervals(run -> run.stream().leaderIndex() == brokerIndex)
             .subtract(topic.stalledIntervals.findIntervals(stalled -> true));
     if (!intervals.isEmpty()) {
-      connection.send(FrameType.BARRIER_RESPONSE, BarrierResponse.newBuilder().addAllIntervals(intervals.toProto()).build());
+      connection.send(
+          FrameType.BARRIER_RESPONSE,
+          BarrierResponse.newBuilder().addAllIntervals(intervals.toProto()).build());
     }
   }
 

@@ -20,7 +20,8 @@ class KeyAvailabilityTest {
   private static final byte[] VALUE = new byte[1000];
 
   private final ClientSimulation simulation =
-      new ClientSimulation(1, builder -> builder.setSendBufferBytes(100_000).setSendTimeout(Duration.ofSeconds(20)));
+      new ClientSimulation(
+          1, builder -> builder.setSendBufferBytes(100_000).setSendTimeout(Duration.ofSeconds(20)));
   private final List<CompletableFuture<SendResult>> acceptedSends = new ArrayList<>();
 
   @Test
@@ -64,7 +65,8 @@ class KeyAvailabilityTest {
     for (int durationMillis : List.of(3200, 5000)) {
       keepBufferFull(producer, durationMillis);
       simulation.runForMillis(10);
-      assertThat(simulation.awaitResult(idleProducer.trySend(toBytes(UPPER_KEY), VALUE))).isEqualTo(SendResult.APPENDED);
+      assertThat(simulation.awaitResult(idleProducer.trySend(toBytes(UPPER_KEY), VALUE)))
+          .isEqualTo(SendResult.APPENDED);
     }
   }
 
@@ -76,7 +78,8 @@ class KeyAvailabilityTest {
     simulation.cluster.sendsHints = false;
     simulation.cluster.metadataAvailable = false;
 
-    assertThat(simulation.awaitResult(producer.trySend(toBytes(LOWER_KEY), VALUE))).isEqualTo(SendResult.APPENDED);
+    assertThat(simulation.awaitResult(producer.trySend(toBytes(LOWER_KEY), VALUE)))
+        .isEqualTo(SendResult.APPENDED);
   }
 
   /** The simulation runs the client's loop on this thread. */
@@ -85,14 +88,16 @@ class KeyAvailabilityTest {
     Producer producer = simulation.createProducer();
     var unused = producer.send(toBytes(LOWER_KEY), new byte[100_000]);
 
-    assertThat(simulation.awaitFailure(producer.send(toBytes(LOWER_KEY), VALUE)).getCode()).isEqualTo(ErrorCode.BUFFER_FULL);
+    assertThat(simulation.awaitFailure(producer.send(toBytes(LOWER_KEY), VALUE)).getCode())
+        .isEqualTo(ErrorCode.BUFFER_FULL);
   }
 
   private void keepBufferFull(Producer producer, int durationMillis) {
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
-      CompletableFuture<SendResult> send;
-      while (!(send = producer.trySend(toBytes(LOWER_KEY), VALUE)).isDone()) {
+      CompletableFuture<SendResult> send = producer.trySend(toBytes(LOWER_KEY), VALUE);
+      while (!send.isDone()) {
         acceptedSends.add(send);
+        send = producer.trySend(toBytes(LOWER_KEY), VALUE);
       }
       simulation.runForMillis(5);
     }

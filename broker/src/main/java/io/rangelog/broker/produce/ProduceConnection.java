@@ -80,7 +80,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
       case PRODUCE -> onProduce(payload);
-      case BARRIER_REQUEST, LEADER_PROBE -> onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
+      case BARRIER_REQUEST, LEADER_PROBE ->
+          onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a producer");
     }

@@ -15,7 +15,9 @@ record InputLine(long index, long lineNumber, ByteBuffer text, InputRecord recor
   private static final int OVERHEAD_BYTES_PER_RECORD = 256;
 
   static InputLine parse(long index, long lineNumber, ByteBuffer text) {
-    InputRecord record = RecordParser.parseLine(text.array(), text.position(), text.remaining());
+    InputRecord record =
+        RecordParser.parseLine(
+            text.array(), text.arrayOffset() + text.position(), text.remaining());
     return new InputLine(index, lineNumber, text, record, Hashes.hashKey(record.key));
   }
 

@@ -52,7 +52,8 @@ final class LineDispatcher implements AutoCloseable {
   /** Blocks until the line is sent or spilled, which the send timeout bounds. */
   void dispatchLine(InputLine line) {
     while (!tryDispatchLine(line)) {
-      // The input gets the memory that is freed during the pause, so spilled lines cannot starve it.
+      // The input gets the memory that is freed during the pause, so spilled lines cannot starve
+      // it.
       sendSpilledLines();
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
@@ -87,7 +88,8 @@ final class LineDispatcher implements AutoCloseable {
       spilled.splitQueues(unavailableKeys);
       spilled.removeEntries(entry -> tryResolveEntry(entry, unavailableKeys));
     } catch (IOException e) {
-      progress.recordFailures(spilled.getLineCount(), "IO_ERROR", "cannot read the temporary file: " + e.getMessage());
+      progress.recordFailures(
+          spilled.getLineCount(), "IO_ERROR", "cannot read the temporary file: " + e.getMessage());
       spilled.close();
     }
     if (spilled.getLineCount() == 0) {
@@ -131,7 +133,8 @@ final class LineDispatcher implements AutoCloseable {
     try {
       send = sender.apply(line);
     } catch (IllegalArgumentException e) {
-      progress.recordFailure(line.lineNumber(), ErrorCode.INVALID_ARGUMENT.name(), String.valueOf(e.getMessage()));
+      progress.recordFailure(
+          line.lineNumber(), ErrorCode.INVALID_ARGUMENT.name(), String.valueOf(e.getMessage()));
       return;
     }
     long keyHash = line.keyHash();

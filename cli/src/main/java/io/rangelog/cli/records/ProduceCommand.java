@@ -9,20 +9,20 @@ import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.produce.KeyAvailability;
 import io.rangelog.gateway.json.LineReader;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import java.io.IOException;
-import io.rangelog.client.produce.KeyAvailability;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -91,7 +91,9 @@ public final class ProduceCommand implements Callable<Integer> {
       try (LineDispatcher dispatcher = createDispatcher(client, progress, config.sendTimeout());
           ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
           SignalHook _ = new SignalHook(progress::finishAfterSignal)) {
-        var _ = timer.scheduleWithFixedDelay(dispatcher::sendSpilledLines, 0, DRAIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ =
+            timer.scheduleWithFixedDelay(
+                dispatcher::sendSpilledLines, 0, DRAIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         try {
           sendLines(dispatcher, progress);
         } finally {
@@ -102,7 +104,8 @@ public final class ProduceCommand implements Callable<Integer> {
     }
   }
 
-  private LineDispatcher createDispatcher(RangelogClient client, ProduceProgress progress, Duration timeout) {
+  private LineDispatcher createDispatcher(
+      RangelogClient client, ProduceProgress progress, Duration timeout) {
     Function<InputLine, CompletableFuture<SendResult>> sender;
     KeyAvailability availability;
     if (producerId == null || firstSequence == null) {
@@ -113,14 +116,26 @@ public final class ProduceCommand implements Callable<Integer> {
       SequencedProducer producer = client.createProducer(topic, producerId);
       long baseSequence = firstSequence;
       availability = (KeyAvailability) producer;
-      sender = line -> producer.send(baseSequence + line.index(), line.record().key, line.record().value, line.record().headers);
+      sender =
+          line ->
+              producer.send(
+                  baseSequence + line.index(),
+                  line.record().key,
+                  line.record().value,
+                  line.record().headers);
     }
     SpilledLines spilled =
         new SpilledLines(
             Path.of(System.getProperty("java.io.tmpdir")),
             MAX_SPILLED_BYTES,
             producerId == null ? Long.MAX_VALUE : MAX_SPILLED_SEQUENCE_COUNT);
-    return new LineDispatcher(sender, availability, progress, new OutstandingBytes(MAX_OUTSTANDING_BYTES), spilled, timeout);
+    return new LineDispatcher(
+        sender,
+        availability,
+        progress,
+        new OutstandingBytes(MAX_OUTSTANDING_BYTES),
+        spilled,
+        timeout);
   }
 
   private void sendLines(LineDispatcher dispatcher, ProduceProgress progress) throws IOException {

@@ -39,7 +39,8 @@ final class ProduceProgress {
     if (failure == null) {
       (result == SendResult.APPENDED ? appendedCount : duplicateCount).incrementAndGet();
     } else {
-      String code = (failure instanceof RangelogException e ? e.getCode() : ErrorCode.INTERNAL).name();
+      String code =
+          (failure instanceof RangelogException e ? e.getCode() : ErrorCode.INTERNAL).name();
       String detail = String.valueOf(failure.getMessage()).replace(code + ": ", "");
       recordFailure(lineNumber, code, detail);
     }

@@ -28,7 +28,12 @@ final class SpillFile implements Closeable {
   private @Nullable Entry first;
 
   SpillFile(Path directory) throws IOException {
-    channel = FileChannel.open(Files.createTempFile(directory, "rangelog-produce-", null), READ, WRITE, DELETE_ON_CLOSE);
+    channel =
+        FileChannel.open(
+            Files.createTempFile(directory, "rangelog-produce-", null),
+            READ,
+            WRITE,
+            DELETE_ON_CLOSE);
   }
 
   long getLineCount() {

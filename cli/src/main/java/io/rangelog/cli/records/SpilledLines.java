@@ -36,8 +36,8 @@ final class SpilledLines implements AutoCloseable {
   }
 
   /**
-   * Appends a line whose key has a queue or is in {@code unavailableKeys}. Returns false at a limit,
-   * or if the disk refuses the line.
+   * Appends a line whose key has a queue or is in {@code unavailableKeys}. Returns false at a
+   * limit, or if the disk refuses the line.
    */
   boolean tryAddEntry(SpillFile.Entry entry, IntervalSet unavailableKeys) {
     long fileBytes = queues.stream().mapToLong(queue -> queue.file().getFileBytes()).sum();
@@ -47,7 +47,8 @@ final class SpilledLines implements AutoCloseable {
     try {
       Queue queue = findQueue(entry.line().keyHash());
       if (queue == null) {
-        IntervalSet keys = queues.stream().map(Queue::keys).reduce(unavailableKeys, IntervalSet::subtract);
+        IntervalSet keys =
+            queues.stream().map(Queue::keys).reduce(unavailableKeys, IntervalSet::subtract);
         queue = new Queue(keys, new SpillFile(directory));
         queues.add(queue);
       }

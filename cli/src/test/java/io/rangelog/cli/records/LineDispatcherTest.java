@@ -103,15 +103,24 @@ class LineDispatcherTest {
     drainLines();
     assertThat(errors.toString(UTF_8)).isEmpty();
 
-    sends.getFirst().future().completeExceptionally(new SendException(ErrorCode.TIMEOUT, SendException.Outcome.NOT_STORED, "planted"));
+    sends
+        .getFirst()
+        .future()
+        .completeExceptionally(
+            new SendException(ErrorCode.TIMEOUT, SendException.Outcome.NOT_STORED, "planted"));
     dispatcher.sendSpilledLines();
 
-    assertThat(errors.toString(UTF_8).lines()).hasSize(6).allMatch(line -> line.startsWith("TIMEOUT: line "));
+    assertThat(errors.toString(UTF_8).lines())
+        .hasSize(6)
+        .allMatch(line -> line.startsWith("TIMEOUT: line "));
   }
 
   private void startDispatcher(Path spillDirectory, long maxSpilledLineCount) {
     StandardStreams streams =
-        new StandardStreams(InputStream.nullInputStream(), OutputStream.nullOutputStream(), new PrintStream(errors, true, UTF_8));
+        new StandardStreams(
+            InputStream.nullInputStream(),
+            OutputStream.nullOutputStream(),
+            new PrintStream(errors, true, UTF_8));
     dispatcher =
         new LineDispatcher(
             line -> {
@@ -127,7 +136,9 @@ class LineDispatcherTest {
 
   private boolean tryDispatchLine(String key) {
     byte[] text = "{\"key\": \"%s\", \"value\": \"v\"}".formatted(key).getBytes(UTF_8);
-    boolean accepted = dispatcher.tryDispatchLine(InputLine.parse(lineCount, lineCount + 1L, ByteBuffer.wrap(text)));
+    boolean accepted =
+        dispatcher.tryDispatchLine(
+            InputLine.parse(lineCount, lineCount + 1L, ByteBuffer.wrap(text)));
     lineCount += accepted ? 1 : 0;
     return accepted;
   }

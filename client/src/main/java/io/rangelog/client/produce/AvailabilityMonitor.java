@@ -64,7 +64,9 @@ final class AvailabilityMonitor {
     }
     List<Target> targets = new ArrayList<>();
     for (TopicSender topic : topics) {
-      topic.listAvailableLeaders(nowNanos).forEach(address -> targets.add(new Target(topic, address)));
+      topic
+          .listAvailableLeaders(nowNanos)
+          .forEach(address -> targets.add(new Target(topic, address)));
     }
     for (int i = 0; i < LeaderProbe.MAX_BATCH_COUNT && !targets.isEmpty(); i++) {
       sendProbe(targets.remove(context.loop().getRandom().nextInt(targets.size())));

@@ -14,8 +14,8 @@ import io.rangelog.runtime.ConnectionHandler;
 import java.util.function.Consumer;
 
 /**
- * Asks one broker for which keys of a topic it can commit now. That needs no metadata and no record.
- * The probe has a short connection of its own, so its failure changes no route and no path.
+ * Asks one broker for which keys of a topic it can commit now. That needs no metadata and no
+ * record. The probe has a short connection of its own, so its failure changes no route and no path.
  */
 final class LeaderProbe implements ConnectionHandler {
   /** The probes that a caller may start at once. */
@@ -30,22 +30,29 @@ final class LeaderProbe implements ConnectionHandler {
   }
 
   /** Calls {@code onCommitted} once for each working stream of the topic that the broker leads. */
-  static void sendProbe(LoopContext context, String address, long topicId, Consumer<IntervalSet> onCommitted) {
+  static void sendProbe(
+      LoopContext context, String address, long topicId, Consumer<IntervalSet> onCommitted) {
     // With the client's own ID, the probe would supersede its produce connection.
     Hello hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_PRODUCE)
             .setClientId(context.loop().getRandom().nextLong())
             .build();
-    Connection connection = context.network().connect(context.loop(), address, hello, new LeaderProbe(onCommitted));
-    connection.send(FrameType.LEADER_PROBE, BarrierRequest.newBuilder().setTopicId(topicId).build());
-    context.loop().schedule(TIMEOUT_NANOS + context.network().getMaxUsualHandshakeNanos(), connection::close);
+    Connection connection =
+        context.network().connect(context.loop(), address, hello, new LeaderProbe(onCommitted));
+    connection.send(
+        FrameType.LEADER_PROBE, BarrierRequest.newBuilder().setTopicId(topicId).build());
+    context
+        .loop()
+        .schedule(TIMEOUT_NANOS + context.network().getMaxUsualHandshakeNanos(), connection::close);
   }
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     if (type == FrameType.BARRIER_RESPONSE) {
-      onCommitted.accept(IntervalSet.fromProto(Messages.parse(BarrierResponse.parser(), payload).getIntervalsList()));
+      onCommitted.accept(
+          IntervalSet.fromProto(
+              Messages.parse(BarrierResponse.parser(), payload).getIntervalsList()));
     }
   }
 

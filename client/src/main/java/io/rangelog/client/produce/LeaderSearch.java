@@ -36,7 +36,8 @@ final class LeaderSearch {
       unprobedAddresses.addAll(context.brokers().listAddresses());
     }
     for (int i = 0; i < LeaderProbe.MAX_BATCH_COUNT && !unprobedAddresses.isEmpty(); i++) {
-      String address = unprobedAddresses.remove(context.loop().getRandom().nextInt(unprobedAddresses.size()));
+      String address =
+          unprobedAddresses.remove(context.loop().getRandom().nextInt(unprobedAddresses.size()));
       nextPassNanos = nowNanos + PASS_INTERVAL_NANOS;
       LeaderProbe.sendProbe(
           context,

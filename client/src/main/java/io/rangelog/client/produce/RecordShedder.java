@@ -47,14 +47,16 @@ final class RecordShedder {
       if (!unavailable.isEmpty()) {
         unavailableTopics.add(topic);
       }
-      if (topic.getWaitingBytes() > 0 && !topic.findUnavailableIntervals(nowNanos + PROBE_LEAD_NANOS).isEmpty()) {
+      if (topic.getWaitingBytes() > 0
+          && !topic.findUnavailableIntervals(nowNanos + PROBE_LEAD_NANOS).isEmpty()) {
         failingBytes += topic.getWaitingBytes();
       }
     }
     // Below half of the buffer, nothing is shed. The margin covers the time for a probe.
     availability.onTick(topics, /* needsEvidence= */ failingBytes > capacityBytes / 4, nowNanos);
     // When every key is unavailable, failing sends would help no other key, so they block.
-    boolean isTotalOutage = (!hasAvailableKeys || availability.areProbesUnanswered()) && !unavailableTopics.isEmpty();
+    boolean isTotalOutage =
+        (!hasAvailableKeys || availability.areProbesUnanswered()) && !unavailableTopics.isEmpty();
     remainingGraceNanos =
         isTotalOutage
             ? OUTAGE_GRACE_NANOS
@@ -65,7 +67,8 @@ final class RecordShedder {
 
   void shedRecords(long nowNanos) {
     shedding =
-        !sheddableTopics.isEmpty() && availability.hasRecentCommit()
+        !sheddableTopics.isEmpty()
+            && availability.hasRecentCommit()
             && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR);
     if (!shedding) {
       return;

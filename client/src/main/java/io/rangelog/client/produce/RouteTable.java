@@ -49,7 +49,8 @@ final class RouteTable {
     static final Failures NONE = new Failures(0, 0, 0, /* answered= */ true);
 
     Failures addFailure(long nowNanos) {
-      return new Failures(count + 1, answered ? nowNanos : firstNanos, nowNanos, /* answered= */ false);
+      return new Failures(
+          count + 1, answered ? nowNanos : firstNanos, nowNanos, /* answered= */ false);
     }
 
     Failures markAnswered() {
@@ -126,7 +127,9 @@ final class RouteTable {
     if (hasFailures) {
       Route route = getRoute(keyHash);
       if (!route.failures().answered()) {
-        routes.put(getIntervalAt(keyHash), new Route(route.address(), route.phase(), route.failures().markAnswered()));
+        routes.put(
+            getIntervalAt(keyHash),
+            new Route(route.address(), route.phase(), route.failures().markAnswered()));
       }
     }
   }

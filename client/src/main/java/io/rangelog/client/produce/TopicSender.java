@@ -203,7 +203,8 @@ final class TopicSender {
 
   void onTick(long nowNanos) {
     routes.expireFailures(nowNanos, !waitingRecords.isEmpty());
-    unavailableKeys = waitingRecords.isEmpty() ? IntervalSet.EMPTY : findUnavailableIntervals(nowNanos);
+    unavailableKeys =
+        waitingRecords.isEmpty() ? IntervalSet.EMPTY : findUnavailableIntervals(nowNanos);
     if (waitingRecords.isEmpty()) {
       return;
     }
