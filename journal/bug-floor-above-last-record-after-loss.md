@@ -17,6 +17,10 @@ deletes such a stream right after a long outage, while consumers are still below
 The run takes the recovered log's last record if that log reaches the run's end. Commands of earlier format versions are replayed as before,
 so that all members of a shard agree.
 
+The first version of this fix was wrong, and made the three seeds pass for the wrong reason. A shard that reconciles after a loss
+had never filled in the last record, and closed copies did not report it. The floor was then not raised at all, and seed 330 showed a
+consumer skipping a deleted record. Both now supply it. Only that seed covers this part.
+
 ## Test
 
 `DataLossTest#runThatSurvivesThroughItsPromisedEndExpiresNoCaughtUpCursor`. The fix has no cost.

@@ -180,6 +180,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
                             Change.RecoverStream.newBuilder()
                                 .setStreamId(stream.getStreamId())
                                 .setEndPosition(copies.getEndPosition())
+                                .setLastRecordPosition(copies.getLastRecordPosition())
                                 .setSuccessor(members)
                                 .setPossibleLoss(true)
                                 .setForgottenPosition(forgottenPosition))));

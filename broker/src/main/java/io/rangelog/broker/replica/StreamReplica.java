@@ -295,7 +295,6 @@ public final class StreamReplica {
       WriteLoss loss = context.getWriteLoss(getDescriptor());
       status
           .setLastPosition(position)
-          .setLastRecordPosition(Math.min(position, durableRecordPosition))
           .setFenceRoundId(fenceRoundId)
           .setRolledBack(loss.compareTo(WriteLoss.RESTORED) >= 0)
           .setRestoredAfterIncarnation(loss == WriteLoss.RESTORED)
@@ -310,6 +309,7 @@ public final class StreamReplica {
       status.addAllSurplusBrokerIds(surplusBrokerIds);
       surplusBrokerIds.clear();
     }
+    status.setLastRecordPosition(Math.min(position, durableRecordPosition));
     nanosSinceReport = 0;
     services.reportSender().send(status.build());
   }

@@ -77,6 +77,14 @@ public final class SurvivingCopies {
         .orElse(0);
   }
 
+  /** Returns a position at or above the last record through {@link #getEndPosition}, or 0. */
+  public long getLastRecordPosition() {
+    return listSurvivors().stream()
+        .mapToLong(replica -> getStatus(replica).getLastRecordPosition())
+        .findFirst()
+        .orElse(0);
+  }
+
   /** Returns the lowest position after which a copy that ends at a damaged block resumes, or 0. */
   long getResumePosition() {
     long endPosition = getEndPosition();
