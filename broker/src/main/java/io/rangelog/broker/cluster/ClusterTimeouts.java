@@ -6,7 +6,7 @@ import java.time.Duration;
  * The timeouts of the control plane.
  *
  * @param peerTimeoutNanos how long a monitored peer may be silent before it counts as down
- * @param diskTimeoutNanos how long a write may wait before the disk counts as hung
+ * @param diskTimeoutNanos how long writes may wait without a commit before the disk counts as hung
  * @param memberReplacementNanos how long a Raft member may be down before it is replaced
  * @param absenceTimeoutNanos how long a broker may be down before a new disk at another address may
  *     take over its ID

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns one stream's records and markers into blocks, and commits them. */
 public final class StreamLeader implements ReplicaRole {
 
+  private static final int STALL_DELAY_FACTOR = 3;
+  private static final int MAX_STALL_TIMEOUT_FACTOR = 5;
   private static final Marker BARRIER =
       Marker.newBuilder()
           .setKind(Marker.Kind.BARRIER)
@@ -72,6 +74,7 @@ public final class StreamLeader implements ReplicaRole {
   private boolean commitUnsent;
   private DiskAdmission diskAdmission = DiskAdmission.APPEND;
   private boolean refusesProducerIds;
+  private long lastCommitDelayNanos;
   private boolean stalled;
   private boolean stopped;
 
@@ -321,6 +324,7 @@ public final class StreamLeader implements ReplicaRole {
     replica.commit(position);
     replica.updateProducerTable();
     commitUnsent = true;
+    lastCommitDelayNanos = nanosSinceCommit;
     nanosSinceCommit = 0;
     updateStalled();
     long nowNanos = context.loop().getMonotonicNanos();
@@ -480,8 +484,17 @@ public final class StreamLeader implements ReplicaRole {
     setStalled(
         reachableCount < getMajoritySize()
             || diskAdmission == DiskAdmission.STALL
-            || nanosSinceCommit >= context.config().stallTimeoutNanos()
+            || nanosSinceCommit >= getStallTimeoutNanos()
             || backlogged);
+  }
+
+  /** A stall drops the waiting acknowledgements, so slow commits must not all count as stalls. */
+  private long getStallTimeoutNanos() {
+    long minTimeoutNanos = context.config().stallTimeoutNanos();
+    return Math.clamp(
+        STALL_DELAY_FACTOR * lastCommitDelayNanos,
+        minTimeoutNanos,
+        MAX_STALL_TIMEOUT_FACTOR * minTimeoutNanos);
   }
 
   private void setStalled(boolean value) {

@@ -28,8 +28,11 @@ public final class LocalBroker {
 
   /**
    * The storage's write delay, which grows by at most one tick per tick, so pauses do not count.
+   * Each commit resets it: a write waits for two fsyncs, and a disk that completes them is only slow.
    */
   private long observedWriteDelayNanos;
+
+  private long syncCounter;
 
   public LocalBroker(
       ClusterConfig config,
@@ -145,8 +148,12 @@ public final class LocalBroker {
 
   public void advanceUptime() {
     uptimeNanos += TICK_NANOS;
+    long previousSyncCounter = syncCounter;
+    syncCounter = storage.getSyncCounter();
     observedWriteDelayNanos =
-        Math.min(observedWriteDelayNanos + TICK_NANOS, storage.getWriteDelayNanos());
+        syncCounter != previousSyncCounter
+            ? 0
+            : Math.min(observedWriteDelayNanos + TICK_NANOS, storage.getWriteDelayNanos());
   }
 
   public void setDiskId(long diskId) {

@@ -1,0 +1,33 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every commit takes longer than the stall timeout. */
+class SlowCommitTest {
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1050, 1200})
+  void recordsAreAcknowledgedIfAllDisksAreSlow(int syncDelayMillis) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    TestProducer producer = run.startProducer("producer");
+    producer.sendAndWait(Keys.UPPER);
+
+    setSyncDelay(run, Duration.ofMillis(syncDelayMillis));
+    for (int i = 0; i < 5; i++) {
+      producer.sendAndWait(Keys.UPPER);
+    }
+
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofSeconds(20));
+    setSyncDelay(run, Duration.ZERO);
+    assertThat(run.finish()).containsExactlyElementsOf(producer.getRecords());
+  }
+
+  private static void setSyncDelay(ScriptedRun run, Duration delay) {
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      run.getBroker(brokerId).getDisk().setSyncDelayNanos(delay.toNanos());
+    }
+  }
+}
