@@ -33,6 +33,7 @@ takes more than 5 s to reach all brokers causes handoffs, and health is not `ok`
 
 **What remains.** A link that passes 4 Mbit/s, but less than the load, counts as overload. A fault that affects only the clients' network, such as a
 certificate that brokers trust and clients do not, leaves no evidence among brokers. The checks need three live brokers.
+In one of three runs with the slow link, the keys moved after 21 s, but about half of the sends then stayed unacknowledged for the remaining 50 s. That is not diagnosed.
 
 ## Resumed TLS sessions (lead L16)
 

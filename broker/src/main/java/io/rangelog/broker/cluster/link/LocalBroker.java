@@ -28,7 +28,8 @@ public final class LocalBroker {
 
   /**
    * The storage's write delay, which grows by at most one tick per tick, so pauses do not count.
-   * Each commit resets it: a write waits for two fsyncs, and a disk that completes them is only slow.
+   * Each commit resets it: a write waits for two fsyncs, and a disk that completes them is only
+   * slow.
    */
   private long observedWriteDelayNanos;
 
