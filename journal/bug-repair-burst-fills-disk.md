@@ -13,8 +13,7 @@ records for a second.
 
 **Cost.** Near the limit, repair advances in smaller steps.
 
-**Still open.** The test passed 30 of 30 seeds with the fix, but after further unrelated changes seeds 2 and 12 of 12 fail at its end: the findings do
-not end within 90 s of the rack's return. It is not known how many of the 9 earlier failures were of this kind, nor whether the fix
-makes it likelier. In seed 2, two brokers hold completed copies that leave them at or below the low level. Two others keep gaining and losing about
-250 KiB of streams, and are low for a second each time, which suggests that repairs are started and abandoned. Ending the hysteresis after a
-deletion, or after 5 s, changed nothing.
+**A second cause.** After further changes, seeds 2 and 12 of 12 failed at the test's end: the findings did not end within 90 s of the rack's
+return. Ending the hysteresis after a deletion, or after 5 s, changed nothing. The trace showed two brokers that were low for a second again
+and again. A copy made its own receiver low until the next checkpoint. `RepairDriver.planRackSpread` then dropped that copy, which freed the
+space, and started it again. Such a copy now stays listed, and another broker may only overtake it. The unchanged test passes 24 of 24 seeds.

@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
+import java.util.function.IntPredicate;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.PollTimer;
@@ -252,22 +253,28 @@ public final class RepairDriver {
               Comparator.comparingInt(rack -> Collections.frequency(racks, rack)));
       replicas.remove(racks.lastIndexOf(crowdedRack));
     }
-    if (hasUnusedRack(replicas)) {
+    if (!hasUnusedRack(replicas)) {
+      return replicas;
+    }
+    List<Integer> keptIds = ReplicaId.getBrokerIds(replicas);
+    IntPredicate addsRack =
+        id -> keptIds.stream().noneMatch(kept -> cluster.getRack(kept).equals(cluster.getRack(id)));
+    // A copy itself makes a disk low until the next checkpoint. If that ended it, it would restart
+    // without end, so it stays listed, and another broker may only overtake it.
+    List<ReplicaId> receivers =
+        stream.replicas().stream()
+            .filter(replica -> !survivors.contains(replica) && isAlive(replica))
+            .filter(replica -> !needsReplacement(replica.brokerId()))
+            .filter(replica -> addsRack.test(replica.brokerId()))
+            .toList();
+    replicas.addAll(receivers);
+    if (receivers.stream().noneMatch(receiver -> hasSpace(receiver.brokerId()))) {
       services
           .brokers()
           .createSelector()
           .selectUsableBroker(
-              ReplicaId.getBrokerIds(replicas),
-              ReplicaId.getBrokerIds(stream.replicas()),
-              addBrokersWithoutSpace(List.of()))
-          .filter(
-              brokerId ->
-                  replicas.stream()
-                      .noneMatch(
-                          replica ->
-                              cluster
-                                  .getRack(replica.brokerId())
-                                  .equals(cluster.getRack(brokerId))))
+              keptIds, ReplicaId.getBrokerIds(stream.replicas()), addBrokersWithoutSpace(List.of()))
+          .filter(addsRack::test)
           .ifPresent(brokerId -> replicas.add(services.brokers().getReplicaId(brokerId)));
     }
     return replicas;
