@@ -1,5 +1,6 @@
 package io.rangelog.simulator;
 
+import io.rangelog.simulator.scenario.SimulationScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.observation.ProtocolStep;
@@ -19,6 +20,15 @@ class SimulationTest {
     if (result.failure() != null) {
       throw new AssertionError(result.formatFailure(), result.failure());
     }
+  }
+
+  @Test
+  void seedsWithSmallLimitsAreClean() {
+    LongStream.range(0, 20)
+        .parallel()
+        .mapToObj(index -> Simulation.runSeed(SimulationScenario.FIRST_SMALL_LIMIT_SEED + index))
+        .toList()
+        .forEach(SimulationTest::assertClean);
   }
 
   @Test

@@ -33,6 +33,10 @@ final class AnswerChecker {
       throw new Violation(Property.P5, "%s was read, but no send stored it", record);
     }
     // Until a send has ended, the producer's lowest unresolved sequence protects the record.
+    // A record adds at most one span and one row.
+    if (record.isRefusedForSpans() && 2L * history.getRecords().size() <= history.getMaxSpanCount()) {
+      throw new Violation(Property.P5, "%s was refused although the span budget has room", record);
+    }
     boolean resolved = false;
     for (SentRecord.Send send : sends) {
       // After an accepted loss, a broker cannot tell an expired record from a lost one.

@@ -41,6 +41,7 @@ public final class SentRecord {
   private final List<Send> sends = new ArrayList<>(1);
   private long acknowledgedNanos = History.NEVER;
   private boolean refusedForSpace;
+  private boolean refusedForSpans;
 
   SentRecord(int id, HistoryTopic topic, String producerName, String key, int valueBytes) {
     this.id = id;
@@ -131,6 +132,14 @@ public final class SentRecord {
   /** Logs that a send has failed with {@code RESOURCE_EXHAUSTED}. */
   public void markRefusedForSpace() {
     refusedForSpace = true;
+  }
+
+  public void markRefusedForSpans() {
+    refusedForSpans = true;
+  }
+
+  public boolean isRefusedForSpans() {
+    return refusedForSpans;
   }
 
   public boolean isRefusedForSpace() {

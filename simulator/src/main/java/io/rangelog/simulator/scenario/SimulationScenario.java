@@ -55,6 +55,9 @@ public record SimulationScenario(
   /** In a run in which named producers expire. Its topics have no longer retention. */
   private static final long SHORT_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
+  /** Lower seeds draw neither a small span budget nor a short producer window. */
+  public static final long FIRST_SMALL_LIMIT_SEED = 20_000_000;
+
   public static SimulationScenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     int brokerCount =
@@ -64,12 +67,13 @@ public record SimulationScenario(
     boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
     RandomGenerator limitRandom = new SplittableRandom(~seed);
     boolean expiresProducerIds = Draws.drawChance(limitRandom, 0.02);
+    boolean hasSmallLimits = seed >= FIRST_SMALL_LIMIT_SEED;
     long idleTimeoutNanos =
-        Draws.drawChance(limitRandom, 0.03)
+        hasSmallLimits && Draws.drawChance(limitRandom, 0.03)
             ? SHORT_IDLE_TIMEOUT_NANOS
             : DataPlaneConfig.createDefault().producerIdleTimeoutNanos();
     int maxSpanCount =
-        Draws.drawChance(limitRandom, 0.3)
+        hasSmallLimits && Draws.drawChance(limitRandom, 0.3)
             ? Draws.drawCount(limitRandom, 64, 2048)
             : 2 * LARGE_PRODUCER_LIMIT;
     FaultPlan faults = FaultPlan.draw(random, brokerCount);

@@ -44,13 +44,12 @@ public final class WorkloadSender {
     session.handleResult(future, _ -> {}, failure -> checkFailure(record, failure));
   }
 
-  /**
-   * A refusal for lack of space is logged instead, for the disk checker to judge. One at the span
-   * budget is an ordinary failure.
-   */
+  /** A refusal for lack of disk space or of spans is logged instead, for a checker to judge. */
   static void requireSendFailure(SentRecord record, Throwable failure, ErrorCode... expectedCodes) {
     if (ClientSession.hasCode(failure, ErrorCode.RESOURCE_EXHAUSTED)) {
-      if (!String.valueOf(failure.getMessage()).contains("no room for more gaps")) {
+      if (String.valueOf(failure.getMessage()).contains("no room for more gaps")) {
+        record.markRefusedForSpans();
+      } else {
         record.markRefusedForSpace();
       }
     } else {
