@@ -1,10 +1,10 @@
 package io.rangelog.simulator;
 
-import io.rangelog.simulator.scenario.SimulationScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.scenario.FaultKind;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

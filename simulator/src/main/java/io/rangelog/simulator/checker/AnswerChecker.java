@@ -34,7 +34,8 @@ final class AnswerChecker {
     }
     // Until a send has ended, the producer's lowest unresolved sequence protects the record.
     // A record adds at most one span and one row.
-    if (record.isRefusedForSpans() && 2L * history.getRecords().size() <= history.getMaxSpanCount()) {
+    if (record.isRefusedForSpans()
+        && 2L * history.getRecords().size() <= history.getMaxSpanCount()) {
       throw new Violation(Property.P5, "%s was refused although the span budget has room", record);
     }
     boolean resolved = false;

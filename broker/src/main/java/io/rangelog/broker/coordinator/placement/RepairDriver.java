@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator.placement;
 
-import java.util.function.IntPredicate;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.PollTimer;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * Restores the replication factor and the rack spread of closed streams, a few at a time and the
