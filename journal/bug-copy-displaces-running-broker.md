@@ -10,6 +10,10 @@ times a second. After one more broker had been killed, shards stayed unavailable
 **Fix.** `CopyGuard` drops the frames of a registered disk from another address, while that disk answers at its registered one. Once
 the two have been heard side by side for 2 s, the copy is refused, and exits with `MEMBERSHIP_REFUSED`.
 
-**Test.** `FormationTest.refusesACopyOfARunningBroker`.
+**A bug of the first fix.** Another independent model tester changed a broker's advertised address to a host name of the same socket.
+The link to the old address was up, because the new process answered there, so its frames were dropped for good. The guard now
+admits the sender once the original has not answered its probes for 2 s.
 
-**Cost.** A broker that moves is heard only after a probe of its old address has failed, which takes at most the peer timeout.
+**Test.** `FormationTest.refusesACopyOfARunningBroker` and `brokerMovesToAnAliasOfItsRegisteredAddress`.
+
+**Cost.** A broker that moves is heard only after a probe of its old address has failed, which takes at most 2 s.

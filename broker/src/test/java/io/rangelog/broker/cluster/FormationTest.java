@@ -338,6 +338,21 @@ class FormationTest {
     assertThat(cluster.readNames(seed)).containsExactly("parcels");
   }
 
+  /** The new process also answers at its old address, which its peers dial before it can move. */
+  @Test
+  void brokerMovesToAnAliasOfItsRegisteredAddress() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker broker = cluster.getBroker(2);
+    String alias = broker.host + ":7500";
+    broker.crash();
+    broker.aliasAddresses = List.of(TestCluster.getAddress(2));
+    broker.disk.setSyncDelayNanos(300_000_000);
+    broker.config = ClusterConfig.createDefault(2, "rack-2", alias, cluster.seeds);
+    broker.startProcess();
+    cluster.waitForStatus(
+        status -> status.getBrokers(2).getEndpoint().getAddress().equals(alias), 10_000);
+  }
+
   @Test
   void refusesACopyOfARunningBroker() {
     TestCluster cluster = TestCluster.startFounders(3);

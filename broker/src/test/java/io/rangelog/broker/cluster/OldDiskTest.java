@@ -235,8 +235,9 @@ class OldDiskTest {
     assertThat(cluster.readNames(subject)).containsExactly("saved");
   }
 
-  @Test
-  void replacedMemberAndRestoredMembersWaitForTheReplacement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedMemberAndRestoredMembersWaitForTheReplacement(boolean usesNewMachines) {
     cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
     List<TestBroker> voters =
         cluster.getStatus(cluster.getBroker(0)).getShards(0).getMemberBrokerIdsList().stream()
@@ -251,16 +252,20 @@ class OldDiskTest {
     cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::losePower);
     for (TestBroker restored : voters.subList(1, 3)) {
       restored.disk.restoreSnapshot(backups.get(restored.getBrokerId()));
+      if (usesNewMachines) {
+        restored.disk.moveToNewMachine();
+      }
     }
     voters.forEach(TestBroker::startProcess);
     assertNoCoordinatorStarts();
 
-    // The two restored disks are a majority, and their machines know that they have lost writes.
-    cluster.brokers.stream()
-        .filter(broker -> !broker.isRunning())
-        .forEach(TestBroker::startProcess);
-    cluster.runFor(5_000);
-    cluster.declareLost(voters.getLast(), voters.getLast().getBrokerId(), true);
+    if (!usesNewMachines) {
+      // The two restored disks are a majority, and their machines know that they have lost writes.
+      TestBroker restored = voters.getLast();
+      assertThat(cluster.declareLost(restored, restored.getBrokerId(), true).hasBrokerLost())
+          .isTrue();
+      assertNoCoordinatorStarts();
+    }
     assertThat(cluster.startAll().readNames(voters.getFirst())).containsExactly("acknowledged");
   }
 

@@ -35,6 +35,7 @@ final class TestBroker implements DataPlane {
   ControlPlane controlPlane;
   BrokerLoad load = BrokerLoad.NONE;
   int commandCount;
+  List<String> aliasAddresses = List.of();
 
   TestBroker(TestCluster cluster, String host, ClusterConfig config) {
     this.cluster = cluster;
@@ -81,6 +82,7 @@ final class TestBroker implements DataPlane {
             this,
             this::createShard);
     network.listen(config.listenAddress(), node::admit);
+    aliasAddresses.forEach(address -> network.listen(address, node::admit));
     node.start();
   }
 

@@ -58,9 +58,12 @@ public final class CopyGuard {
             brokerId,
             new Claim(sender.getIdentity().getIncarnation(), nowNanos),
             (first, next) -> first.incarnation() == next.incarnation() ? first : next);
-    if (original.receiveNanos() - claim.firstNanos() < MIN_OVERLAP_NANOS) {
-      links.probe(address);
-    } else {
+    // The link is also up if the old address leads to the sender itself.
+    if (nowNanos - Math.max(original.receiveNanos(), claim.firstNanos()) >= MIN_OVERLAP_NANOS) {
+      return true;
+    }
+    links.probe(address);
+    if (original.receiveNanos() - claim.firstNanos() >= MIN_OVERLAP_NANOS) {
       links.send(
           sender.getAddress(),
           PeerFrame.newBuilder()
