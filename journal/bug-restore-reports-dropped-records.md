@@ -22,5 +22,5 @@ own share on 90 brokers. An epoch in the routes would forget less often, but wou
 
 **Tests.** `SpanReportTest#recordsThatARestoreDroppedAreNotReported` and `#duplicateAfterAnAcceptedLossIsNotReported`.
 
-**Cost.** Each new connection leaves a few gaps in the rows of a client's named producers, on clusters of more than three brokers. They stay until a
+**Cost.** Each new connection leaves up to one gap per record that was sent before it opened, in the rows of a client's named producers, on clusters of more than three brokers. They stay until a
 [lookup](bug-gapless-sequences-forgotten.md) fills them.

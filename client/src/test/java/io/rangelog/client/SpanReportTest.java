@@ -36,6 +36,20 @@ class SpanReportTest {
   @Test
   void flushReportsTheLastRecordsOfEachProcess() {
     openConnections();
+    sendFromThreeProcesses();
+
+    assertThat(listKnownSequences()).map(SpanSet::toString).containsOnly("[0..7499]");
+  }
+
+  /** Records that were sent before a connection opened are not reported on it. */
+  @Test
+  void coldClientReportsEverythingAfterItsFirstBurst() {
+    sendFromThreeProcesses();
+
+    assertThat(listKnownSequences()).isNotEmpty().allMatch(set -> set.findNextAbsent(3000) == 7500);
+  }
+
+  private void sendFromThreeProcesses() {
     for (int firstSequence : List.of(0, 3000, 4500)) {
       SequencedProducer producer = createProducer();
       for (int sequence = firstSequence; sequence < firstSequence + 3000; sequence++) {
@@ -44,8 +58,6 @@ class SpanReportTest {
       simulation.awaitResult(producer.flushAsync());
     }
     simulation.runForMillis(100);
-
-    assertThat(listKnownSequences()).map(SpanSet::toString).containsOnly("[0..7499]");
   }
 
   @Test

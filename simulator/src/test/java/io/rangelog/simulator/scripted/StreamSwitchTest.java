@@ -123,6 +123,18 @@ class StreamSwitchTest {
   }
 
   @SeededTest
+  void stepOfOnlyTheLeadersClockPutsNoRecordAboveThePromisedEnd(long seed) {
+    startTraffic(seed);
+    long sealedPosition = startHandoffUntilSealed(listSwitchedIds());
+
+    run.getBroker(sourceIds.getFirst()).stepClock(Duration.ofHours(1).toNanos());
+    run.waitForOperations();
+
+    assertThat(source.getEndPosition()).isEqualTo(sealedPosition);
+    finishWithin(MAX_DELAY);
+  }
+
+  @SeededTest
   void clockStepPastThePromisedEndPutsNoRecordAboveIt(long seed) {
     startTraffic(seed);
     // With two of the four peers that the leader probes, its own step has a majority at once.
