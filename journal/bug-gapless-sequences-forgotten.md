@@ -22,4 +22,4 @@ against the producer's share.
 delays each request by 2 s.
 
 **What remains.** After an accepted loss, the lost keys use other rows, which cannot be filled from the old ones, since those list lost records. These keys still depend on
-reports. Rows are also trimmed without a lookup at the budget's hard limit.
+reports. Rows are also trimmed without a lookup at the budget's hard limit, and [after a sample](bug-incomplete-lookup-refuses-sends.md) that confirms gaps.

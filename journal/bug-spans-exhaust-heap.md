@@ -26,7 +26,7 @@ rejected record of the same interval.
 **Tests.** `SpanBudgetTest`, `RowReconciliationTest#newSpansAreRefusedInsteadOfMakingAWaitingSendStale` and `SpanReportTest#producerWithGapsReportsWhenNothingIsUnresolved`.
 
 **Cost.** Above the second level, brokers exchange their sparse rows once per 0.5 M new spans. While some keys of a topic have no leader, its rows are not trimmed
-below the last level, so a producer with very many gaps can be refused on its healthy keys. At the last level, a waiting send can still become stale: that
+below the last level, so a producer with very many gaps can be refused on its healthy keys. [A later fix](bug-incomplete-lookup-refuses-sends.md) trims such rows. At the last level, a waiting send can still become stale: that
 needs over 2.9 M unresolved spans that no leader refused, from an import, from sequences in random order, or from many small sets.
 
 **Random runs.** Three runs in ten now draw a budget of 64 to 2,048 spans. In 3 of the first 202 such runs, a waiting send became stale: after an outage, a client's backlog alone

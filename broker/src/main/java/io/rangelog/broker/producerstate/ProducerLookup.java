@@ -8,6 +8,7 @@ import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.broker.proto.ProducerLookupReply.Answer;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferRequest.LookUpProducers;
+import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.SpanSet;
@@ -22,15 +23,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Asks all other brokers what they know about some producers of a topic. Only leaders answer. A
- * leader's table includes every committed record of its intervals (I5), so the union of the answers
- * is complete once those intervals tile the key space.
+ * Asks all other brokers what they know about some producers of a topic. By default, only leaders
+ * answer. A leader's table includes every committed record of its intervals (I5), so the union of
+ * the answers is complete once those intervals tile the key space.
  */
 final class ProducerLookup {
   /** Of all replies to one lookup together. */
   private static final int MAX_SPAN_COUNT = 1 << 17;
 
   private static final int MAX_CONCURRENT_COUNT = 4;
+
+  /** An empty reply that stands for this broker, so that a lookup without peers completes too. */
+  private static final TransferResponse LOCAL_REPLY =
+      TransferResponse.newBuilder().setRequestId(1).build();
 
   /** Selects a producer's stored sequences in [firstSequence, endSequence). */
   record Query(ProducerId producerId, long firstSequence, long endSequence) {}
@@ -52,6 +57,14 @@ final class ProducerLookup {
       this.endSequence = endSequence;
     }
   }
+
+  /**
+   * The results of one lookup.
+   *
+   * @param complete whether the intervals of the leaders that replied tile the key space
+   * @param failedRequestCount the brokers that are believed to run, but did not reply
+   */
+  record Response(List<Result> results, boolean complete, int failedRequestCount) {}
 
   private final EventLoop loop;
   private final TransferClient transferClient;
@@ -83,11 +96,27 @@ final class ProducerLookup {
       IntervalSet localIntervals,
       List<Query> queries,
       Consumer<List<Result>> callback) {
+    sendQueries(
+        topicId,
+        localIntervals,
+        queries,
+        /* includeFollowers= */ false,
+        response -> callback.accept(response.complete() ? response.results() : List.of()));
+  }
+
+  /** Passes the results to {@code callback} even if they are incomplete, and never inline. */
+  void sendQueries(
+      long topicId,
+      IntervalSet localIntervals,
+      List<Query> queries,
+      boolean includeFollowers,
+      Consumer<Response> callback) {
     TransferRequest.Builder request = TransferRequest.newBuilder();
     LookUpProducers.Builder lookup =
         request
             .getLookUpProducersBuilder()
             .setTopicId(topicId)
+            .setIncludeFollowers(includeFollowers)
             .setMaxSpanCount(Math.ceilDiv(MAX_SPAN_COUNT, peerAddresses.size() + 1));
     for (Query query : queries) {
       lookup
@@ -98,9 +127,9 @@ final class ProducerLookup {
           .setEndSequence(query.endSequence());
     }
     runningCount++;
-    List<ProducerLookupReply> replies = new ArrayList<>();
+    List<TransferResponse> replies = new ArrayList<>();
     int replyCount = peerAddresses.size() + 1;
-    Consumer<ProducerLookupReply> onReply =
+    Consumer<TransferResponse> onReply =
         reply -> {
           replies.add(reply);
           if (replies.size() == replyCount) {
@@ -108,10 +137,9 @@ final class ProducerLookup {
             callback.accept(combineReplies(localIntervals, queries, replies));
           }
         };
-    loop.execute(() -> onReply.accept(ProducerLookupReply.getDefaultInstance()));
+    loop.execute(() -> onReply.accept(LOCAL_REPLY));
     for (String address : peerAddresses) {
-      transferClient.send(
-          address, request, response -> onReply.accept(response.getProducerLookup()));
+      transferClient.send(address, request, onReply);
     }
   }
 
@@ -139,7 +167,9 @@ final class ProducerLookup {
         ProducerLookupReply.newBuilder().addAllLedIntervals(ledIntervals.toProto());
     ProducerTable table = state.getTable();
     int remainingCount =
-        ledIntervals.isEmpty() ? 0 : Math.min(request.getMaxSpanCount(), MAX_SPAN_COUNT);
+        ledIntervals.isEmpty() && !request.getIncludeFollowers()
+            ? 0
+            : Math.min(request.getMaxSpanCount(), MAX_SPAN_COUNT);
     for (int index = 0; index < request.getQueriesCount() && remainingCount > 0; index++) {
       LookUpProducers.Query query = request.getQueries(index);
       Answer.Builder answer = reply.addAnswersBuilder().setEndSequence(query.getEndSequence());
@@ -166,17 +196,21 @@ final class ProducerLookup {
     return reply.build();
   }
 
-  private static List<Result> combineReplies(
-      IntervalSet localIntervals, List<Query> queries, List<ProducerLookupReply> replies) {
+  private static Response combineReplies(
+      IntervalSet localIntervals, List<Query> queries, List<TransferResponse> replies) {
     IntervalSet ledIntervals = localIntervals;
     List<Result> results = queries.stream().map(query -> new Result(query.endSequence())).toList();
-    for (ProducerLookupReply reply : replies) {
-      if (reply.getLedIntervalsCount() > 0) {
+    int failedRequestCount = 0;
+    for (TransferResponse response : replies) {
+      ProducerLookupReply reply = response.getProducerLookup();
+      if (!TransferClient.isReply(response)) {
+        failedRequestCount++;
+      } else if (reply.getLedIntervalsCount() > 0 || reply.getAnswersCount() > 0) {
         ledIntervals = ledIntervals.union(IntervalSet.fromProto(reply.getLedIntervalsList()));
         addAnswers(reply.getAnswersList(), results);
       }
     }
-    return ledIntervals.containsAll(IntervalSet.ALL) ? results : List.of();
+    return new Response(results, ledIntervals.containsAll(IntervalSet.ALL), failedRequestCount);
   }
 
   private static void addAnswers(List<Answer> answers, List<Result> results) {

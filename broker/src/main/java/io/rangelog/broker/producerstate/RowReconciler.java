@@ -14,7 +14,9 @@ import java.util.List;
 /**
  * Drops what one topic's table knows about named producers, after a {@link ProducerLookup}. A
  * broker stores only some keys, so a gap in its row may be stored elsewhere, and an idle row may
- * belong to an active producer. Nothing is dropped here while any key lacks a leader.
+ * belong to an active producer. A pass drops nothing while any key lacks a leader. If that or a
+ * slow pass lets the budget reach its trim limit, the rows that {@link GapSampler} has confirmed
+ * are trimmed without a pass.
  *
  * <p>A <i>pass</i> visits each row once. It fills a row's gaps with the sequences that the leaders
  * know, and then trims the row. Each gap that is left holds a sequence that was not stored.
@@ -33,6 +35,7 @@ final class RowReconciler {
   private final ProducerState state;
   private final ProducerTable table;
   private final RowSequences sequenceSets;
+  private final GapSampler gapSampler;
 
   // A query without sequences is that of an idle row.
   private final Deque<Query> queries = new ArrayDeque<>(0);
@@ -54,6 +57,7 @@ final class RowReconciler {
     this.state = state;
     this.table = state.getTable();
     this.sequenceSets = table.getSequenceSets();
+    this.gapSampler = new GapSampler(lookup, budget, topicId, state);
   }
 
   void stop() {
@@ -61,6 +65,10 @@ final class RowReconciler {
   }
 
   void onTick() {
+    gapSampler.onTick();
+    if (budget.exceedsTrimLimit() && gapSampler.hasConfirmedAnyRow()) {
+      sequenceSets.trimRowsWithConfirmedGaps(loop.getMonotonicNanos());
+    }
     if (running || (delayTickCount > 0 && --delayTickCount > 0) || lookup.isBusy()) {
       return;
     }

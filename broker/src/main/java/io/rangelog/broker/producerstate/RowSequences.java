@@ -200,6 +200,16 @@ final class RowSequences {
     }
   }
 
+  /** Trims the resolved spans of the rows with {@link SparseSequences#hasConfirmedGaps}. */
+  void trimRowsWithConfirmedGaps(long nowNanos) {
+    for (int row = getRowCount(); row != NO_ROW && budget.exceedsTarget(); row--) {
+      SparseSequences sequences = findSparseSequences(row);
+      if (sequences != null && sequences.hasConfirmedGaps) {
+        trimRow(row, Long.MAX_VALUE, nowNanos);
+      }
+    }
+  }
+
   /** Drops the row's sparse sequences, and returns their spans to the budget. */
   void releaseRow(int row) {
     SparseSequences sequences = findSparseSequences(row);

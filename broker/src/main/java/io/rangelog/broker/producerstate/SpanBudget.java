@@ -5,11 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Bounds the {@link SparseSequences} of all topics of one broker, in four levels:
+ * Bounds the {@link SparseSequences} of all topics of one broker, in five levels:
  *
  * <ol>
  *   <li>Above the <i>target</i>, a row that is trimmed keeps only an equal share of it.
  *   <li>Above the <i>soft limit</i>, each {@link RowReconciler} fills and trims all its rows.
+ *   <li>Above the <i>trim limit</i>, rows with confirmed gaps are trimmed without a full lookup.
  *   <li>Above the <i>admission limit</i>, leaders refuse the records that extend a large set.
  *   <li>Above the <i>hard limit</i>, rows are trimmed at once. Imports, start-up and records that
  *       no leader refuses can reach it.
@@ -20,6 +21,7 @@ final class SpanBudget {
   private static final double TARGET_FACTOR = 0.875;
 
   private static final double SOFT_LIMIT_FACTOR = 1.125;
+  private static final double TRIM_LIMIT_FACTOR = 1.25;
   private static final double ADMISSION_LIMIT_FACTOR = 1.375;
   private static final double HARD_LIMIT_FACTOR = 1.75;
 
@@ -79,6 +81,10 @@ final class SpanBudget {
 
   boolean exceedsSoftLimit() {
     return spanCount > maxSpanCount * SOFT_LIMIT_FACTOR;
+  }
+
+  boolean exceedsTrimLimit() {
+    return spanCount > maxSpanCount * TRIM_LIMIT_FACTOR;
   }
 
   boolean isExhausted() {

@@ -12,6 +12,9 @@ final class SparseSequences {
   /** The span count after the last comparison with the topic's leaders. */
   int reconciledSpanCount;
 
+  /** Whether {@link GapSampler} has found many resolved sequences that no broker stores. */
+  boolean hasConfirmedGaps;
+
   private long staleFloor;
 
   /** Makes this an empty set with {@code floor}, all of whose sequences may be unresolved. */
@@ -20,6 +23,7 @@ final class SparseSequences {
     staleFloor = floor;
     lowestUnresolvedSequence = 0;
     reconciledSpanCount = 0;
+    hasConfirmedGaps = false;
   }
 
   long getStaleFloor() {
