@@ -11,7 +11,8 @@ cache. The kernel reads a page before it changes a part of it, so that write fai
 
 **Fix.** `Sectors` turns the second notion into the first. A read that fails is repeated sector by sector, and an unreadable sector
 counts as zeros, so the checksums find the block. A buffered write that fails is repeated with its first and last sector whole, but only
-if that sector is unreadable; any other failed write still halts. Data files, extents, indexes and the write-ahead log use it.
+if that sector is unreadable; any other failed write still halts. Reads, the scrub, block repair and indexes use it. Recovery and
+appends did too, which [lost records](bug-transient-read-error-discards-log.md).
 
 The design proposed to fetch the copy into a new file. That needs space for a second copy and a complete source, whereas copies that
 are damaged at different offsets heal each other in place.
@@ -19,7 +20,7 @@ are damaged at different offsets heal each other in place.
 **Tests.** `UnreadableSectorTest` and `BlockRepairTest#unreadableSectorsOfDataFileAndIndexAreRepaired`. The simulated disk now has
 unreadable sectors that also fail partial writes.
 
-**Cost.** None without errors. A read error that repeats at start-up now counts as damage, where it stopped the start before.
+**Cost.** None without errors.
 
 **Left as it was.** A read error in the manifest, a catalog or a state file still stops the start. The manifest is the first file that
 a broker reads, so its failure cannot be told from that of the whole device, and taking a device for zeros would discard its identity.

@@ -164,6 +164,16 @@ public final class SimulatedDisk {
     getFile(name).makeSectorUnreadable(Math.toIntExact(offset / SECTOR_BYTES));
   }
 
+  /** Like {@link #makeSectorUnreadable}, but keeps the bytes for {@link #clearReadErrors}. */
+  public void injectReadError(String name, long offset) {
+    getFile(name).injectReadError(Math.toIntExact(offset / SECTOR_BYTES));
+  }
+
+  /** Makes all sectors of the file readable again. */
+  public void clearReadErrors(String name) {
+    getFile(name).clearReadErrors();
+  }
+
   public void flipBit(String name, long bitIndex) {
     getFile(name).flipBit(bitIndex);
   }

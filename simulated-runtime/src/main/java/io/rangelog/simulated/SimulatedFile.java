@@ -16,7 +16,7 @@ final class SimulatedFile {
   private Image durable = new Image();
   private final List<Write> unsyncedWrites = new ArrayList<>();
 
-  /** By index. They hold zeros, and fail reads and partial writes until they are written whole. */
+  /** By index. They fail reads and partial writes until they are written whole. */
   private final BitSet unreadableSectors = new BitSet();
 
   private int lastSyncedOffset;
@@ -34,7 +34,15 @@ final class SimulatedFile {
     Write zeros = new Write(offset, ByteBuffer.allocate(length));
     visible.apply(zeros);
     durable.apply(zeros);
+    injectReadError(sectorIndex);
+  }
+
+  void injectReadError(int sectorIndex) {
     unreadableSectors.set(sectorIndex);
+  }
+
+  void clearReadErrors() {
+    unreadableSectors.clear();
   }
 
   /** Throws if the range covers an unreadable sector, except for a write of that whole sector. */

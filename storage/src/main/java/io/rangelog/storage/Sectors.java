@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads and writes files that may have unreadable sectors. Such a sector counts as one of zeros, so
  * that checksums locate it, and it is repaired like any other damage.
+ *
+ * <p>A read error can be transient, so recovery and appends to data files must not use this class:
+ * they would discard or overwrite intact bytes for which they have no replacement.
  */
 public final class Sectors {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sectors.class);

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A sector that fails reads is damage like any other. */
+/** A sector of a data file that fails reads after start-up is damage like any other. */
 final class UnreadableSectorTest {
   private final StorageFixture fixture = new StorageFixture(1);
 
@@ -32,15 +32,5 @@ final class UnreadableSectorTest {
         onDurable -> storage.overwriteBlocks(1, reported.getFirst(), replacements, onDurable));
     fixture.restartAfterPowerLoss();
     fixture.assertStreamEquals(1, blocks);
-  }
-
-  @Test
-  void unreadableSectorOfTheLogIsRecoveredAsDamage() {
-    fixture.restart();
-    fixture.storage.putStreamMetadata(1, new byte[] {1});
-    fixture.writeStream(1, 5, 800);
-    fixture.disk.makeSectorUnreadable(fixture.listFiles("wal-0").getFirst(), 2048);
-
-    assertThat(fixture.restart().getLineage().isDamaged()).isTrue();
   }
 }

@@ -17,19 +17,21 @@ final class DirectReader {
   static final int MAX_WINDOW_BYTES = 4 * MAX_REQUEST_BYTES - (4 << 10);
 
   private final Disk disk;
+  private final ReadErrorPolicy errorPolicy;
   private final int alignmentBytes;
   private final ByteBuffer buffer;
   private byte[] window = new byte[0];
 
-  DirectReader(StorageConfig config, Disk disk) {
+  DirectReader(StorageConfig config, Disk disk, ReadErrorPolicy errorPolicy) {
     this.disk = disk;
+    this.errorPolicy = errorPolicy;
     this.alignmentBytes = disk.getAlignmentBytes();
     this.buffer =
         disk.allocateBuffer(config.writeBufferBytes())
             .slice(0, Math.min(config.writeBufferBytes(), MAX_REQUEST_BYTES));
   }
 
-  /** Returns {@code length} bytes from {@code offset}. Missing or unreadable ones are zero. */
+  /** Returns {@code length} bytes from {@code offset}. Those beyond the file's end are zero. */
   byte[] readBytes(DiskFile file, long offset, int length) throws IOException {
     return readInto(new byte[length], file, offset, length);
   }
@@ -50,7 +52,10 @@ final class DirectReader {
       int start = (int) ((offset + index) % alignmentBytes);
       int count = Math.min(length - index, buffer.capacity() - start);
       buffer.clear().limit(Math.ceilDiv(start + count, alignmentBytes) * alignmentBytes);
-      Sectors.readOrZero(disk, file, buffer, offset + index - start);
+      switch (errorPolicy) {
+        case THROW -> file.read(buffer, offset + index - start);
+        case ZERO_FILL -> Sectors.readOrZero(disk, file, buffer, offset + index - start);
+      }
       int readCount = Math.clamp(buffer.position() - start, 0, count);
       buffer.get(start, bytes, index, readCount);
       Arrays.fill(bytes, index + readCount, index + count, (byte) 0);

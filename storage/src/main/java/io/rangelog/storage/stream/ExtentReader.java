@@ -21,7 +21,7 @@ public final class ExtentReader {
 
   public ExtentReader(StorageConfig config, Disk disk) {
     this.disk = disk;
-    this.reader = new DirectReader(config, disk);
+    this.reader = new DirectReader(config, disk, ReadErrorPolicy.THROW);
   }
 
   /** Returns the blocks of {@code extent}, or none if its damage cannot be corrected. */

@@ -24,7 +24,7 @@ final class ReadThreads {
       threads.add(
           new ReadThread(
               disk.createQueue("read-" + i),
-              new StreamFileReader(config, disk),
+              new StreamFileReader(config, disk, ReadErrorPolicy.ZERO_FILL),
               new AtomicInteger()));
     }
   }

@@ -31,10 +31,10 @@ final class StreamFileReader {
   private final Disk disk;
   private final DirectReader directReader;
 
-  StreamFileReader(StorageConfig config, Disk disk) {
+  StreamFileReader(StorageConfig config, Disk disk, ReadErrorPolicy errorPolicy) {
     this.config = config;
     this.disk = disk;
-    this.directReader = new DirectReader(config, disk);
+    this.directReader = new DirectReader(config, disk, errorPolicy);
   }
 
   /**

@@ -100,7 +100,7 @@ public final class StreamFileWriter {
   void extendFile(StoredStream stream) throws IOException {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
       if (file.getSizeBytes() < stream.writtenBytes) {
-        Sectors.writeBuffered(disk, file, ByteBuffer.allocate(1), stream.writtenBytes - 1);
+        file.write(ByteBuffer.allocate(1), stream.writtenBytes - 1);
       }
     }
   }
@@ -262,12 +262,7 @@ public final class StreamFileWriter {
       throws IOException {
     if (start < end) {
       try (DiskFile file = disk.open(stream.getDataFileName(), mode)) {
-        ByteBuffer bytes = buffer.slice(start, end - start);
-        if (mode == Disk.OpenMode.CREATE_DIRECT) {
-          file.write(bytes, bufferOffset + start);
-        } else {
-          Sectors.writeBuffered(disk, file, bytes, bufferOffset + start);
-        }
+        file.write(buffer.slice(start, end - start), bufferOffset + start);
       }
     }
   }

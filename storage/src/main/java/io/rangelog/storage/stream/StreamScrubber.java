@@ -29,7 +29,7 @@ public final class StreamScrubber {
     this.config = config;
     this.loop = loop;
     this.streams = streams;
-    this.reader = new StreamFileReader(config, disk);
+    this.reader = new StreamFileReader(config, disk, ReadErrorPolicy.ZERO_FILL);
     this.queue = disk.createQueue("scrub");
   }
 

@@ -51,7 +51,7 @@ public final class StreamTable {
     this.cache = new TailCache(config, disk);
     this.flusher = new StreamFlusher(config, disk, cache);
     this.commitWriter = new StreamFileWriter(config, disk, cache);
-    this.recoveryReader = new StreamFileReader(config, disk);
+    this.recoveryReader = new StreamFileReader(config, disk, ReadErrorPolicy.THROW);
     this.readThreads = new ReadThreads(config, disk);
   }
 

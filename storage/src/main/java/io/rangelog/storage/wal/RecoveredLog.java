@@ -3,7 +3,6 @@ package io.rangelog.storage.wal;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
-import io.rangelog.storage.Sectors;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -272,7 +271,7 @@ public final class RecoveredLog {
         }
         loadedSegment.clear();
         for (int offset = 0; offset < sizeBytes; offset += readBuffer.capacity()) {
-          Sectors.readOrZero(disk, file, readBuffer.clear(), offset);
+          file.read(readBuffer.clear(), offset);
           loadedSegment.put(readBuffer.flip());
         }
       }
