@@ -34,6 +34,15 @@ barriers. It then fails with `INVALID_ARGUMENT`, unless its times lie in streams
 
 That check first also refused a start without an end when it happened to take a barrier, which random seed 6102 showed. It now applies only to reads with an end.
 
+**A broker's HTTP clients do not use a clock that its peers have outvoted.** They first did, and an independent model tester got 504 for a
+future `until` from a broker that was 6 hours ahead. `ClientConfig.maxTimeNanos` now bounds the local clock, and the gateway sets it from
+`ClusterClock.getMaxTimeNanos`. No tie counts there: if the slow clock won it, a refusal would become a gap between windows. A Java or
+command-line client whose own clock is ahead still fails, because it cannot tell that from brokers that are behind.
+
+**One peer does not outvote the local clock.** The earlier of two clocks first counted, so a broker that had reached only a slow peer
+took that peer's time, as the same tester showed (`ClusterClockTest#singleWrongPeerLeavesACorrectLocalClockUnchanged`). A broker with
+samples of fewer than two peers now uses its own clock, also when that is the wrong one, whether behind or ahead.
+
 ## Options that were dropped
 
 - Letting the barrier carry `until`, and raising the position to it. A leader cannot tell a past time from a future one
@@ -49,7 +58,7 @@ enough clocks for the step to count, and asserts that it did.
 ## Cost
 
 A read from or until the present waits for as long as the client's clock is ahead of the brokers', and fails if that exceeds its
-request timeout. An HTTP request has the clock of the broker that serves it.
+request timeout. An HTTP request has the clock of the broker that serves it, unless a majority of the clocks is behind that.
 
 ## What remains
 

@@ -14,7 +14,7 @@ stayed in force forever, so each later claim replaced older rows with the *advan
 
 ## Fix
 
-- `Group.startLine` keeps the cursor from before the store's progress. Claims use only that.
+- `Group.startLine` keeps the cursor from before the store's progress. A reset uses only that.
 - A reset is pending only until a worker reports that its store has applied it. Tables that are restored later resume at their own cursor.
 - A store worker's heartbeat replaces the copy instead of raising it. A sequence number keeps a delayed heartbeat from undoing that.
 
@@ -27,11 +27,20 @@ Two histories cannot be told apart, because a reset does not touch the store: "b
 restore". Both resume at the restored cursor, as the documents promise, and `docs/sql.md` says to repeat the reset in the second.
 A database failover that loses the first claim *can* be told apart: the worker is still running, and applies the reset again.
 
+## A regression of the first fix
+
+The first fix also started keys without a row at `startLine`. An independent model tester moved the output to a database without the
+store's tables, and billing counted 2,100 of 1,100 charges. Such keys are promised to start at the cluster's cursor, and do so again
+(`GroupRestoreTest.storeWithoutRowsStartsAtTheClustersCursor`).
+
+A backup from before the first claim looks exactly like a new store, so its keys start there too, and the output between is not
+written again unless the group is reset. The worker logs a warning in both cases. Failing the claim would be wrong in neither, but
+would break the promise, and programs that rely on it.
+
 ## Tests
 
 `GroupRestoreTest` (`storeThatIsRestored…`, `lagFollowsARestoredStore`) and `GroupShardTest.storeCursorMovesBackButNotByADelayedHeartbeat`.
 
 ## Cost
 
-A group with a store keeps two cursors, and the larger counts against the limits. A group that is pointed at a new, empty store now
-starts at its start or last reset, and no longer at the copy; a reset to the described cursor gives the old behavior. Group data has format version 2.
+A group with a store keeps two cursors, and the larger counts against the limits. Group data has format version 2.

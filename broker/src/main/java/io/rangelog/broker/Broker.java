@@ -135,6 +135,11 @@ public final class Broker {
     return clusterNode.getClusterId();
   }
 
+  /** Returns the peers' upper bound of the present Unix time. Any thread may call this. */
+  public long getMaxTimeNanos() {
+    return clusterNode.getClock().getMaxTimeNanos(runtime.controlLoop());
+  }
+
   /** Replaces the tokens of a broker that was started with some. Any thread may call this. */
   public void replaceTokens(TokenTable tokens) {
     Objects.requireNonNull(accessControl, "the broker was started without tokens")

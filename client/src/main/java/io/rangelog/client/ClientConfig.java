@@ -4,6 +4,7 @@ import io.rangelog.protocol.ClusterIds;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +27,8 @@ import java.util.regex.Pattern;
  * @param security TLS trust and the token (default: plaintext, without a token)
  * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
  *     (the default) for the first cluster that answers
+ * @param maxTimeNanos an upper bound of the present Unix time, which overrides a local clock that
+ *     is ahead when a read decides whether a time has passed (default: no bound)
  */
 public record ClientConfig(
     List<String> bootstrapAddresses,
@@ -38,7 +41,8 @@ public record ClientConfig(
     Duration silenceTimeout,
     Duration minFlushInterval,
     ClientSecurity security,
-    String clusterId) {
+    String clusterId,
+    LongSupplier maxTimeNanos) {
   private static final Pattern ADDRESS = Pattern.compile("\\S+:(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
@@ -105,6 +109,7 @@ public record ClientConfig(
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";
+    private LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
 
     private Builder(List<String> bootstrapAddresses) {
       this.bootstrapAddresses = bootstrapAddresses;
@@ -160,6 +165,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setMaxTimeNanos(LongSupplier maxTimeNanos) {
+      this.maxTimeNanos = maxTimeNanos;
+      return this;
+    }
+
     public ClientConfig build() {
       return new ClientConfig(
           bootstrapAddresses,
@@ -172,7 +182,8 @@ public record ClientConfig(
           silenceTimeout,
           minFlushInterval,
           security,
-          clusterId);
+          clusterId,
+          maxTimeNanos);
     }
   }
 }

@@ -60,6 +60,7 @@ final class HttpOptions {
 
   private @Nullable String url;
   private volatile LongSupplier clusterIdSupplier = () -> ClusterIds.NONE;
+  private volatile LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
 
   private interface Binder {
     Gateway bindPort(int port) throws IOException;
@@ -119,6 +120,11 @@ final class HttpOptions {
     clusterIdSupplier = supplier;
   }
 
+  /** Lets the peers outvote the clock of the gateway's clients. Must precede its start. */
+  void setMaxTimeNanos(LongSupplier supplier) {
+    maxTimeNanos = supplier;
+  }
+
   /** Returns null before {@link #openGateway}, and if HTTP is off. */
   @Nullable String getUrl() {
     return url;
@@ -149,6 +155,7 @@ final class HttpOptions {
     return ClientConfig.createBuilder(bootstrap)
         .setClusterId(hasCluster ? ClusterIds.formatId(clusterId) : "")
         .setRack(cluster.rack())
+        .setMaxTimeNanos(maxTimeNanos)
         .setSecurity(
             caFile == null
                 ? ClientSecurity.PLAINTEXT

@@ -102,6 +102,7 @@ final class RunCommand implements Callable<Integer> {
             new MonitoringRoutes(broker.createProbe(), delayMonitor, options.getDataDirectory())
                 .createRoutes();
         httpOptions.setClusterIdSupplier(broker::getClusterId);
+        httpOptions.setMaxTimeNanos(broker::getMaxTimeNanos);
         gateway.start(processRoutes);
         LoggerFactory.getLogger(RunCommand.class)
             .info("HTTP is served at {}", httpOptions.getUrl());

@@ -177,7 +177,9 @@ public final class StartResolver {
     if (isFutureStartRefused && isChosenByCaller) {
       return cursor.positions();
     }
-    long nowNanos = Math.max(context.loop().getWallClockNanos(), routes.getClockNanos());
+    long localNanos =
+        Math.min(context.loop().getWallClockNanos(), context.config().maxTimeNanos().getAsLong());
+    long nowNanos = Math.max(localNanos, routes.getClockNanos());
     return createFlatLine(findLatestTimePosition(nowNanos).orElse(0));
   }
 

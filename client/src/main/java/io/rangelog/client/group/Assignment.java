@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one generation gives to a worker.
  *
- * @param line the owned keys, at the positions that the cluster had stored
+ * @param line the owned keys, at the positions that the cluster had stored. Without a reset, keys
+ *     that the checkpoint store does not hold start here.
  * @param revokedKeys the owned keys that must be released
- * @param startLine where keys start that the checkpoint store does not hold. It has the owned keys,
- *     and with a reset all keys.
+ * @param startLine the group's cursor before the store's progress. It has the owned keys, and with
+ *     a reset all keys.
  * @param reset moves the store to {@code startLine}, unless the store has applied it before
  */
 record Assignment(

@@ -27,6 +27,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private final Assignment assignment;
   private @Nullable Checkpoint result;
   private long maxStoredGeneration;
+  private boolean usesCopiedProgress;
 
   CheckpointClaim(GroupId group, Assignment assignment) {
     this.group = group;
@@ -42,9 +43,15 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     return maxStoredGeneration;
   }
 
+  /** Returns whether keys without a row start at the cluster's copy of a store's progress. */
+  boolean usesCopiedProgress() {
+    return usesCopiedProgress;
+  }
+
   @Override
   public List<Checkpoint> apply(List<Checkpoint> checkpoints) {
     result = null;
+    usesCopiedProgress = false;
     maxStoredGeneration = checkpoints.stream().mapToLong(Checkpoint::generation).max().orElse(0);
     Assignment.Reset reset = assignment.reset();
     if (reset == null || checkpoints.stream().anyMatch(row -> row.generation() == -reset.id())) {
@@ -75,7 +82,10 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
 
   private List<Checkpoint> claimKeys(List<Checkpoint> checkpoints) {
     IntervalSet keys = PositionLines.getKeys(assignment.line());
-    IntervalMap<Long> line = PositionLines.restrictLine(assignment.startLine(), keys);
+    IntervalMap<Long> line =
+        PositionLines.restrictLine(
+            assignment.reset() == null ? assignment.line() : assignment.startLine(), keys);
+    IntervalSet missingKeys = keys;
     List<Checkpoint> updated = new ArrayList<>();
     for (Checkpoint checkpoint : checkpoints) {
       if (isResetMarker(checkpoint)) {
@@ -92,12 +102,16 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
         return checkpoints;
       }
       claimedLine.getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
+      missingKeys = missingKeys.subtract(PositionLines.getKeys(claimedLine));
       if (claimedLine.isEmpty()) {
         updated.add(checkpoint);
       } else if (!remainingLine.isEmpty()) {
         updated.add(new Checkpoint(checkpoint.generation(), group.toCursor(remainingLine)));
       }
     }
+    usesCopiedProgress =
+        !PositionLines.restrictLine(line, missingKeys)
+            .equals(PositionLines.restrictLine(assignment.startLine(), missingKeys));
     result = new Checkpoint(assignment.generation(), group.toCursor(line));
     updated.add(result);
     return updated;

@@ -17,6 +17,7 @@ class CheckpointClaimTest {
   private static final HashInterval LOWER = HashInterval.ALL.getLowerHalf();
   private static final HashInterval UPPER = HashInterval.ALL.getUpperHalf();
   private static final long CLUSTER_POSITION = 50;
+  private static final long COPIED_POSITION = 99;
 
   @Test
   void claimSplitsAnOlderCheckpointAndCanBeRepeated() {
@@ -27,17 +28,20 @@ class CheckpointClaimTest {
     assertThat(updated)
         .containsExactly(createCheckpoint(1, LOWER, 10), createCheckpoint(2, UPPER, 10));
     assertThat(claim.getResult()).isEqualTo(createCheckpoint(2, UPPER, 10));
+    assertThat(claim.usesCopiedProgress()).isFalse();
     assertThat(claim.apply(updated)).isEqualTo(updated);
   }
 
   @Test
   void claimMergesStoredKeysWithKeysThatOnlyTheClusterKnows() {
-    List<Checkpoint> updated =
-        createClaim(2, HashInterval.ALL).apply(List.of(createCheckpoint(1, LOWER, 10)));
+    CheckpointClaim claim = createClaim(2, HashInterval.ALL);
+
+    List<Checkpoint> updated = claim.apply(List.of(createCheckpoint(1, LOWER, 10)));
 
     IntervalMap<Long> expected =
-        PositionLines.mergeLines(createLine(LOWER, 10), createLine(UPPER, CLUSTER_POSITION));
+        PositionLines.mergeLines(createLine(LOWER, 10), createLine(UPPER, COPIED_POSITION));
     assertThat(updated).containsExactly(new Checkpoint(2, GROUP.toCursor(expected)));
+    assertThat(claim.usesCopiedProgress()).isTrue();
   }
 
   @Test
@@ -117,7 +121,7 @@ class CheckpointClaimTest {
         createLine(reset == null ? keys : HashInterval.ALL, CLUSTER_POSITION);
     return new CheckpointClaim(
         GROUP,
-        new Assignment(1, generation, createLine(keys, 99), IntervalSet.EMPTY, startLine, reset));
+        new Assignment(1, generation, createLine(keys, COPIED_POSITION), IntervalSet.EMPTY, startLine, reset));
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {

@@ -63,11 +63,22 @@ class GroupRestoreTest {
   }
 
   @Test
-  void storeThatIsRestoredFromBeforeItsFirstClaimStartsWhereTheGroupDid() {
+  void storeWithoutRowsStartsAtTheClustersCursor() {
+    produceAndProcess();
+
+    store.updateCheckpoints(TOPIC, GROUP, _ -> List.of());
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void storeThatIsRestoredFromBeforeItsFirstClaimStartsAtAReset() {
     Runnable restore = backUpStore();
     produceAndProcess();
 
     restore.run();
+    resetGroup(StartPosition.earliest());
     produceAndProcess();
 
     assertThat(output).isEqualTo(produced);

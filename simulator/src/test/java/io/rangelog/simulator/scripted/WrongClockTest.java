@@ -79,6 +79,18 @@ class WrongClockTest {
   }
 
   @Test
+  void futureUntilIsNotWaitedForByAClientWhoseClockIsOutvoted() {
+    producer.sendBacklog(1);
+    ClientHost fastHost =
+        run.createClient(config -> config.setMaxTimeNanos(host.getProcess()::getWallClockNanos));
+    fastHost.getProcess().setWallClockOffsetNanos(Duration.ofHours(6).toNanos());
+    ConsumerOptions options = TO_END.withUntil(getTime().plus(Duration.ofHours(1)));
+
+    assertThat(countRecords(fastHost.getSession().client(), StartPosition.earliest(), options))
+        .isEqualTo(4);
+  }
+
+  @Test
   void windowIsRefusedIfItsStreamTookAppendTimesThatAreAhead() {
     producer.sendBacklog(1);
     run.runFor(Duration.ofSeconds(1));
@@ -165,7 +177,11 @@ class WrongClockTest {
   }
 
   private int countRecords(StartPosition start, ConsumerOptions options) {
-    Consumer consumer = run.await(client.createConsumerAsync(topic, start, options));
+    return countRecords(client, start, options);
+  }
+
+  private int countRecords(RangelogClient reader, StartPosition start, ConsumerOptions options) {
+    Consumer consumer = run.await(reader.createConsumerAsync(topic, start, options));
     AtomicInteger recordCount = new AtomicInteger();
     run.pollUntil(
         "the consumer's end",

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts. The control loop updates the clock, and any loop may read it.
+ * values, the earlier counts, but a single peer never outvotes the local clock. The control loop updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -42,6 +42,7 @@ public final class ClusterClock {
   private final LinkedHashMap<Integer, Sample> samplesByBrokerId = new LinkedHashMap<>();
 
   private volatile OffsetRange offsets = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private volatile long majorityMaxOffsetNanos = Long.MAX_VALUE;
   private volatile boolean starting;
   private long startNanos;
 
@@ -52,6 +53,15 @@ public final class ClusterClock {
     long wallClockNanos = loop.getWallClockNanos();
     return monotonicNanos
         + Math.clamp(wallClockNanos - monotonicNanos, range.minNanos, range.maxNanos);
+  }
+
+  /**
+   * Returns the latest Unix time that no majority of the clocks is behind, or {@link
+   * Long#MAX_VALUE} if the peers are too few to outvote the local clock.
+   */
+  public long getMaxTimeNanos(EventLoop loop) {
+    long offsetNanos = majorityMaxOffsetNanos;
+    return offsetNanos == Long.MAX_VALUE ? Long.MAX_VALUE : loop.getMonotonicNanos() + offsetNanos;
   }
 
   /** Returns whether the first samples, which could outvote the local clock, are still awaited. */
@@ -83,7 +93,7 @@ public final class ClusterClock {
   /** Applies the samples, and their age. The cluster has {@code peerCount} other brokers. */
   public void updateOffsets(long nowNanos, int peerCount) {
     int sampleCount = samplesByBrokerId.size();
-    if (sampleCount > 0) {
+    if (sampleCount >= MIN_PEER_COUNT) {
       long[] minOffsets =
           samplesByBrokerId.values().stream()
               .mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos))
@@ -94,10 +104,11 @@ public final class ClusterClock {
               .mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos))
               .sorted()
               .toArray();
+      majorityMaxOffsetNanos = maxOffsets[(sampleCount + 1) / 2];
       int middleIndex = sampleCount / 2;
       offsets =
           new OffsetRange(
-              middleIndex == 0 ? Long.MIN_VALUE : minOffsets[middleIndex - 1],
+              minOffsets[middleIndex - 1],
               maxOffsets[middleIndex]);
     }
     if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)

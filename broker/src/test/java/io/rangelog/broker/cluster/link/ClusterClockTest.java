@@ -38,10 +38,11 @@ class ClusterClockTest {
   }
 
   @Test
-  void earlierOfTwoClocksCounts() {
-    addSample(1, 0, ROUND_TRIP_NANOS);
-    process.setWallClockOffsetNanos(HOUR_NANOS);
-    assertThat(getErrorNanos()).isBetween(0L, ROUND_TRIP_NANOS);
+  void singleWrongPeerLeavesACorrectLocalClockUnchanged() {
+    for (long offsetNanos : new long[] {-12 * HOUR_NANOS, 6 * HOUR_NANOS}) {
+      addSample(1, offsetNanos, ROUND_TRIP_NANOS);
+      assertThat(getErrorNanos()).isZero();
+    }
   }
 
   @Test
@@ -52,6 +53,16 @@ class ClusterClockTest {
     }
     process.setWallClockOffsetNanos(HOUR_NANOS);
     assertThat(getErrorNanos()).isBetween(0L, TimeUnit.MILLISECONDS.toNanos(50));
+  }
+
+  @Test
+  void onlyAMajorityLimitsTheTime() {
+    process.setWallClockOffsetNanos(HOUR_NANOS);
+    addSample(1, 0, ROUND_TRIP_NANOS);
+    assertThat(clock.getMaxTimeNanos(loop)).isEqualTo(Long.MAX_VALUE);
+    addSample(2, -HOUR_NANOS, ROUND_TRIP_NANOS);
+    assertThat(clock.getMaxTimeNanos(loop) - correctProcess.getWallClockNanos())
+        .isBetween(0L, ROUND_TRIP_NANOS);
   }
 
   @Test
