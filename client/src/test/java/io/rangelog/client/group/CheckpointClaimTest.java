@@ -121,7 +121,8 @@ class CheckpointClaimTest {
         createLine(reset == null ? keys : HashInterval.ALL, CLUSTER_POSITION);
     return new CheckpointClaim(
         GROUP,
-        new Assignment(1, generation, createLine(keys, COPIED_POSITION), IntervalSet.EMPTY, startLine, reset));
+        new Assignment(
+            1, generation, createLine(keys, COPIED_POSITION), IntervalSet.EMPTY, startLine, reset));
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {

@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts, but a single peer never outvotes the local clock. The control loop updates the clock, and any loop may read it.
+ * values, the earlier counts, but a single peer never outvotes the local clock. The control loop
+ * updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -106,10 +107,7 @@ public final class ClusterClock {
               .toArray();
       majorityMaxOffsetNanos = maxOffsets[(sampleCount + 1) / 2];
       int middleIndex = sampleCount / 2;
-      offsets =
-          new OffsetRange(
-              minOffsets[middleIndex - 1],
-              maxOffsets[middleIndex]);
+      offsets = new OffsetRange(minOffsets[middleIndex - 1], maxOffsets[middleIndex]);
     }
     if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {
