@@ -11,7 +11,12 @@ hung reads, every later read of that loop queued behind them, including those al
 time on the disk counts, so a long queue on a working disk redirects nobody. Waiting reads time out when all running ones have.
 
 A fixed timeout would redirect forever if the reads of all replicas were slow. It is therefore the hold timeout plus twice the longest
-recent read that did complete, which adds at most 10 s.
+recent read that did complete.
+
+**A bug of the first fix.** That extension was at most 10 s, and it decayed while a read ran. Another independent model tester delayed
+every read on all replicas by 3 s. Abandoned reads queued beyond the limit, and a consumer got no record at all. The extension now
+has no limit, and does not shrink during a read. That alone did not help, because each attempt still queued another read. A loop therefore starts no
+read of a stream while one of its reads is overdue.
 
 **Test.** `HungReadTest`.
 

@@ -27,16 +27,21 @@ final class BlockReader {
   /** Keeps a frame from several streams, each with one further block, within the frame limit. */
   private static final int MAX_COMBINED_READ_BYTES = 2 << 20;
 
-  private static final long MAX_TIMEOUT_EXTENSION_NANOS = 10_000_000_000L;
   private static final double TIMEOUT_EXTENSION_DECAY = 0.99;
 
   private static final class PendingRead {
+    final long streamId;
     final Consumer<PendingRead> starter;
     final Runnable onTimeout;
     long activeNanos;
+
+    /** The highest extension since the start, so the timeout does not shrink during the read. */
+    long timeoutExtensionNanos;
+
     boolean timedOut;
 
-    PendingRead(Consumer<PendingRead> starter, Runnable onTimeout) {
+    PendingRead(long streamId, Consumer<PendingRead> starter, Runnable onTimeout) {
+      this.streamId = streamId;
       this.starter = starter;
       this.onTimeout = onTimeout;
     }
@@ -49,6 +54,9 @@ final class BlockReader {
   private final EventLoop loop;
   private final int maxReadBytes;
   private final Queue<PendingRead> waitingReads = new ArrayDeque<>();
+
+  /** Reads of a stream with an overdue read. They would only pile up, and time out unstarted. */
+  private final List<PendingRead> refusedReads = new ArrayList<>();
 
   /** Oldest first. A read that has timed out keeps its turn until the disk answers. */
   private final List<PendingRead> activeReads = new ArrayList<>();
@@ -78,10 +86,12 @@ final class BlockReader {
   /** Times out the overdue reads, and the waiting ones if overdue reads have all turns. */
   void onTick(long minTimeoutNanos) {
     timeoutExtensionNanos = (long) (timeoutExtensionNanos * TIMEOUT_EXTENSION_DECAY);
-    List<PendingRead> overdueReads = new ArrayList<>();
+    List<PendingRead> overdueReads = new ArrayList<>(refusedReads);
+    refusedReads.clear();
     for (PendingRead read : activeReads) {
       read.activeNanos += DataPlaneConfig.TICK_NANOS;
-      if (!read.timedOut && read.activeNanos > minTimeoutNanos + timeoutExtensionNanos) {
+      read.timeoutExtensionNanos = Math.max(read.timeoutExtensionNanos, timeoutExtensionNanos);
+      if (!read.timedOut && read.activeNanos > minTimeoutNanos + read.timeoutExtensionNanos) {
         read.timedOut = true;
         overdueReads.add(read);
       }
@@ -110,6 +120,7 @@ final class BlockReader {
     int factor = activeReads.size() < MAX_ACTIVE_READ_COUNT ? MAX_READ_SIZE_FACTOR : 1;
     int maxBytes = Math.clamp(creditBytes, maxReadBytes, factor * maxReadBytes);
     submitRead(
+        streamId,
         read ->
             storage.readConverted(
                 streamId,
@@ -129,6 +140,7 @@ final class BlockReader {
       Consumer<CombinedBlocks> callback,
       Runnable onTimeout) {
     submitRead(
+        reads.isEmpty() ? 0 : reads.getFirst().streamId(),
         read ->
             loop.execute(
                 () ->
@@ -175,15 +187,20 @@ final class BlockReader {
         result.blocksByStreamId(), Math.min(result.throughPosition(), maxPosition));
   }
 
-  private void submitRead(Consumer<PendingRead> starter, Runnable onTimeout) {
-    waitingReads.add(new PendingRead(starter, onTimeout));
-    startReads();
+  private void submitRead(long streamId, Consumer<PendingRead> starter, Runnable onTimeout) {
+    PendingRead read = new PendingRead(streamId, starter, onTimeout);
+    if (activeReads.stream().anyMatch(active -> active.timedOut && active.streamId == streamId)) {
+      refusedReads.add(read);
+    } else {
+      waitingReads.add(read);
+      startReads();
+    }
   }
 
   private void finishRead(PendingRead read, Runnable callback) {
     activeReads.remove(read);
     timeoutExtensionNanos =
-        Math.clamp(2 * read.activeNanos, timeoutExtensionNanos, MAX_TIMEOUT_EXTENSION_NANOS);
+        Math.max(2 * read.activeNanos, timeoutExtensionNanos);
     startReads();
     if (!read.timedOut) {
       callback.run();

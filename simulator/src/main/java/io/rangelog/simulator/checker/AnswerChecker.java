@@ -32,12 +32,12 @@ final class AnswerChecker {
         && sends.stream().allMatch(send -> send.outcome() == SentRecord.Outcome.NOT_STORED)) {
       throw new Violation(Property.P5, "%s was read, but no send stored it", record);
     }
-    // Until a send has ended, the producer's lowest unresolved sequence protects the record.
     // A record adds at most one span and one row.
     if (record.isRefusedForSpans()
         && 2L * history.getRecords().size() <= history.getMaxSpanCount()) {
       throw new Violation(Property.P5, "%s was refused although the span budget has room", record);
     }
+    // Until a send has ended, the producer's lowest unresolved sequence protects the record.
     boolean resolved = false;
     for (SentRecord.Send send : sends) {
       // After an accepted loss, a broker cannot tell an expired record from a lost one.
