@@ -35,6 +35,12 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 | Fan-out | 4.7 of 8.3 M deliveries/s per core | [Socket writes](fan-out.md) |
 | Replay | A third of the disk's rate | [Slices read whole blocks](replay.md). |
 
+## Bugs
+
+Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, its fix and its test. Names such as `reads/01` and `K7`
+identify the testers' scripts and findings at commit ab1abc30. Only the scripts of open bugs are kept, in [cases](../cases/README.md).
+[A review](test-reviews-correctness.md) covers the tests that those fixes changed, and [a measurement](correctness-costs.md) what they cost.
+
 ## Decisions
 
 | Area | Entries |

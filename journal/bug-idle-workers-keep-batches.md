@@ -1,6 +1,6 @@
 # Idle HTTP workers kept their last batch in the heap
 
-**Found by** an independent model tester: `clients1/07`.
+**Found by** an independent model tester.
 
 **How it showed.** Fewer than 120 idle workers, each of which had committed a batch of small records, filled the default heap.
 

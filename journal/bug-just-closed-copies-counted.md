@@ -1,6 +1,6 @@
 # Health counted the copies of a stream that had just closed
 
-**Found by** an independent model tester. About 5 s after a follower's restart, health was `ok` while it held 88 of 400 acknowledged MB (`core1/05`).
+**Found by** an independent model tester. About 5 s after a follower's restart, health was `ok` while it held 88 of 400 acknowledged MB.
 
 **Cause.** The restart closes the follower's open streams. For 2 s after a closure, `HealthScan` counted every running replica as complete, so
 that a roll would not show as a finding. By reading, a new coordinator made the same mistake with open streams: until a leader's first status,

@@ -1,7 +1,7 @@
 # Health counted a follower that lacked its backlog
 
 **Found by** an independent model tester. After a partition, health was `ok` and `safe-to-stop` said yes about 3 s after the
-partition ended, when the follower held 105 of 400 acknowledged MB (`core1/04`).
+partition ended, when the follower held 105 of 400 acknowledged MB.
 
 **Cause.** `FollowerProgress` tested one position at a time: the stream's last position when the previous test had passed. The
 first blocks after a partition reached it, and the follower then had another 3 s, however far behind it was.

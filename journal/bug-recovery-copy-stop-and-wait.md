@@ -1,7 +1,7 @@
 # A recovery copied one response per fsync, and the log advised `declare-lost`
 
 **Found by** an independent model tester. With 30 ms fsyncs, a follower that lacked 900 MB and a killed leader, a send timed out after
-60 s. Meanwhile the log said that the keys waited for the dead leader's disk (`core1/02`).
+60 s. Meanwhile the log said that the keys waited for the dead leader's disk.
 
 **Cause.** `BlockFetcher` requested the next 256 KiB only after the previous ones were durable, which is 8 MB/s on such a disk.
 `RecoveryDriver.findWait` named every absent broker, even when the end was decided and the copy needed none of them.

@@ -1,6 +1,6 @@
 # HTTP refusals before routing had no CORS header
 
-**Found by** an independent model tester: `clients1/09`.
+**Found by** an independent model tester.
 
 **How it showed.** A page of an allowed origin saw a network error instead of 413, 415, `MALFORMED_REQUEST` or the `OVERLOADED` of an upload.
 

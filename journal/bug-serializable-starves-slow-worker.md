@@ -1,6 +1,6 @@
 # At SERIALIZABLE, the slower worker never committed
 
-Found by an independent model tester: `clients1/04`.
+Found by an independent model tester.
 
 Once PostgreSQL had analyzed `rangelog_checkpoints`, one group stored 1,817 records in 30 s and a slower one none. The table has one page, so
 the planner scanned it, and a scan takes a predicate lock on the whole table. Any two overlapping commits then conflicted, and the first won.

@@ -1,6 +1,6 @@
 # The SQL store missed stalled sessions, and ended a healthy one
 
-Found by independent model testers: `groups/05`, `groups/17` and `clients1/05`. All tests are in `JdbcCheckpointStoreIT`.
+Found by independent model testers: `groups/05`, `groups/17`, and a default role. All tests are in `JdbcCheckpointStoreIT`.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A read error during one start discarded intact records
 
-An independent model tester found it (`verify25/02`). The [fix for unreadable sectors](bug-unreadable-sector.md) had introduced it, and no
+An independent model tester found it. The [fix for unreadable sectors](bug-unreadable-sector.md) had introduced it, and no
 release has it.
 
 **How it showed.** One sector of a single broker's write-ahead log returned `EIO` during one start, and no byte changed. After the next

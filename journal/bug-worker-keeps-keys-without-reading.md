@@ -1,6 +1,6 @@
 # A worker kept its keys without reading them
 
-Found by an independent model tester: `clients1/01` and `clients1/06`.
+Found by an independent model tester.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -199,8 +199,7 @@ final class BlockReader {
 
   private void finishRead(PendingRead read, Runnable callback) {
     activeReads.remove(read);
-    timeoutExtensionNanos =
-        Math.max(2 * read.activeNanos, timeoutExtensionNanos);
+    timeoutExtensionNanos = Math.max(2 * read.activeNanos, timeoutExtensionNanos);
     startReads();
     if (!read.timedOut) {
       callback.run();

@@ -1,0 +1,56 @@
+# What the correctness fixes cost
+
+This entry compares `ab1abc30`, before the fixes, with `2c6d49b1`, 97 commits later. No run had a violation, and every
+run kept up with its offered rate to within 0.2%. The median broker CPU time rose by 0.6% with 500,000 producer IDs and
+by 2.6% at 500,000 records/s. Tail latency varied too much between runs of one commit to show a difference.
+
+## Hardware and command
+
+The runs took place on 8 January 2027, on otherwise idle virtual machines with 32 AMD EPYC cores, 126 GiB of memory, ext4,
+Linux 6.18 and Java 25.0.3. Their hosts had other tenants. Each scenario had a fresh machine, on which each of the 3 brokers
+was pinned to 4 cores and the generator had the other 20. The commits alternated, the older one first, and no run was
+discarded. The scenarios were neither scaled nor tuned.
+
+```sh
+bin/rangelog --version    # builds the checkout
+bin/rangelog bench run scenarios/producers.json --report report.json    # or scenarios/latency.json
+jq '{violationCount, recordsPerSecond, deliverP99Millis, deliverMaxMillis, brokerCpuSeconds}' report.json
+```
+
+## Results
+
+The table lists the runs in their order. The figures cover the 60 s after the warm-up in `producers.json`, which include a
+broker kill and a restart, and the 40 s after it in `latency.json`. The p50 is the report's `latency.deliver.p50Millis`.
+
+| Scenario | Pair | Commit | Violations | Records/s | p50, ms | p99, ms | Maximum, ms | Broker CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| `producers.json` | 1 | `ab1abc30` | 0 | 49,990 | 3.90 | 18.0 | 245 | 178.84 |
+| `producers.json` | 1 | `2c6d49b1` | 0 | 49,989 | 4.29 | 17.5 | 259 | 182.02 |
+| `producers.json` | 2 | `ab1abc30` | 0 | 49,992 | 4.64 | 37.4 | 356 | 184.86 |
+| `producers.json` | 2 | `2c6d49b1` | 0 | 49,992 | 4.90 | 26.8 | 262 | 185.31 |
+| `producers.json` | 3 | `ab1abc30` | 0 | 49,985 | 5.50 | 46.1 | 272 | 184.20 |
+| `producers.json` | 3 | `2c6d49b1` | 0 | 49,992 | 5.47 | 56.3 | 293 | 188.63 |
+| `latency.json` | 1 | `ab1abc30` | 0 | 499,941 | 2.43 | 52.0 | 128 | 132.39 |
+| `latency.json` | 1 | `2c6d49b1` | 0 | 499,934 | 2.43 | 6.6 | 189 | 136.34 |
+| `latency.json` | 2 | `ab1abc30` | 0 | 499,937 | 2.34 | 6.8 | 191 | 132.48 |
+| `latency.json` | 2 | `2c6d49b1` | 0 | 499,950 | 2.37 | 6.1 | 90 | 135.93 |
+| `latency.json` | 3 | `ab1abc30` | 0 | 499,924 | 2.37 | 7.3 | 211 | 132.91 |
+| `latency.json` | 3 | `2c6d49b1` | 0 | 499,171 | 2.83 | 88.6 | 191 | 118.58 |
+
+In `producers.json`, the median broker CPU time went from 184.2 s to 185.3 s. It was higher in each pair, but the difference
+is smaller than the older commit's range of 6.0 s. The median p99 went from 37.4 ms to 26.8 ms, which is no evidence of a
+gain: latency rose from pair to pair on both commits.
+
+In `latency.json`, the median broker CPU time went from 132.5 s to 135.9 s. The first two pairs show 3.0% and 2.6% more,
+while the older commit's runs lie within 0.4% of each other, so a small cost is likely. The newer commit's third run
+disagrees, with 11% less CPU time than its pair and the highest p50 and p99. The median p99 went from 7.3 ms to 6.6 ms,
+and each commit had one run above 50 ms.
+
+## What was not measured
+
+`surge.json` was not run, because its six runs need more than 16 minutes and the time ran out. These results therefore
+say nothing about a tenfold surge, joining brokers or fan-out to 600 services. Maximum throughput, the HTTP interface,
+TLS, slow disks and clusters on several machines were not measured either.
+
+No run was profiled, so the CPU time is not attributed to any one fix. The causes of the rising latency in
+`producers.json`, and of the two high p99 values and the maxima of 90 to 211 ms in `latency.json`, were not investigated.

@@ -1,0 +1,56 @@
+# Review of the tests that changed with the correctness fixes (model-reviewed)
+
+## Problem
+
+When a fault test fails, the system is fixed, and the test's limits, timing, workload and seed stay. A test that is itself
+wrong is replaced by one as strict. An independent model, which wrote none of the changes, checked that rule against the promises at
+ab1abc30. It read every change from ab1abc30 to 11bc8dd5 that removed or altered lines of an existing test, checker, simulator
+fault, workload, Spin model or mutation patch, and four changed reproduction scripts. The verdicts come from reading, unless a run is named.
+
+## Weaker, and made strict again
+
+None of these old tests was wrong. The model proposed the corrections, and read them in 48663a33 and 11bc8dd5. It did not run those commits.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `WorkloadSender` accepted every refusal at the span budget. | It was weaker, and is strict again. | A broker that refused records with an empty budget passed in every run. `AnswerChecker` now fails a run with such a refusal if all of the run's records would fit the budget. |
+| `SimulationScenario` gave 30% of the existing seeds a small span budget, and 3% other writers. `AnswerChecker` allows `STALE_SEQUENCE` for a waiting send once the backlog reaches the budget. | It was weaker, and is strict again. | The exemption follows the documented memory bound, but counts the records of all topics, so one outage can disable the check in such a run. Only seeds from 20,000,000 on draw the small limits now. Lower seeds keep their workload, and their budget of 200,000 spans. |
+| `OldDiskTest#replacedMemberAndRestoredMembersWaitForTheReplacement` accepts a data loss after it has started the replacement. | Its wait assertion was weaker, and is strict again. | The acceptance is a cost in availability of the fix. In a run with all witnesses removed, the wait assertion passed and only the last assertion failed. It now has two variants, which the model saw pass, and fail at the wait without witnesses: one accepts the loss first and asserts the wait again, and the other is the old test with the restored disks on new machines. |
+| Two tests of `SpanReportTest` open their connections before they send. | They dropped the case of a new client, which has a test again. | Both old tests failed when they were run. `flushReportsTheLastRecordsOfEachProcess` leaves about 760 spans per broker instead of one, because its first 3,000 records are never reported. This is a cost of the restore fix, and `RowReconciliationTest` covers the lookup that fills the gaps. `coldClientReportsEverythingAfterItsFirstBurst` has the old workload, and demands one span only from sequence 3,000 on. |
+| `StreamSwitchTest#clockStepPastThePromisedEndPutsNoRecordAboveIt` first steps the clocks of two peers. | It is stricter, but dropped a schedule that is back now. | The new test proves that positions jump. The old one, in which only the leader's clock steps during a seal, passed on its three seeds when it was run, and is now `stepOfOnlyTheLeadersClockPutsNoRecordAboveThePromisedEnd`. |
+
+## As strict, or stricter
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `election.pml` allows a reboot that keeps the evidence of a rollback. `recovery.pml` adds a detected rollback and two planted bugs. | Both are stricter. | No transition was removed and no property changed. The model ran both with the default bounds: the searches are complete, and all 18 planted bugs are found. |
+| `OldDiskTest#backupsFromBeforeTheClusterGrewDoNotLeadAlone` accepts a loss in one of its four variants. | It is as strict about data, and records a cost. | That variant now needs an operator. It demands the refusal without the flag and still demands the acknowledged name. The other three need no command. |
+| `OldDiskTest#lostMajorityContinuesOnlyWithAcceptedDataLoss` expects two refusals. | It is stricter. | The old test demanded that the first of two missing disks be retired without the flag. |
+| `ConsumerGroupTest#workersKeepTheirKeysThroughTheLossOfTheCoordinator` demands a higher generation after a power loss. | It is as strict. | An unchanged generation was never promised. The commit of the old batch and the exact next record are still demanded, and a new variant with kills demands the same generation. |
+| `ConsumerGroupTest` and `GroupWorker` skip the new lease check of a store commit. | They are as strict. | The lease check would otherwise hide a missing fence. `JdbcCheckpointStoreIT` tests that check. |
+| `GroupIT` expects a cursor age of 0 to 0.1 s for a worker that has caught up. | It is as strict. | The old range of up to 120 s allowed the age that named an idle worker as stuck. `GroupSessionTest` checks ages above zero. |
+| `DiskSpaceTest` failed on one seed. | It is unchanged. | The repair code was changed instead. |
+| `ClientFrameObserver` skips the responses to leader probes. | It is as strict. | A probe is a new frame on a connection of its own, and its response has no position. Every barrier is checked as before. |
+| `LossOperator` repeats a declaration that kept the present disk. | It is as strict. | It repeats only for a destroyed broker and with the same flag, and refusals are judged as before. |
+| `ClusterModel` ignores filler blocks in `DestroyedCopiesTest`, which demands that exactly one record is lost. | The test is stricter. | The old test demanded the loss of intact records. A leader never writes a block without records and markers, and no other class enables the exemption. |
+| `AcceptedLossTest` demands that a forgotten copy is kept. | The old test was wrong. | It demanded the deletion of acknowledged records that had survived. |
+| `ConsumerTest#earliestConsumerExpiresBeforeItsFirstRecord` replaces a test. | The old test was wrong. | It demanded a silent skip. The new one demands `CURSOR_EXPIRED` and an unchanged cursor. |
+| `LostProducerStateTest`, `RequestTest` and `LineageTest` have more demands. | They are stricter. | They demand an acceptance, no route by name from a deposed coordinator, and the kind of a loss. |
+| Two tests of `JdbcCheckpointStoreIT` have a claim between retries and two more variants. | They are stricter. | The old sequence omitted the claim of the next poll, which hid a bug. |
+| `DeduplicationTest`, `ProducerTableTest` and `ProducerStateTest` wait for or call the trimming and expiry. | They are as strict. | Both are asynchronous now, and the expected outcomes are the same. `RowReconciliationTest` covers their triggers. |
+| `SpanReportTest#producerWithGapsShowsThatItIsEstablished` reads a marker. | It is as strict. | The marker replaced the reported span in the protocol. |
+| `UnloadedReplicaTest`, `RandomCommandTest` and `RaftReplicationTest` expect other constants. | They are as strict. | The size and the first unknown format versions are still exact. |
+| `ReleasedFormatsIT` deletes the watermarks of earlier tests. | It is stricter. | It keeps every assertion, and adds an archive and a cluster that grows. |
+| The simulated network delivers parts of frames, in smaller bursts below 1 MiB/s. | It is as strict. | Real connections report partial frames too, and no earlier test with a fixed bandwidth is below that rate. |
+| Other fixtures, fakes and fuzz generators have new arguments or branches. | They are as strict. | No assertion was removed. |
+| 27 mutation patches were refreshed, and three of them name a different test. | They remove the same rules. | Every patch applies. The model ran only `raft-outdated-registry-asks-all-brokers`, which its new test catches. `jdbc-commit-is-fenced` now names a test of the store, because the lease check would hide it in `BillingIT`. |
+| The files in `audit/schedules` were formatted. | They are as strict. | A comparison of their syntax trees differs only in two files, for an unused import and a docstring. |
+
+## Reproduction scripts
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `core1/04` accepts a yes from `safe-to-stop` if the backlog is in a closed stream. | The old script was wrong, and the new one is as strict. | The promise is availability, not three copies. In that state the script kills the leader, and demands a send and a read of the exact record count. The check of health is unchanged. |
+| `known/K04` accepts a refusal to start. | The old script was wrong, and the new one is as strict. | Its description allowed that outcome. Every founder must exit with an error that names `XDG_STATE_HOME`. |
+| `known/K25` passes on the `end` of each response. | It is stricter. | Its description foresaw that field, and it now demands exactly 100 records. |
+| `reads/09` asks which broker leads each range. | The old set-up was wrong, and the new one is as strict. | The set-up relied on the wrong append times that the fix removes. The fault and the check are unchanged. |
