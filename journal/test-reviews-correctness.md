@@ -54,3 +54,21 @@ None of these old tests was wrong. The model proposed the corrections, and read 
 | `known/K04` accepts a refusal to start. | The old script was wrong, and the new one is as strict. | Its description allowed that outcome. Every founder must exit with an error that names `XDG_STATE_HOME`. |
 | `known/K25` passes on the `end` of each response. | It is stricter. | Its description foresaw that field, and it now demands exactly 100 records. |
 | `reads/09` asks which broker leads each range. | The old set-up was wrong, and the new one is as strict. | The set-up relied on the wrong append times that the fix removes. The fault and the check are unchanged. |
+
+## Later changes
+
+A second independent model read the tests that changed after 11bc8dd5, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `ClusterClockTest#earlierOfTwoClocksCounts` was replaced. | The old test was not wrong. Its protection against a fast local clock was traded for that against a slow peer. |
+| `GroupRestoreTest` resets a store that predates its first claim, and `CheckpointClaimTest` expects the cluster's cursor. | Both old expectations contradicted a promise. The first test is weaker, and the second stricter. |
+| One test of `UnreadableSectorTest` was replaced by `TransientReadErrorTest`. | The new tests are stricter about loss, but inject only transient errors. |
+
+It also named three defects by reading, which are open. `BlockReader`'s timeout stays long after a long hang. `GapSampler` does not count
+partitioned brokers once they are marked down, so it can trim a gapless producer. `CopyGuard` admits a copy whose frames are 2 s apart if
+the original is idle.
+
+`ReleasedFormatsIT` failed once, with 31 of 100 new records counted as duplicates. The brokers' logs showed three recoveries just after the start,
+and a resent record is documented to count so. That run ended before its read, and 32 later restarts with a read did not repeat it. The test now
+allows that count, and reads all records after each send. No independent model has checked this change.

@@ -48,8 +48,7 @@ class ReleasedFormatsIT {
           // The second start reads whatever the first one has converted.
           cluster.killBrokers();
           cluster.startMissingBrokers(3);
-          assertThat(produceRecords(2200)).isEqualTo(formatSummary(100, 2100, 0));
-          assertExactRecords(consumeRecords(""), 0, 2200);
+          assertOnlyNewRecordsAreStored(2100, 2200);
           assertExactRecords(consumeRecords(" --group billing"), 2000, 2200);
         });
   }
@@ -100,13 +99,25 @@ class ReleasedFormatsIT {
       assertExactRecords(
           readFile("before-" + group + ".jsonl") + consumeRecords(" --group " + group), 0, 2000);
     }
-    assertThat(produceRecords(2100)).isEqualTo(formatSummary(100, 2000, 0));
+    assertOnlyNewRecordsAreStored(2000, 2100);
 
     JsonNode expected = JsonMapper.shared().readTree(readFile("topic.json"));
     JsonNode actual = cluster.runCommand("topic describe parcels --json").parseOutput();
     for (String field : List.of("rangeCount", "splitCount", "mergeCount")) {
       assertThat(actual.required(field)).as(field).isEqualTo(expected.required(field));
     }
+  }
+
+  /**
+   * Streams are still recovered just after a start, and a new record that is resent then counts as
+   * a duplicate. The read shows whether each record is stored exactly once.
+   */
+  private void assertOnlyNewRecordsAreStored(int storedCount, int recordCount) throws IOException {
+    String summary = produceRecords(recordCount);
+    int duplicateCount = JsonMapper.shared().readTree(summary).required("duplicates").asInt();
+    assertThat(duplicateCount).isBetween(storedCount, recordCount);
+    assertThat(summary).isEqualTo(formatSummary(recordCount - duplicateCount, duplicateCount, 0));
+    assertExactRecords(consumeRecords(""), 0, recordCount);
   }
 
   private void extractArchive(String resourceName) throws Exception {
