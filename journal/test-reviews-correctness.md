@@ -71,4 +71,5 @@ the original is idle.
 
 `ReleasedFormatsIT` failed once, with 31 of 100 new records counted as duplicates. The brokers' logs showed three recoveries just after the start,
 and a resent record is documented to count so. That run ended before its read, and 32 later restarts with a read did not repeat it. The test now
-allows that count, and reads all records after each send. No independent model has checked this change.
+allows that count, and reads all records after each send. An independent model found the old assertion wrong. It found the replacement as strict only if the test also reads
+all records after the restart and before the next send, since that send would otherwise store lost records again. The test has that read.

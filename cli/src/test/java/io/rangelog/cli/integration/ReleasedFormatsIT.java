@@ -48,6 +48,7 @@ class ReleasedFormatsIT {
           // The second start reads whatever the first one has converted.
           cluster.killBrokers();
           cluster.startMissingBrokers(3);
+          assertExactRecords(consumeRecords(""), 0, 2100);
           assertOnlyNewRecordsAreStored(2100, 2200);
           assertExactRecords(consumeRecords(" --group billing"), 2000, 2200);
         });
