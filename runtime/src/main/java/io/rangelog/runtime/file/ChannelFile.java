@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ChannelFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
+  private final int alignmentBytes;
   private final IntConsumer beforeWrite;
   private final @Nullable ReadLimiter readLimiter;
   private final CloseHandler onClose;
@@ -24,14 +25,17 @@ final class ChannelFile implements DiskFile {
     void handleClose(ChannelFile file) throws IOException;
   }
 
+  /** {@code alignmentBytes} divides the offset of every read, and is 1 without direct I/O. */
   ChannelFile(
       Path path,
       FileChannel channel,
+      int alignmentBytes,
       IntConsumer beforeWrite,
       @Nullable ReadLimiter readLimiter,
       CloseHandler onClose) {
     this.path = path;
     this.channel = channel;
+    this.alignmentBytes = alignmentBytes;
     this.beforeWrite = beforeWrite;
     this.readLimiter = readLimiter;
     this.onClose = onClose;
@@ -50,8 +54,8 @@ final class ChannelFile implements DiskFile {
     while (target.hasRemaining()) {
       int count = readOnce(target, offset);
       offset += count;
-      // Direct I/O refuses a further read at the unaligned end of a file.
-      if (count < 0 || (target.hasRemaining() && offset >= channel.size())) {
+      // Direct I/O refuses a further read at the unaligned end of a file, which may have grown since.
+      if (count < 0 || offset % alignmentBytes != 0) {
         return;
       }
     }

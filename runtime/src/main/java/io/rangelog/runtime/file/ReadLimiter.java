@@ -7,7 +7,7 @@ import java.util.concurrent.Semaphore;
  * Bounds the bytes of one disk's direct reads that are in flight. A commit's write and its flush
  * each queue behind them in the device; see journal/replay.md. Thread-safe.
  */
-final class ReadLimiter {
+class ReadLimiter {
   static final int MAX_IN_FLIGHT_BYTES = 512 << 10;
 
   private final Semaphore bytePermits = new Semaphore(MAX_IN_FLIGHT_BYTES, /* fair= */ true);
