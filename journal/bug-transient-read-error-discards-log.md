@@ -19,6 +19,4 @@ which required the wrong behavior.
 
 **Cost.** As in 0.1.0, a permanently unreadable sector on one of these paths stops the broker at every start, until its disk is replaced.
 
-**Open, by reading.** A block repair that writes a part of an unreadable sector fills the rest with zeros, and then fetches the blocks
-there. If the error was transient and no other replica has one of those blocks, that block is lost. Avoiding it requires the repair to
-collect replacements for the whole sector before it writes.
+The block repair had [the same mistake](bug-repair-overwrites-neighbor.md).

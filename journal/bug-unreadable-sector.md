@@ -12,7 +12,7 @@ cache. The kernel reads a page before it changes a part of it, so that write fai
 **Fix.** `Sectors` turns the second notion into the first. A read that fails is repeated sector by sector, and an unreadable sector
 counts as zeros, so the checksums find the block. A buffered write that fails is repeated with its first and last sector whole, but only
 if that sector is unreadable; any other failed write still halts. Reads, the scrub, block repair and indexes use it. Recovery and
-appends did too, which [lost records](bug-transient-read-error-discards-log.md).
+appends did too, which [lost records](bug-transient-read-error-discards-log.md), and so did [the repair's write](bug-repair-overwrites-neighbor.md).
 
 The design proposed to fetch the copy into a new file. That needs space for a second copy and a complete source, whereas copies that
 are damaged at different offsets heal each other in place.

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.ReplicaStatus.State;
+import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** Damaged data files of streams. */
@@ -57,6 +63,45 @@ class BlockRepairTest extends DataPlaneFixture {
 
     assertThat(stream.getStatuses(b, State.INCOMPLETE)).isNotEmpty();
     assertThat(getLastState(b)).isEqualTo(State.COMPLETE);
+    stream.replicas.forEach(TestDataNode::losePower);
+    b.start();
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  void repairKeepsBlockThatSharesAnUnreadableSectorAndThatNoOtherReplicaHas() throws IOException {
+    writeClosedStream();
+    long blockOffset = findUnalignedBlockOffset();
+    for (TestDataNode node : List.of(a, c)) {
+      flipDataBit(node, blockOffset + 1);
+    }
+    b.disk.injectReadError(findFile(b, ".*\\.data"), blockOffset);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    assertThat(getLastState(b)).isEqualTo(State.INCOMPLETE);
+
+    b.disk.clearReadErrors(findFile(b, ".*\\.data"));
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    for (TestDataNode node : stream.replicas) {
+      assertThat(getLastState(node)).isEqualTo(State.COMPLETE);
+      node.restart();
+      assertServesAllRecords(node);
+    }
+  }
+
+  @Test
+  void unreadableSectorIsRepairedWithBlocksFromDifferentReplicas() throws IOException {
+    writeClosedStream();
+    long blockOffset = findUnalignedBlockOffset();
+    // Each source ends its response at a damaged block, and so within the sector.
+    flipDataBit(a, blockOffset + 1);
+    flipDataBit(c, blockOffset - 1);
+    b.disk.makeSectorUnreadable(findFile(b, ".*\\.data"), blockOffset);
+    TestClient.createConsumer(this, b, stream, ALL, 0);
+
+    waitUntil(() -> getLastState(b) == State.INCOMPLETE);
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+
     stream.replicas.forEach(TestDataNode::losePower);
     b.start();
     assertServesAllRecords(b);
@@ -216,6 +261,23 @@ class BlockRepairTest extends DataPlaneFixture {
 
     waitUntil(() -> getLastState(b) == State.COMPLETE);
     assertServesAllRecords(b);
+  }
+
+  /** Restarts the replicas, and returns the start of a block in the second quarter of a sector. */
+  private long findUnalignedBlockOffset() throws IOException {
+    stream.replicas.forEach(TestDataNode::losePower);
+    Disk disk =
+        b.disk.mount(scheduler.createProcess("reader").createLoop("disk"), Assertions::fail);
+    byte[] bytes = new byte[Math.toIntExact(getDataFileBytes(b))];
+    try (DiskFile file = disk.open(findFile(b, ".*\\.data"), Disk.OpenMode.EXISTING)) {
+      file.read(ByteBuffer.wrap(bytes), 0);
+    }
+    stream.replicas.forEach(TestDataNode::start);
+    int offset = 0;
+    while (offset % disk.getAlignmentBytes() * 4 / disk.getAlignmentBytes() != 1) {
+      offset += Block.wrap(bytes, offset).getSizeBytes();
+    }
+    return offset;
   }
 
   private void sendRecords(int count) {

@@ -271,15 +271,26 @@ public final class LogStorage implements Storage {
 
   @Override
   public void overwriteBlocks(
-      long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+      long streamId,
+      BlockBoundary start,
+      List<Block> blocks,
+      long endPosition,
+      Consumer<BlockBoundary> callback) {
     StoredStream stream = getExistingStream(streamId);
     Runnable unpin = streams.pinStream(stream);
-    Runnable onComplete =
-        () -> {
-          unpin.run();
-          onDurable.run();
-        };
-    streams.getFlusher().overwriteBlocks(stream, start, blocks, () -> dataLoop.execute(onComplete));
+    streams
+        .getFlusher()
+        .overwriteBlocks(
+            stream,
+            start,
+            blocks,
+            endPosition,
+            next ->
+                dataLoop.execute(
+                    () -> {
+                      unpin.run();
+                      callback.accept(next);
+                    }));
   }
 
   @Override

@@ -9,20 +9,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and writes files that may have unreadable sectors. Such a sector counts as one of zeros, so
- * that checksums locate it, and it is repaired like any other damage.
- *
- * <p>A read error can be transient, so recovery and appends to data files must not use this class:
- * they would discard or overwrite intact bytes for which they have no replacement.
+ * Reads and writes files that may have unreadable sectors. A read error can be transient, so the
+ * bytes of such a sector may be intact, and may be the last copy.
  */
 public final class Sectors {
+  /** Exceeds every offset. */
+  public static final long NO_OFFSET = Long.MAX_VALUE;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Sectors.class);
 
   private Sectors() {}
 
-  /** Reads like {@link DiskFile#read}. {@code offset} and {@code target} must be aligned. */
-  public static void readOrZero(Disk disk, DiskFile file, ByteBuffer target, long offset)
+  /**
+   * Reads like {@link DiskFile#read}, with zeros for unreadable sectors. {@code offset} and {@code
+   * target} must be aligned.
+   *
+   * @return the offset of the first unreadable sector, or {@link #NO_OFFSET}
+   */
+  public static long readOrZero(Disk disk, DiskFile file, ByteBuffer target, long offset)
       throws IOException {
+    long unreadableOffset = NO_OFFSET;
     int start = target.position();
     try {
       file.read(target, offset);
@@ -34,18 +40,21 @@ public final class Sectors {
       for (int index = 0; index < length; index += sectorBytes) {
         if (!tryRead(file, target.slice(start + index, sectorBytes), offset + index)) {
           target.put(start + index, new byte[sectorBytes]);
+          unreadableOffset = Math.min(unreadableOffset, offset + index);
         }
       }
       target.position(start + length);
     }
+    return unreadableOffset;
   }
 
   /**
    * Writes like {@link DiskFile#write}, to a file that is not open for direct I/O. The kernel reads
    * a sector before it changes a part of it, so an unreadable first or last sector is replaced
-   * whole, with zeros outside {@code source}. Any other failure is thrown.
+   * whole, with zeros outside {@code source}. Any other failure is thrown. Only a file whose
+   * contents can be computed again may be written in this way.
    */
-  public static void writeBuffered(Disk disk, DiskFile file, ByteBuffer source, long offset)
+  public static void writeOrZeroFill(Disk disk, DiskFile file, ByteBuffer source, long offset)
       throws IOException {
     try {
       file.write(source.slice(), offset);
@@ -66,7 +75,8 @@ public final class Sectors {
     }
   }
 
-  private static boolean isReadable(DiskFile file, long offset) {
+  /** Returns whether the byte at {@code offset} can be read through the page cache. */
+  public static boolean isReadable(DiskFile file, long offset) {
     return tryRead(file, ByteBuffer.allocate(1), offset);
   }
 

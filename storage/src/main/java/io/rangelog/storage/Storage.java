@@ -152,8 +152,21 @@ public interface Storage {
    * Repairs a data file in place, with consecutive blocks of another copy that begin at {@code
    * start}. Blocks beyond the file's contents are ignored. The sync counter does not change. Called
    * on the data loop, where the callback runs.
+   *
+   * <p>An unreadable sector is written only if {@code blocks} cover it, or end at {@code
+   * endPosition} or with the file's contents.
+   *
+   * @param endPosition the blocks above it are not needed
+   * @param callback runs when the write is durable, with the boundary at which the repair must
+   *     continue. An unreadable sector puts that before the end of {@code blocks}, or even before
+   *     {@code start}.
    */
-  void overwriteBlocks(long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable);
+  void overwriteBlocks(
+      long streamId,
+      BlockBoundary start,
+      List<Block> blocks,
+      long endPosition,
+      Consumer<BlockBoundary> callback);
 
   /**
    * Reads the possibly damaged block at {@code offsetBytes} of a data file, followed by further

@@ -126,9 +126,7 @@ final class DamageTest {
     fixture.waitUntil(() -> !reported.isEmpty());
     assertThat(reported)
         .containsExactly(new BlockBoundary(offset, blocks.get(39).getLastPosition()));
-    fixture.waitForCallback(
-        onDurable ->
-            storage.overwriteBlocks(1, reported.getFirst(), blocks.subList(40, 42), onDurable));
+    fixture.overwriteBlocks(1, reported.getFirst(), blocks.subList(40, 42));
     fixture.restartAfterPowerLoss();
     fixture.assertStreamEquals(1, blocks);
   }

@@ -122,9 +122,16 @@ final class StorageFixture {
     storage.setDamageListener(gapsByStreamId::putIfAbsent);
     scheduler.runFor(MILLISECOND_NANOS);
     assertThat(gapsByStreamId).containsKey(streamId);
-    waitForCallback(
-        onDurable ->
-            storage.overwriteBlocks(streamId, gapsByStreamId.get(streamId), blocks, onDurable));
+    overwriteBlocks(streamId, gapsByStreamId.get(streamId), blocks);
+  }
+
+  /** Returns the boundary at which the repair must continue. */
+  BlockBoundary overwriteBlocks(long streamId, BlockBoundary start, List<Block> blocks) {
+    AtomicReference<BlockBoundary> next = new AtomicReference<>();
+    storage.overwriteBlocks(streamId, start, blocks, Long.MAX_VALUE, next::set);
+    assertThat(next.get()).as("result of an inline callback").isNull();
+    waitUntil(() -> next.get() != null);
+    return next.get();
   }
 
   List<String> listFiles(String pattern) {

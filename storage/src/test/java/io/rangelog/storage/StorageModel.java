@@ -178,9 +178,7 @@ final class StorageModel {
       if (fixture.readBlocks(streamId, block.getPreviousPosition(), 0, 1).isEmpty()) {
         long offsetBytes = expected.stream().limit(index).mapToLong(Block::getSizeBytes).sum();
         BlockBoundary start = new BlockBoundary(offsetBytes, block.getPreviousPosition());
-        fixture.waitForCallback(
-            onDurable ->
-                fixture.storage.overwriteBlocks(streamId, start, List.of(block), onDurable));
+        fixture.overwriteBlocks(streamId, start, List.of(block));
       }
     }
     fixture.assertStreamEquals(streamId, expected);

@@ -71,6 +71,35 @@ final class TransientReadErrorTest {
     fixture.assertStreamEquals(1, blocks);
   }
 
+  @Test
+  void overwriteKeepsBlocksThatShareAnUnreadableSector() {
+    BlockBoundary start = BlockBoundary.START.skipBlocks(blocks.subList(0, 1), Long.MAX_VALUE);
+    List<Block> replacements = blocks.subList(1, 2);
+    long endOffset = start.skipBlocks(replacements, Long.MAX_VALUE).offsetBytes();
+
+    fixture.disk.injectReadError(dataFileName, endOffset);
+    assertThat(fixture.overwriteBlocks(1, start, replacements)).isEqualTo(start);
+    fixture.disk.injectReadError(dataFileName, start.offsetBytes());
+    assertThat(fixture.overwriteBlocks(1, start, replacements)).isEqualTo(BlockBoundary.START);
+
+    fixture.disk.clearReadErrors(dataFileName);
+    fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
+  void overwriteOfTheLastSectorKeepsAnExtentThatBeginsInIt() {
+    List<Block> replacements = List.copyOf(blocks);
+    commitBlock(3000);
+    assertThat(fixture.disk.getFileSizeBytes(dataFileName)).isGreaterThan(checkpointedBytes);
+    fixture.disk.injectReadError(dataFileName, checkpointedBytes - 1);
+
+    fixture.overwriteBlocks(1, BlockBoundary.START, replacements);
+
+    fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
   private void commitBlock(int recordBytes) {
     fixture.appendBlock(1, blocks, recordBytes);
     fixture.syncWrites();

@@ -3,6 +3,7 @@ package io.rangelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,25 @@ import org.junit.jupiter.api.Test;
 /** A sector of a data file that fails reads after start-up is damage like any other. */
 final class UnreadableSectorTest {
   private final StorageFixture fixture = new StorageFixture(1);
+
+  @Test
+  void sectorThatHeldOnlyZerosIsReportedToo() {
+    Storage storage = fixture.restart();
+    storage.putStreamMetadata(1, new byte[1]);
+    BlockBuilder builder = new BlockBuilder(1);
+    builder.addRecord(1, new byte[1000], 0, 1000);
+    storage.append(builder.buildRecordBlock(1, List.of()));
+    fixture.syncWrites();
+    fixture.waitForCheckpoint();
+    fixture.disk.makeSectorUnreadable(fixture.listFiles(".*data").getFirst(), 500);
+    List<Verification> results = new ArrayList<>();
+
+    storage.verify(1, BlockBoundary.START, results::add);
+
+    fixture.waitUntil(() -> !results.isEmpty());
+    assertThat(results)
+        .containsExactly(new Verification(BlockBoundary.START, Verification.Next.DAMAGED_BLOCK));
+  }
 
   @Test
   void scrubReportsTheFirstBlockOfTheSectorAndOverwriteRepairsIt() {
@@ -28,8 +48,7 @@ final class UnreadableSectorTest {
     int blockIndex = sectorOffset / blockBytes;
     assertThat(reported.getFirst().offsetBytes()).isEqualTo((long) blockIndex * blockBytes);
     List<Block> replacements = blocks.subList(blockIndex, blocks.size());
-    fixture.waitForCallback(
-        onDurable -> storage.overwriteBlocks(1, reported.getFirst(), replacements, onDurable));
+    fixture.overwriteBlocks(1, reported.getFirst(), replacements);
     fixture.restartAfterPowerLoss();
     fixture.assertStreamEquals(1, blocks);
   }

@@ -14,6 +14,7 @@ import io.rangelog.storage.Verification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,12 @@ final class BlockRepair {
 
   /** The damaged copies of the block at the boundary that the current step has received. */
   private final List<byte[]> damagedCopies = new ArrayList<>();
+
+  /**
+   * Replacements that begin at the boundary and end within an unreadable sector. The current step
+   * fetches the blocks that follow them, until that sector can be written whole.
+   */
+  private List<Block> pendingBlocks = List.of();
 
   private boolean stepRunning;
 
@@ -97,6 +104,7 @@ final class BlockRepair {
       boundary = reportedBoundary;
     }
     reportedBoundary = null;
+    pendingBlocks = List.of();
     stepRunning = true;
     storage.verify(replica.getStreamId(), boundary, this::onVerified);
   }
@@ -121,7 +129,7 @@ final class BlockRepair {
       finishUnlessReported();
     } else if (verification.next() == Verification.Next.DAMAGED_BLOCK) {
       replica.onBlockUnreadable();
-      fetchFrom(ReplicaSources.listAddresses(replica, services.context().getBrokerId()));
+      startFetch();
     } else {
       finishStep();
     }
@@ -137,16 +145,24 @@ final class BlockRepair {
     }
   }
 
+  private BlockBoundary getFetchStart() {
+    return boundary.skipBlocks(pendingBlocks, Long.MAX_VALUE);
+  }
+
+  private void startFetch() {
+    fetchFrom(ReplicaSources.listAddresses(replica, services.context().getBrokerId()));
+  }
+
   private void fetchFrom(List<String> addresses) {
     if (addresses.isEmpty()) {
       storage.readUnverifiedBlock(
-          replica.getStreamId(), boundary.offsetBytes(), this::reconstructBlock);
+          replica.getStreamId(), getFetchStart().offsetBytes(), this::reconstructBlock);
       return;
     }
     TransferRequest.Builder request =
         ReplicaSources.createFetchRequest(
-            replica.getStreamId(), boundary.position(), replica.getEndPosition());
-    request.getFetchBlocksBuilder().setOffsetBytes(boundary.offsetBytes());
+            replica.getStreamId(), getFetchStart().position(), replica.getEndPosition());
+    request.getFetchBlocksBuilder().setOffsetBytes(getFetchStart().offsetBytes());
     services
         .transferClient()
         .send(
@@ -161,7 +177,7 @@ final class BlockRepair {
     }
     damagedCopies.add(ownCopy);
     List<Block> blocks =
-        BlockReconstruction.reconstructBlock(damagedCopies, boundary.offsetBytes())
+        BlockReconstruction.reconstructBlock(damagedCopies, getFetchStart().offsetBytes())
             .map(this::readReplacements)
             .orElse(List.of());
     damagedCopies.clear();
@@ -170,7 +186,7 @@ final class BlockRepair {
       return;
     }
     if (replica.isClosed()) {
-      new GapFinder(replica, storage, boundary, this::fillGapIfLost).startSearch();
+      new GapFinder(replica, storage, getFetchStart(), this::fillGapIfLost).startSearch();
     } else {
       reportMissingSource(0);
     }
@@ -178,7 +194,7 @@ final class BlockRepair {
 
   private void fillGapIfLost(Optional<GapFinder.Gap> found) {
     GapFinder.Gap gap = found.orElse(null);
-    if (gap == null || !replica.isGivenUp(boundary.position(), gap.lastPosition())) {
+    if (gap == null || !replica.isGivenUp(getFetchStart().position(), gap.lastPosition())) {
       reportMissingSource(gap == null ? 0 : gap.lastPosition());
       return;
     }
@@ -186,7 +202,7 @@ final class BlockRepair {
         List.of(
             Block.createFiller(
                 replica.getStreamId(),
-                boundary.position(),
+                getFetchStart().position(),
                 gap.lastPosition(),
                 gap.lastRecordPosition(),
                 gap.sizeBytes())));
@@ -217,19 +233,44 @@ final class BlockRepair {
     }
   }
 
-  private void overwriteBlocks(List<Block> blocks) {
+  private void overwriteBlocks(List<Block> fetchedBlocks) {
+    List<Block> blocks = Stream.concat(pendingBlocks.stream(), fetchedBlocks.stream()).toList();
+    storage.overwriteBlocks(
+        replica.getStreamId(),
+        boundary,
+        blocks,
+        replica.getEndPosition(),
+        next -> onOverwritten(blocks, next));
+  }
+
+  private void onOverwritten(List<Block> blocks, BlockBoundary next) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    pendingBlocks =
+        blocks.stream().filter(block -> block.getLastPosition() > next.position()).toList();
+    if (next.offsetBytes() < boundary.offsetBytes()) {
+      boundary = next;
+    } else if (!pendingBlocks.isEmpty()) {
+      addSuspectedDamage(boundary);
+      boundary = next;
+      startFetch();
+      return;
+    }
     sourceMissing = false;
     backoff.reset();
     // The next step verifies the same boundary again, so a write that did not help is noticed. It
     // waits for a tick, which keeps a device that loses every write from causing a busy loop.
-    storage.overwriteBlocks(replica.getStreamId(), boundary, blocks, () -> stepRunning = false);
+    stepRunning = false;
   }
 
-  /** Returns the intact blocks of {@code bytes} that continue the stream at the boundary. */
+  /**
+   * Returns the intact blocks of {@code bytes} that continue the stream at the start of the fetch.
+   */
   private List<Block> readReplacements(byte[] bytes) {
     List<Block> blocks = new ArrayList<>();
     WireReader reader = new WireReader(bytes);
-    for (long position = boundary.position(); reader.hasRemaining(); ) {
+    for (long position = getFetchStart().position(); reader.hasRemaining(); ) {
       Block block;
       try {
         block = Block.read(reader);

@@ -54,7 +54,8 @@ final class ChannelFile implements DiskFile {
     while (target.hasRemaining()) {
       int count = readOnce(target, offset);
       offset += count;
-      // Direct I/O refuses a further read at the unaligned end of a file, which may have grown since.
+      // Direct I/O refuses a further read at the unaligned end of a file, which may have grown
+      // since.
       if (count < 0 || offset % alignmentBytes != 0) {
         return;
       }

@@ -164,7 +164,9 @@ public final class FileDisk implements Disk, Closeable {
           new ChannelFile(
               path,
               FileChannel.open(path, options),
-              mode == OpenMode.CREATE_DIRECT || mode == OpenMode.EXISTING_DIRECT ? ALIGNMENT_BYTES : 1,
+              mode == OpenMode.CREATE_DIRECT || mode == OpenMode.EXISTING_DIRECT
+                  ? ALIGNMENT_BYTES
+                  : 1,
               this::delayWrite,
               mode == OpenMode.EXISTING_DIRECT ? readLimiter : null,
               this::releaseFile);

@@ -165,9 +165,13 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public void overwriteBlocks(
-      long streamId, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+      long streamId,
+      BlockBoundary start,
+      List<Block> blocks,
+      long endPosition,
+      Consumer<BlockBoundary> callback) {
     model.publish(listener -> listener.onBlockRepair(brokerId));
-    delegate.overwriteBlocks(streamId, start, blocks, onDurable);
+    delegate.overwriteBlocks(streamId, start, blocks, endPosition, callback);
   }
 
   @Override

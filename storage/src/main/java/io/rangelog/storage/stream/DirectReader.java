@@ -21,6 +21,7 @@ final class DirectReader {
   private final int alignmentBytes;
   private final ByteBuffer buffer;
   private byte[] window = new byte[0];
+  private long unreadableOffset = Sectors.NO_OFFSET;
 
   DirectReader(StorageConfig config, Disk disk, ReadErrorPolicy errorPolicy) {
     this.disk = disk;
@@ -47,6 +48,15 @@ final class DirectReader {
     return readInto(window, file, offset, length);
   }
 
+  /** Returns the lowest offset of a sector that was replaced by zeros since the last reset. */
+  long getUnreadableOffset() {
+    return unreadableOffset;
+  }
+
+  void resetUnreadableOffset() {
+    unreadableOffset = Sectors.NO_OFFSET;
+  }
+
   private byte[] readInto(byte[] bytes, DiskFile file, long offset, int length) throws IOException {
     for (int index = 0; index < length; ) {
       int start = (int) ((offset + index) % alignmentBytes);
@@ -54,7 +64,11 @@ final class DirectReader {
       buffer.clear().limit(Math.ceilDiv(start + count, alignmentBytes) * alignmentBytes);
       switch (errorPolicy) {
         case THROW -> file.read(buffer, offset + index - start);
-        case ZERO_FILL -> Sectors.readOrZero(disk, file, buffer, offset + index - start);
+        case ZERO_FILL ->
+            unreadableOffset =
+                Math.min(
+                    unreadableOffset,
+                    Sectors.readOrZero(disk, file, buffer, offset + index - start));
       }
       int readCount = Math.clamp(buffer.position() - start, 0, count);
       buffer.get(start, bytes, index, readCount);

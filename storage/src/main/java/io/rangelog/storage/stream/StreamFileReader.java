@@ -107,6 +107,7 @@ final class StreamFileReader {
         new StreamIndex.Entries(start.offsetBytes(), config.indexIntervalBytes());
     BlockBoundary end = start;
     Verification.Next next;
+    directReader.resetUnreadableOffset();
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       BlockScanner scanner =
           new BlockScanner(
@@ -118,6 +119,10 @@ final class StreamFileReader {
               config.writeBufferBytes());
       do {
         Block block = scanner.readBlockAfter(end.position());
+        // The checksum matches if the block has only zeros in that sector.
+        if (directReader.getUnreadableOffset() < scanner.getOffset()) {
+          throw new IOException("unreadable sector at " + directReader.getUnreadableOffset());
+        }
         entries.addBlock(end.position(), block.getSizeBytes());
         end = new BlockBoundary(scanner.getOffset(), block.getLastPosition());
       } while (scanner.isNextBlockLoaded()

@@ -7,7 +7,6 @@ import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.ErrorCorrection;
-import io.rangelog.storage.Sectors;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
@@ -103,28 +102,6 @@ public final class StreamFileWriter {
         file.write(ByteBuffer.allocate(1), stream.writtenBytes - 1);
       }
     }
-  }
-
-  /** Writes and syncs blocks over their earlier copies. Intact bytes keep their values. */
-  void overwriteBlocks(StoredStream stream, BlockBoundary start, List<Block> blocks)
-      throws IOException {
-    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
-      long offset = start.offsetBytes();
-      for (Block block : blocks) {
-        if (offset + block.getSizeBytes() > stream.writtenBytes) {
-          break;
-        }
-        Sectors.writeBuffered(
-            disk,
-            file,
-            ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes()),
-            offset);
-        offset += block.getSizeBytes();
-      }
-      disk.syncFiles(List.of(file));
-    }
-    // The file may have been missing.
-    disk.syncDirectory();
   }
 
   private @Nullable BlockExtent writeThroughLocked(
@@ -278,7 +255,7 @@ public final class StreamFileWriter {
     entries.write(disk, stream);
   }
 
-  private static IllegalStateException createEvictionError(StoredStream stream) {
+  static IllegalStateException createEvictionError(StoredStream stream) {
     return new IllegalStateException(
         "unwritten blocks of " + stream.getDataFileName() + " have left the tail cache");
   }

@@ -8,7 +8,10 @@ import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** Decides when durable blocks go to their data files, and deletes those files. Thread-safe. */
 public final class StreamFlusher {
@@ -23,6 +26,7 @@ public final class StreamFlusher {
   private final Disk disk;
   private final TailCache cache;
   private final StreamFileWriter writer;
+  private final BlockOverwriter overwriter;
   private final DiskQueue flushQueue;
 
   // Separate, because a flush that waits for space must not block the deletion that frees it.
@@ -40,6 +44,7 @@ public final class StreamFlusher {
     this.disk = disk;
     this.cache = cache;
     this.writer = new StreamFileWriter(config, disk, cache);
+    this.overwriter = new BlockOverwriter(config, disk, cache);
     this.flushQueue = disk.createQueue("flush");
     this.deleteQueue = disk.createQueue("delete");
   }
@@ -108,7 +113,11 @@ public final class StreamFlusher {
 
   /** Implements {@code Storage.overwriteBlocks}, on the queue that flushes data files. */
   public void overwriteBlocks(
-      StoredStream stream, BlockBoundary start, List<Block> blocks, Runnable onDurable) {
+      StoredStream stream,
+      BlockBoundary start,
+      List<Block> blocks,
+      long endPosition,
+      Consumer<BlockBoundary> callback) {
     long position = start.position();
     for (Block block : blocks) {
       if (block.getStreamId() != stream.getStreamId() || block.getPreviousPosition() != position) {
@@ -120,9 +129,13 @@ public final class StreamFlusher {
       }
       position = block.getLastPosition();
     }
+    AtomicReference<BlockBoundary> result = new AtomicReference<>(start);
     flushQueue.submit(
-        () -> writeDataFile(stream, () -> writer.overwriteBlocks(stream, start, blocks)),
-        onDurable);
+        () ->
+            writeDataFile(
+                stream,
+                () -> result.set(overwriter.overwriteBlocks(stream, start, blocks, endPosition))),
+        () -> callback.accept(Objects.requireNonNull(result.get())));
   }
 
   /** Runs {@code write} on the calling disk thread, without bringing deleted files back. */

@@ -44,7 +44,7 @@ final class StreamIndex {
     void write(Disk disk, StoredStream stream) throws IOException {
       if (writer.getSize() > 0) {
         try (DiskFile file = disk.open(stream.getIndexFileName(), Disk.OpenMode.CREATE)) {
-          Sectors.writeBuffered(disk, file, ByteBuffer.wrap(writer.toByteArray()), fileOffset);
+          Sectors.writeOrZeroFill(disk, file, ByteBuffer.wrap(writer.toByteArray()), fileOffset);
         }
       }
     }
