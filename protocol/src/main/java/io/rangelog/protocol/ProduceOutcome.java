@@ -15,6 +15,8 @@ public enum ProduceOutcome {
   DISK_FULL(10),
   /** Not appended now: the producer has too many spans that the brokers cannot drop yet. */
   TOO_MANY_SPANS(11),
+  /** Not appended now: it may repeat a deleted record whose producer state is lost. */
+  PRODUCER_STATE_LOST(12),
   /** Not appended now: the producer ID is new, and the broker holds its limit of IDs. */
   TOO_MANY_PRODUCERS(4);
 

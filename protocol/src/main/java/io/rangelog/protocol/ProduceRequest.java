@@ -12,6 +12,10 @@ package io.rangelog.protocol;
  * <p>A producer is <i>established</i> if it has seen any record acknowledged. Its section shows
  * that by reporting a span, or else follows an empty section with producer ID 1.
  *
+ * <p>If a producer's name states its {@linkplain ProducerId#parseFirstUseSeconds first use}, each
+ * of its sections with records follows an empty one with producer ID 2, whose lowest sequence is
+ * that time.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -21,6 +25,7 @@ package io.rangelog.protocol;
 public final class ProduceRequest {
   private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
   private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
+  private static final ProducerId FIRST_USE_ID = new ProducerId(0, 2);
 
   private final WireReader reader;
   private final long topicId;
@@ -31,6 +36,8 @@ public final class ProduceRequest {
   private long lossEpoch;
   private boolean followsEstablishedMarker;
   private boolean established;
+  private long markedFirstUseSeconds;
+  private long firstUseSeconds;
 
   public ProduceRequest(byte[] payload) {
     if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
@@ -69,6 +76,13 @@ public final class ProduceRequest {
     }
   }
 
+  /** Must precede the producer's section, and its established marker if it has one. */
+  public static void writeFirstUse(WireWriter writer, long firstUseSeconds) {
+    if (firstUseSeconds > 0) {
+      writeSection(writer, new ProducerSummary(FIRST_USE_ID, firstUseSeconds, new SpanSet()), 0);
+    }
+  }
+
   /** Must precede a section of an established producer that reports no span. */
   public static void writeEstablishedMarker(WireWriter writer) {
     writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
@@ -103,6 +117,11 @@ public final class ProduceRequest {
     return established;
   }
 
+  /** Returns the Unix time before which the current section's producer sent nothing, or 0. */
+  public long getFirstUseSeconds() {
+    return firstUseSeconds;
+  }
+
   /** Returns whether a section follows. All records of the current one must have been read. */
   public boolean hasNextSection() {
     return reader.hasRemaining();
@@ -117,6 +136,12 @@ public final class ProduceRequest {
     established = followsEstablishedMarker || !summary.sequences().isEmpty();
     followsEstablishedMarker =
         remainingInSection == 0 && summary.producerId().equals(ESTABLISHED_ID);
+    if (remainingInSection == 0 && summary.producerId().equals(FIRST_USE_ID)) {
+      markedFirstUseSeconds = summary.lowestUnresolvedSequence();
+    } else if (!followsEstablishedMarker) {
+      firstUseSeconds = markedFirstUseSeconds;
+      markedFirstUseSeconds = 0;
+    }
     return summary;
   }
 

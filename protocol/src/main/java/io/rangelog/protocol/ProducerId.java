@@ -3,6 +3,8 @@ package io.rangelog.protocol;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A 128-bit producer ID: the XXH3-128 hash of a caller-chosen name, or an <i>automatic</i> ID,
@@ -10,6 +12,11 @@ import java.util.random.RandomGenerator;
  * <i>scoped</i> IDs from both kinds, which have fixed prefixes too.
  */
 public record ProducerId(long high, long low) {
+  /** Precedes the time in a name that states its first use. */
+  public static final String FIRST_USE_SEPARATOR = "~since-";
+
+  private static final Pattern FIRST_USE_PATTERN =
+      Pattern.compile(FIRST_USE_SEPARATOR + "([0-9]{10})\\z");
   private static final long AUTOMATIC_PREFIX = 0xd1b5_4a32_d192_0000L;
   private static final long PREFIX_MASK = 0xffff_ffff_ffff_0000L;
   private static final int SCOPE_TAG_SHIFT = 16;
@@ -27,6 +34,14 @@ public record ProducerId(long high, long low) {
         Hashing.xxh3_128().hashBytesTo128Bits(Utf8Names.encodeName("producerId", name));
     ProducerId id = new ProducerId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
     return id.isAutomatic() ? new ProducerId(~id.high, id.low) : id;
+  }
+
+  /**
+   * Returns the Unix time before which {@code name} was never used, as its suffix states it, or 0.
+   */
+  public static long parseFirstUseSeconds(String name) {
+    Matcher matcher = FIRST_USE_PATTERN.matcher(name);
+    return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
   }
 
   public boolean isAutomatic() {

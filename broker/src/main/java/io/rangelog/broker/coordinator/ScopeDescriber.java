@@ -21,6 +21,15 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
         .toList();
   }
 
+  /** Returns the position up to which retention has deleted records of {@code interval}, or 0. */
+  static long getExpiredPosition(Topic topic, HashInterval interval) {
+    return topic.getFloors().stream()
+        .filter(floor -> floor.interval().overlaps(interval))
+        .mapToLong(IntervalMap.Entry::value)
+        .max()
+        .orElse(0);
+  }
+
   private ProducerScope describeScope(HashInterval interval, List<ScopeChange> changes) {
     ProducerScope.Builder scope =
         ProducerScope.newBuilder()
@@ -30,11 +39,7 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
             .setRebuilding(
                 changes.stream()
                     .anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING));
-    topic.getFloors().stream()
-        .filter(floor -> floor.interval().overlaps(interval))
-        .mapToLong(IntervalMap.Entry::value)
-        .max()
-        .ifPresent(scope::setExpiredPosition);
+    scope.setExpiredPosition(getExpiredPosition(topic, interval));
     changes.stream()
         .mapToLong(ScopeChange::getStartPosition)
         .distinct()

@@ -55,6 +55,9 @@ public final class StalledOpens {
         .setLossAccepted(
             operation.getOpen().getSourceBrokerIdsList().stream()
                 .anyMatch(id -> isLossAccepted(id, brokers)))
+        .setExpiredPosition(
+            ScopeDescriber.getExpiredPosition(
+                stream.getTopic(), HashInterval.fromProto(operation.getInterval())))
         .addAllDeletedRuns(
             awaitsDisk ? List.of() : listDeletedRuns(stream.getTopic().getSealedRuns(), operation))
         .build();

@@ -12,6 +12,7 @@ import java.util.Arrays;
 public final class IncomingRecord {
   final ProducerSummary producer;
   final long lossEpoch;
+  final long firstUseSeconds;
   final byte[] array;
   boolean established;
   private boolean lookedUp;
@@ -22,7 +23,12 @@ public final class IncomingRecord {
   int length;
 
   public IncomingRecord(
-      ProducerSummary producer, long lossEpoch, boolean established, byte[] requestPayload) {
+      ProducerSummary producer,
+      long lossEpoch,
+      long firstUseSeconds,
+      boolean established,
+      byte[] requestPayload) {
+    this.firstUseSeconds = firstUseSeconds;
     this.established = established;
     this.lossEpoch = lossEpoch;
     this.producer = producer;
@@ -42,7 +48,11 @@ public final class IncomingRecord {
   public IncomingRecord copy() {
     IncomingRecord copy =
         new IncomingRecord(
-            producer, lossEpoch, established, Arrays.copyOfRange(array, offset, offset + length));
+            producer,
+            lossEpoch,
+            firstUseSeconds,
+            established,
+            Arrays.copyOfRange(array, offset, offset + length));
     copy.serial = serial;
     copy.sequence = sequence;
     copy.keyHash = keyHash;

@@ -54,6 +54,7 @@ public final class StreamLeader implements ReplicaRole {
   private final StateCopies stateCopies;
   private final EndSchedule endSchedule;
   private final ScopeRebuilder scopeRebuilder;
+  private final LostStateRule lostStateRule;
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
   private final PendingSequences pendingSequences = new PendingSequences();
   private final BlockBuilder blockBuilder;
@@ -88,6 +89,8 @@ public final class StreamLeader implements ReplicaRole {
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reporter = new LeaderReporter(services, this, loadMeter);
     this.endSchedule = new EndSchedule(services.clock().wrapLoop(context.loop()), this);
+    this.lostStateRule =
+        new LostStateRule(replica.getProducerState(), endSchedule::getClockPosition);
     List<Replica> replicas = replica.getDescriptor().getReplicasList();
     this.stateCopies =
         new StateCopies(replicas.stream().map(each -> each.getEndpoint().getBrokerId()).toList());
@@ -372,6 +375,9 @@ public final class StreamLeader implements ReplicaRole {
             .getScopes()
             .mayHaveExpired(record, producerTable, scopeRebuilder.getExpiredPosition())) {
       return ProduceOutcome.STALE_SEQUENCE;
+    }
+    if (lostStateRule.mayBeStored(record, section)) {
+      return ProduceOutcome.PRODUCER_STATE_LOST;
     }
     if (isRefusingRecords() && !pendingSequences.contains(section.producerId(), record.sequence)) {
       return ProduceOutcome.DISK_FULL;

@@ -89,7 +89,12 @@ final class PendingRequest {
     }
     boolean isDropped = connection.precedesCorrection(topicId, attempt);
     IncomingRecord record =
-        new IncomingRecord(summary, request.getLossEpoch(), request.isEstablished(), payload);
+        new IncomingRecord(
+            summary,
+            request.getLossEpoch(),
+            request.getFirstUseSeconds(),
+            request.isEstablished(),
+            payload);
     long usedBytes = 0;
     while (usedBytes < budgetBytes && request.readRecord()) {
       record.set(nextSerial++, request.getSequence(), request.getRecord());

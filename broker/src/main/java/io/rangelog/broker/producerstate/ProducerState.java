@@ -18,6 +18,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One topic's producer table with its coverage, and their exchange as pages. */
 public final class ProducerState {
@@ -44,6 +47,8 @@ public final class ProducerState {
   /** A quarter of the shortest time for which an automatic producer is kept. */
   private static final long MAX_CLIENT_CLOCK_LAG_SECONDS = 30;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerState.class);
+
   private final EventLoop loop;
   private final SendClock sendClock = new SendClock();
   private final int pageBytes;
@@ -55,6 +60,7 @@ public final class ProducerState {
   private final Coverage coverage = new Coverage();
   // The part of the coverage that the rows with a block version stand for, without any import.
   private final Coverage blockCoverage = new Coverage();
+  private final LostHistory lostHistory = new LostHistory();
   private final Runnable onCoverageAdded;
   private final Map<Long, Supplier<IntervalSet>> ledIntervalsByStreamId = new TreeMap<>();
   private final long topicId;
@@ -131,6 +137,28 @@ public final class ProducerState {
   void refuseExpiredRetries() {
     table.raiseSendTimeFloor(
         getSendSeconds() - TimeUnit.MILLISECONDS.toSeconds(retentionMillis) + 1);
+  }
+
+  /**
+   * Declares that the table may lack the deleted records of {@code interval} through {@code
+   * position}. It must precede the coverage that stands in for them.
+   */
+  void addLostHistory(HashInterval interval, long position) {
+    LOG.warn(
+        "Every copy of the producer state of topic {} in {} is lost, and retention has deleted its"
+            + " records through {}. Until {}, these keys refuse named producers unless the producer"
+            + " ID is new and ends with {}<current Unix time in seconds>",
+        topicId,
+        interval,
+        Instant.EPOCH.plusNanos(position),
+        Instant.EPOCH.plusNanos(position).plusNanos(getIdleTimeoutNanos()),
+        ProducerId.FIRST_USE_SEPARATOR);
+    lostHistory.addLoss(interval, position);
+  }
+
+  /** See {@link LostHistory#getPosition}. */
+  public long getLostPosition(long keyHash) {
+    return lostHistory.getPosition(keyHash);
   }
 
   private long mergeSendSeconds(long otherSeconds) {
@@ -225,6 +253,7 @@ public final class ProducerState {
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
         .setSendClockSeconds(getSendSeconds())
+        .addAllLostHistory(lostHistory.toProto())
         .setSendTimeFloorSeconds(table.getSendTimeFloorSeconds())
         .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
   }
@@ -269,6 +298,7 @@ public final class ProducerState {
         page.getFormatVersion(),
         changedEntries,
         loop.getMonotonicNanos());
+    lostHistory.addAll(page.getLostHistoryList());
     coverage.addAll(page.getCoverageList());
     onCoverageAdded.run();
   }
@@ -285,7 +315,7 @@ public final class ProducerState {
     return table.getVersion() + coverage.getChangeCount() + sweeper.getSweepCount();
   }
 
-  long getIdleTimeoutNanos() {
+  public long getIdleTimeoutNanos() {
     return Math.max(TimeUnit.MILLISECONDS.toNanos(retentionMillis), minIdleTimeoutNanos);
   }
 

@@ -101,10 +101,17 @@ public final class ProducerTable {
     if (status != SequenceStatus.STORED && status != SequenceStatus.STALE) {
       return false;
     }
-    return producerId.isAutomatic()
-        || sequence
-            < getWatermarks(rows.findRow(producerId))
-                .getEndBefore(SequenceWatermarks.toTime(position) + 1, Long.MAX_VALUE);
+    return producerId.isAutomatic() || sequence < getSequenceEnd(producerId, position);
+  }
+
+  /** Bounds the sequences that the table has for a named producer through {@code position}. */
+  public long getSequenceEnd(ProducerId producerId, long position) {
+    int row = rows.findRow(producerId);
+    return row == NO_ROW
+        ? 0
+        : getWatermarks(row)
+            .getEndBefore(
+                SequenceWatermarks.toTime(position) + 1, sequenceSets.loadSequences(row).getEnd());
   }
 
   /** Returns whether the table may have dropped the fact that a record of the section is stored. */

@@ -5,6 +5,7 @@ import io.rangelog.client.SendException;
 import io.rangelog.client.SendException.Outcome;
 import io.rangelog.client.SendResult;
 import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.function.Predicate;
@@ -102,6 +103,11 @@ final class UnresolvedRecords {
                   "sequence "
                       + record.sequence
                       + " is too old for the broker to tell whether it is stored"));
+      case PRODUCER_STATE_LOST ->
+          failRecord(
+              record,
+              new SendException(
+                  ErrorCode.STALE_SEQUENCE, Outcome.UNKNOWN, describeLostState(record)));
       case TOO_MANY_PRODUCERS ->
           failRecord(
               record,
@@ -110,6 +116,19 @@ final class UnresolvedRecords {
                   record.transmissionCount == 1 ? Outcome.NOT_STORED : Outcome.UNKNOWN,
                   "the topic has no room for new producer IDs: reuse producers, or raise the brokers' heap"));
     }
+  }
+
+  private static String describeLostState(PendingRecord record) {
+    String cause =
+        "the producer state of this key was lost, so the broker cannot tell sequence "
+            + record.sequence
+            + " from a record that retention has deleted";
+    return record.producer.automatic
+        ? cause
+        : cause
+            + ": send the records that are new with a new producer ID that ends with "
+            + ProducerId.FIRST_USE_SEPARATOR
+            + "<current Unix time in seconds>, or without a producer ID";
   }
 
   /** Even a rejected transmission may be stored: a stream can stop with uncommitted records. */
