@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.protocol.cursor.PositionLines;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class StartResolver {
   /** A time that is at most this far ahead of the brokers' clocks is simply waited for. */
   private static final long MAX_SKEW_NANOS = 500_000_000;
+
+  /** Exceeds the time of a failover, so only keys without a quorum reach it. */
+  private static final long START_BARRIER_TIMEOUT_NANOS = 3_000_000_000L;
 
   private static final long MIN_RETRY_DELAY_NANOS = 1_000_000;
 
@@ -148,6 +152,18 @@ public final class StartResolver {
 
   private void resolveEnd(Routes routes, TopicCursor cursor) {
     IntervalMap<Long> pastLine = computePastLine(routes, cursor);
+    if (!options.hasEnd() && start instanceof StartPosition.AtTime) {
+      // Only a leader knows its positions. Keys without a quorum must not stop the other keys, so
+      // the coordinator's clock stands in for theirs.
+      IntervalMap<Long> clockLine = createFlatLine(routes.getClockNanos());
+      barriers.resolvePartialLine(
+          routes,
+          cursor.getIntervals(),
+          Math.min(START_BARRIER_TIMEOUT_NANOS, context.config().requestTimeout().toNanos()),
+          line -> checkEndLine(routes, cursor, pastLine, PositionLines.overlayLine(clockLine, line)),
+          onFailure);
+      return;
+    }
     if (!options.hasEnd()) {
       long maxPosition = findMaxPosition(pastLine);
       long gapNanos = maxPosition - routes.getClockNanos();
@@ -213,7 +229,7 @@ public final class StartResolver {
         new ResolvedStart(
             topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null);
     OptionalLong position = findLatestTimePosition(findMaxPosition(line) - 1);
-    if (position.isEmpty() || !options.hasEnd()) {
+    if (position.isEmpty()) {
       onResolved.accept(resolved);
       return;
     }

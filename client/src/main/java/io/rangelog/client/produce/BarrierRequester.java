@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
@@ -52,12 +53,34 @@ public final class BarrierRequester {
       IntervalSet intervals,
       Consumer<IntervalMap<Long>> onResolved,
       Consumer<RangelogException> onFailure) {
+    long timeoutNanos = context.config().requestTimeout().toNanos();
+    resolvePartialLine(
+        routes,
+        intervals,
+        timeoutNanos,
+        line -> {
+          if (PositionLines.getKeys(line).equals(intervals)) {
+            onResolved.accept(line);
+          } else {
+            onFailure.accept(createTimeoutError());
+          }
+        },
+        onFailure);
+  }
+
+  /** As {@link #resolveEndLine}, but omits the keys that do not answer within {@code timeoutNanos}. */
+  public void resolvePartialLine(
+      Routes routes,
+      IntervalSet intervals,
+      long timeoutNanos,
+      Consumer<IntervalMap<Long>> onResolved,
+      Consumer<RangelogException> onFailure) {
     BarrierRequest request =
         BarrierRequest.newBuilder()
             .setRequestId(nextRequestId++)
             .setTopicId(routes.getTopicId())
             .build();
-    Barrier barrier = new Barrier(request, intervals, onResolved, onFailure);
+    Barrier barrier = new Barrier(request, intervals, timeoutNanos, onResolved, onFailure);
     barriers.put(request.getRequestId(), barrier);
     barrier.sendRequests(routes);
   }
@@ -77,6 +100,14 @@ public final class BarrierRequester {
     List.copyOf(barriers.values()).forEach(Barrier::finish);
   }
 
+  private RangelogException createTimeoutError() {
+    return new RangelogException(
+              ErrorCode.TIMEOUT,
+              "the end of the topic was not determined within "
+                  + context.config().requestTimeout().toMillis()
+                  + " ms, because some keys are unavailable");
+  }
+
   /** All retries share one request ID: each was sent after the call, so any answer is valid. */
   private final class Barrier {
     private final BarrierRequest request;
@@ -93,6 +124,7 @@ public final class BarrierRequester {
     Barrier(
         BarrierRequest request,
         IntervalSet intervals,
+        long timeoutNanos,
         Consumer<IntervalMap<Long>> onResolved,
         Consumer<RangelogException> onFailure) {
       this.request = request;
@@ -102,7 +134,7 @@ public final class BarrierRequester {
       this.deadlineTimer =
           context
               .loop()
-              .schedule(context.config().requestTimeout().toNanos(), this::failWithTimeout);
+              .schedule(timeoutNanos, this::returnLine);
     }
 
     void sendRequests(Routes routes) {
@@ -124,8 +156,7 @@ public final class BarrierRequester {
       line.put(unanswered.intersect(intervals), position);
       unanswered = unanswered.subtract(intervals);
       if (unanswered.isEmpty()) {
-        finish();
-        onResolved.accept(line);
+        returnLine();
       }
     }
 
@@ -145,13 +176,9 @@ public final class BarrierRequester {
           this::failBarrier);
     }
 
-    private void failWithTimeout() {
-      failBarrier(
-          new RangelogException(
-              ErrorCode.TIMEOUT,
-              "the end of the topic was not determined within "
-                  + context.config().requestTimeout().toMillis()
-                  + " ms, because some keys are unavailable"));
+    private void returnLine() {
+      finish();
+      onResolved.accept(line);
     }
 
     private void failBarrier(RangelogException error) {

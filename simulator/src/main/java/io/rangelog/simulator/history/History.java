@@ -28,6 +28,7 @@ public final class History {
 
   private final Set<String> declaredHosts = new HashSet<>();
   private boolean lossAccepted;
+  private boolean clockStepped;
   private int maxSpanCount = Integer.MAX_VALUE;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
@@ -113,6 +114,15 @@ public final class History {
 
   public void setMaxSpanCount(int spanCount) {
     maxSpanCount = spanCount;
+  }
+
+  public void markClockStepped() {
+    clockStepped = true;
+  }
+
+  /** Returns whether a broker's wall clock has been wrong, which may leave append times ahead. */
+  public boolean isClockStepped() {
+    return clockStepped;
   }
 
   public boolean isLossAccepted() {

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.workload;
 
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.History;
@@ -142,11 +143,26 @@ final class Reader implements Application {
     Read.Start start = drawStart(session);
     Read read = history.createRead(topic, name + "#" + reads.size(), start, session.getNowNanos());
     reads.add(read);
-    session.callUntilSuccess(
-        () -> session.client().resolveCursorAsync(topic.name(), convertStart(start)),
+    resolveStart(session, read, start);
+  }
+
+  private void resolveStart(ClientSession session, Read read, Read.Start start) {
+    session.handleResult(
+        session.client().resolveCursorAsync(topic.name(), convertStart(start)),
         cursor -> {
           read.markResolved(session.getNowNanos());
           startGeneration(createContext(session, read, new SavedState(cursor)));
+        },
+        failure -> {
+          if (start instanceof Read.AtTime
+              && history.isClockStepped()
+              && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT)) {
+            // Append times that are ahead cannot answer a time.
+            startRead(session);
+          } else {
+            ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
+            resolveStart(session, read, start);
+          }
         });
   }
 

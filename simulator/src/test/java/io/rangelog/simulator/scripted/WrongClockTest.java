@@ -50,6 +50,34 @@ class WrongClockTest {
     assertWindowsAreExact();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, -12})
+  void leaderThatRestartsWithAWrongClockWhileABrokerIsDownTakesItsPeersMedian(int offsetHours) {
+    run.getBroker(2).crash();
+    run.getBroker(1).crash();
+    stepClocks(List.of(1), Duration.ofHours(offsetHours));
+    run.getBroker(1).start();
+    run.runFor(Duration.ofSeconds(5));
+    run.handOff(Keys.LOWER, List.of(1, 0));
+
+    assertWindowsAreExact();
+  }
+
+  @Test
+  void startWithoutAnEndIsRefusedIfOnlyTheLeaderIsBehindIt() {
+    BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).crash());
+    List.of(0, 1).forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(5));
+    int coordinatorId = run.await(run.getAdmin().getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
+    int leaderId = 1 - coordinatorId;
+    run.handOff(Keys.LOWER, List.of(leaderId, coordinatorId));
+    // Neither broker has a third clock.
+    stepClocks(List.of(leaderId), Duration.ofMinutes(-5));
+    run.runFor(Duration.ofSeconds(2));
+
+    assertThatThrownBy(() -> resolveCursor(getTime())).hasMessageContainingAll("TIMEOUT", "clock");
+  }
+
   @Test
   void windowWaitsForClocksThatAreSecondsBehind() {
     stepClocks(BROKER_IDS, Duration.ofSeconds(-5));
@@ -108,10 +136,10 @@ class WrongClockTest {
           .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
       assertThatThrownBy(() -> countRecords(StartPosition.at(time), TO_END))
           .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
+      assertThatThrownBy(() -> resolveCursor(time))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "clocks have been ahead");
     }
-    // Without an end, a start is not refused, also if the client's clock makes it take a barrier.
-    host.getProcess().setWallClockOffsetNanos(Duration.ofSeconds(2).toNanos());
-    run.await(client.resolveCursorAsync(topic, StartPosition.at(getTime())));
+    assertThat(countRecords(resolveCursor(sealedTime), TO_END)).isEqualTo(8);
     assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(sealedTime))).isEqualTo(4);
     assertThat(countRecords(StartPosition.at(sealedTime), TO_END.withUntil(Instant.MAX)))
         .isEqualTo(8);
@@ -158,6 +186,10 @@ class WrongClockTest {
 
     assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(boundary))).isEqualTo(4);
     assertThat(countRecords(StartPosition.at(boundary), TO_END)).isEqualTo(8);
+  }
+
+  private StartPosition resolveCursor(Instant time) {
+    return StartPosition.after(run.await(client.resolveCursorAsync(topic, StartPosition.at(time))));
   }
 
   private void stepClocks(List<Integer> brokerIds, Duration step) {

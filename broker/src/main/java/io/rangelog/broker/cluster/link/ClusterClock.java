@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.link;
 
+import org.jspecify.annotations.Nullable;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.LinkedHashMap;
@@ -11,7 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts, but a single peer never outvotes the local clock. The control loop
+ * values, the earlier counts, but a single peer never outvotes the local clock. A broker that has reached only one peer takes that peer's median instead, if it has one. The control loop
  * updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
@@ -42,6 +43,9 @@ public final class ClusterClock {
   /** The least recent comes first. A peer that is down keeps its vote, which breaks ties. */
   private final LinkedHashMap<Integer, Sample> samplesByBrokerId = new LinkedHashMap<>();
 
+  /** The latest median that a peer has reported. */
+  private @Nullable Sample medianSample;
+
   private volatile OffsetRange offsets = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
   private volatile long majorityMaxOffsetNanos = Long.MAX_VALUE;
   private volatile boolean starting;
@@ -65,6 +69,13 @@ public final class ClusterClock {
     return offsetNanos == Long.MAX_VALUE ? Long.MAX_VALUE : loop.getMonotonicNanos() + offsetNanos;
   }
 
+  /**
+   * Returns the time for peers to adopt, or 0 if this broker has too few samples of its own.
+   */
+  public long getMedianTimeNanos(EventLoop loop) {
+    return majorityMaxOffsetNanos == Long.MAX_VALUE ? 0 : getTimeNanos(loop);
+  }
+
   /** Returns whether the first samples, which could outvote the local clock, are still awaited. */
   public boolean isStarting() {
     return starting;
@@ -81,9 +92,16 @@ public final class ClusterClock {
     startNanos = nowNanos;
   }
 
-  /** Takes the wall clock that a peer read between two local monotonic times. */
-  public void addSample(int brokerId, long wallClockNanos, long requestNanos, long responseNanos) {
+  /**
+   * Takes the wall clock that a peer read between two local monotonic times.
+   *
+   * @param medianClockNanos the peer's {@link #getMedianTimeNanos} at that moment
+   */
+  public void addSample(int brokerId, long wallClockNanos, long medianClockNanos, long requestNanos, long responseNanos) {
     if (responseNanos - requestNanos <= MAX_ROUND_TRIP_NANOS) {
+      if (medianClockNanos != 0) {
+        medianSample = new Sample(medianClockNanos, requestNanos, responseNanos);
+      }
       samplesByBrokerId.putLast(brokerId, new Sample(wallClockNanos, requestNanos, responseNanos));
       if (samplesByBrokerId.size() > MAX_PEER_COUNT) {
         samplesByBrokerId.pollFirstEntry();
@@ -108,6 +126,8 @@ public final class ClusterClock {
       majorityMaxOffsetNanos = maxOffsets[(sampleCount + 1) / 2];
       int middleIndex = sampleCount / 2;
       offsets = new OffsetRange(minOffsets[middleIndex - 1], maxOffsets[middleIndex]);
+    } else if (medianSample != null) {
+      offsets = new OffsetRange(medianSample.computeMinOffsetNanos(nowNanos), medianSample.computeMaxOffsetNanos(nowNanos));
     }
     if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {

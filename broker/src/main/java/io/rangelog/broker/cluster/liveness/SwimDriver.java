@@ -97,6 +97,7 @@ public final class SwimDriver implements SwimHost {
           .addSample(
               message.getSenderId(),
               message.getAck().getWallClockNanos(),
+              message.getAck().getMedianClockNanos(),
               ping.sendNanos(),
               local.getLoop().getMonotonicNanos());
     }
@@ -120,7 +121,8 @@ public final class SwimDriver implements SwimHost {
           brokerId,
           new SentPing(message.getPing().getSequence(), local.getLoop().getMonotonicNanos()));
     } else if (message.hasAck()) {
-      stamped.getAckBuilder().setWallClockNanos(local.getLoop().getWallClockNanos());
+      stamped.getAckBuilder().setWallClockNanos(local.getLoop().getWallClockNanos())
+ .setMedianClockNanos(local.getClock().getMedianTimeNanos(local.getLoop()));
     }
     directory.send(brokerId, PeerFrame.newBuilder().setSwim(stamped.build().toByteString()));
   }

@@ -1,0 +1,46 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Starts that are resolved while a stream or the topic's shard has no majority. */
+class StartInOutageTest {
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(9).start();
+  private final ClientHost host = run.createClient(config -> config);
+  private final RangelogClient client = host.getSession().client();
+  private final String topic = run.getTopic().name();
+  private final List<Integer> memberIds = run.getShardMemberIds();
+  private final List<Integer> otherIds =
+      IntStream.range(0, 9).boxed().filter(id -> !memberIds.contains(id)).toList();
+
+  @Test
+  void startByTimeServesTheKeysThatHaveAQuorum() {
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    run.handOff(Keys.LOWER, memberIds.subList(0, 3));
+    run.handOff(Keys.UPPER, otherIds.subList(0, 3));
+    otherIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+    run.runFor(Duration.ofSeconds(5));
+    Instant time = Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos());
+    run.runFor(Duration.ofSeconds(1));
+    run.startProducer("producer").sendAndWait(Keys.LOWER);
+
+    Consumer consumer =
+        run.await(
+            client.createConsumerAsync(
+                topic, StartPosition.at(time), ConsumerOptions.createDefault()));
+    run.runFor(Duration.ofSeconds(2));
+
+    assertThat(consumer.pollNow()).hasSize(1);
+  }
+}
