@@ -58,7 +58,7 @@ class WrongClockTest {
     stepClocks(List.of(1), Duration.ofHours(offsetHours));
     run.getBroker(1).start();
     run.runFor(Duration.ofSeconds(5));
-    run.handOff(Keys.LOWER, List.of(1, 0));
+    run.handOff(Keys.LOWER, List.of(1, 0, 2));
 
     assertWindowsAreExact();
   }
@@ -70,7 +70,7 @@ class WrongClockTest {
     run.runFor(Duration.ofSeconds(5));
     int coordinatorId = run.await(run.getAdmin().getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
     int leaderId = 1 - coordinatorId;
-    run.handOff(Keys.LOWER, List.of(leaderId, coordinatorId));
+    run.handOff(Keys.LOWER, List.of(leaderId, coordinatorId, 2));
     // Neither broker has a third clock.
     stepClocks(List.of(leaderId), Duration.ofMinutes(-5));
     run.runFor(Duration.ofSeconds(2));
