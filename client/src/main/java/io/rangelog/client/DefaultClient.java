@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.client.consume.NameResolver;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
@@ -48,6 +49,7 @@ final class DefaultClient implements RangelogClient {
   private final IoLoop firstLoop;
   private final PendingCalls calls;
   private final Sender sender;
+  private final NameResolver names;
   private final BrokerDiscovery discovery;
   private final Admin admin;
   private final GroupJoiner groupJoiner;
@@ -79,6 +81,7 @@ final class DefaultClient implements RangelogClient {
     this.firstLoop = ioLoops.get(0);
     this.calls = new PendingCalls(loops.get(0));
     this.sender = new Sender(firstLoop.context(), firstLoop.control(), calls);
+    this.names = new NameResolver(firstLoop.control(), sender.getBarrierRequester());
     this.admin =
         new AdminClient(
             firstLoop.context(), firstLoop.control(), calls, sender::invalidateTopicName);
@@ -138,7 +141,7 @@ final class DefaultClient implements RangelogClient {
           "until is " + until + ", which is before the start time " + at.time());
     }
     return submitResolution(
-        topic, start, options, (resolved, future) -> startConsumer(resolved, options, future));
+        topic, start, options, StartResolver::resolveStart, (resolved, future) -> startConsumer(resolved, options, future));
   }
 
   @Override
@@ -147,6 +150,7 @@ final class DefaultClient implements RangelogClient {
         topic,
         start,
         ConsumerOptions.createDefault(),
+        StartResolver::confirmStart,
         (resolved, future) -> future.complete(resolved.toCursor()));
   }
 
@@ -209,12 +213,13 @@ final class DefaultClient implements RangelogClient {
       String topic,
       StartPosition start,
       ConsumerOptions options,
+      BiConsumer<StartResolver, NameResolver> resolution,
       BiConsumer<ResolvedStart, CompletableFuture<T>> onResolved) {
     Objects.requireNonNull(topic, "topic");
     Objects.requireNonNull(start, "start");
     return calls.submitCall(
         future ->
-            new StartResolver(
+resolution.accept(new StartResolver(
                     firstLoop.control(),
                     sender.getBarrierRequester(),
                     topic,
@@ -222,7 +227,7 @@ final class DefaultClient implements RangelogClient {
                     options,
                     resolved -> onResolved.accept(resolved, future),
                     future::completeExceptionally)
-                .resolveStart());
+, names));
   }
 
   private void startConsumer(
@@ -257,6 +262,7 @@ final class DefaultClient implements RangelogClient {
         start.topicName(),
         StartPosition.after(start.toCursor()),
         ConsumerOptions.createDefault().withStopAtEnd(true),
+        StartResolver::resolveStart,
         (resolved, future) -> future.complete(Objects.requireNonNull(resolved.endLine())));
   }
 
@@ -291,6 +297,7 @@ final class DefaultClient implements RangelogClient {
       groupJoiner.stopWorkers(reason);
       openConsumers.forEach(consumer -> consumer.abort(reason));
       firstLoop.context().ticker().removeListener(discovery);
+      names.close();
       firstLoop.control().close();
       for (IoLoop ioLoop : ioLoops.subList(1, ioLoops.size())) {
         ioLoop.context().loop().execute(ioLoop.control()::close);

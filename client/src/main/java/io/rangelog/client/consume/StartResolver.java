@@ -74,11 +74,27 @@ public final class StartResolver {
 
   public void resolveStart() {
     control.sendRequest(
-        ControlRequest.newBuilder()
-            .setTopicName(topicName)
-            .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+ NameResolver.createRequest(topicName),
         response -> resolveCursor(response.getRoutes()),
         onFailure);
+  }
+
+  /** As {@link #resolveStart()}, with the name resolved by {@code names}. */
+  public void resolveStart(NameResolver names) {
+    names.resolveName(topicName, this::resolveCursor, onFailure);
+  }
+
+  /**
+   * As {@link #resolveStart(NameResolver)}, but a cursor of the topic that {@code names} has last
+   * found needs no coordinator. Only for a start without an end, which needs no other metadata.
+   */
+  public void confirmStart(NameResolver names) {
+    if (start instanceof StartPosition.AfterCursor after) {
+      names.confirmName(
+          topicName, decodeCursor(after.cursor()).topicId(), this::resolveCursor, onFailure);
+    } else {
+      resolveStart(names);
+    }
   }
 
   /** Also refuses a start in the future, with which a group would skip records unnoticed. */

@@ -97,6 +97,14 @@ public final class ControlClient {
     call.startAttempt();
   }
 
+  /** Stops retrying a lookup that {@link #sendRequest} has started. Neither callback runs. */
+  public void cancelLookup(ControlRequest.Builder request) {
+    Call call = calls.get(request.getRequestId());
+    if (call != null) {
+      call.finish();
+    }
+  }
+
   public void close() {
     closed = true;
     List.copyOf(calls.values()).forEach(Call::finish);

@@ -1,5 +1,7 @@
 package io.rangelog.client.produce;
 
+import java.util.HashMap;
+import java.util.Collection;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
@@ -34,6 +36,7 @@ public final class BarrierRequester {
   private final ControlClient control;
   private final ConnectionPool connections;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
+  private final Map<Long, Runnable> commitCallbacks = new HashMap<>();
   private long nextRequestId = 1;
 
   BarrierRequester(LoopContext context, ControlClient control, ConnectionPool connections) {
@@ -75,14 +78,21 @@ public final class BarrierRequester {
       long timeoutNanos,
       Consumer<IntervalMap<Long>> onResolved,
       Consumer<RangelogException> onFailure) {
-    BarrierRequest request =
-        BarrierRequest.newBuilder()
-            .setRequestId(nextRequestId++)
-            .setTopicId(routes.getTopicId())
-            .build();
+    BarrierRequest request = createRequest(routes.getTopicId());
     Barrier barrier = new Barrier(request, intervals, timeoutNanos, onResolved, onFailure);
     barriers.put(request.getRequestId(), barrier);
     barrier.sendRequests(routes);
+  }
+
+  /**
+   * Sends one barrier request to each of {@code leaderAddresses}, without retries, and calls {@code
+   * onCommitted} once if any stream of the topic commits it. Returns the action that cancels this.
+   */
+  public Runnable requestAnyCommit(long topicId, Collection<String> leaderAddresses, Runnable onCommitted) {
+    BarrierRequest request = createRequest(topicId);
+    commitCallbacks.put(request.getRequestId(), onCommitted);
+    leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+    return () -> commitCallbacks.remove(request.getRequestId());
   }
 
   void handleResponse(BarrierResponse response) {
@@ -94,10 +104,18 @@ public final class BarrierRequester {
     if (barrier != null) {
       barrier.addAnswer(IntervalSet.fromProto(response.getIntervalsList()), response.getPosition());
     }
+    Runnable onCommitted = commitCallbacks.remove(response.getRequestId());
+    if (onCommitted != null) {
+      onCommitted.run();
+    }
   }
 
   void close() {
     List.copyOf(barriers.values()).forEach(Barrier::finish);
+  }
+
+  private BarrierRequest createRequest(long topicId) {
+    return BarrierRequest.newBuilder().setRequestId(nextRequestId++).setTopicId(topicId).build();
   }
 
   private RangelogException createTimeoutError() {

@@ -1,5 +1,9 @@
 package io.rangelog.simulator.scripted;
 
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.client.Cursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.Consumer;
@@ -42,5 +46,37 @@ class StartInOutageTest {
     run.runFor(Duration.ofSeconds(2));
 
     assertThat(consumer.pollNow()).hasSize(1);
+  }
+
+  /** Each HTTP long poll makes this call before it continues with an earlier poll's consumer. */
+  @Test
+  void cursorIsConfirmedByItsStreamWhileTheShardHasNoMajority() {
+    run.handOff(Keys.LOWER, otherIds.subList(0, 3));
+    Cursor cursor = run.await(client.resolveCursorAsync(topic, StartPosition.earliest()));
+    memberIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+
+    for (int pollIndex = 0; pollIndex < 3; pollIndex++) {
+      assertThat(run.await(client.resolveCursorAsync(topic, StartPosition.after(cursor))))
+          .isEqualTo(cursor);
+    }
+  }
+
+  @Test
+  void cursorOfADeletedTopicIsNotConfirmedWhileTheShardHasNoMajority() {
+    String name = "recreated";
+    run.await(run.getAdmin().createTopicAsync(name, 9, TopicSettings.getDefaultInstance()));
+    Cursor cursor = run.await(client.resolveCursorAsync(name, StartPosition.latest()));
+    run.getModel().getHistory().addDeletionRequest(name);
+    run.await(run.getAdmin().deleteTopicAsync(name));
+    run.await(run.getAdmin().createTopicAsync(name, 9, TopicSettings.getDefaultInstance()));
+    List<Integer> majorityIds = memberIds.subList(0, 3);
+    majorityIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+
+    CompletableFuture<Cursor> call = client.resolveCursorAsync(name, StartPosition.after(cursor));
+    run.runFor(Duration.ofSeconds(3));
+    assertThat(call).isNotDone();
+    majorityIds.forEach(brokerId -> run.getBroker(brokerId).start());
+
+    assertThatThrownBy(() -> run.await(call)).hasMessageContaining("CURSOR_TOPIC_DELETED");
   }
 }
