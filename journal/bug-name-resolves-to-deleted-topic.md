@@ -11,7 +11,7 @@ Found by independent model testers: `reads/05` and `interfaces/11`. The third fo
 ## Cost
 
 A lookup by name takes one round of Raft heartbeats. Creating a topic under a recently deleted name takes 250 ms longer. Each long poll
-takes one lookup, so a series of long polls now waits while the topic's shard has no leader. Event streams do not.
+takes one lookup. That first [stopped a series of long polls](bug-long-polls-need-shard-majority.md) while the shard had no majority.
 
 ## A failed attempt
 
@@ -20,9 +20,6 @@ about 10 s, as another model measured on a busy machine. The lease depends on cl
 
 ## What was left as it is
 
-- A running series of long polls gets 504 while the shard has no majority, although healthy streams are promised to keep serving connected
-  clients. An independent model tester showed it, and it is open. A barrier would also prove that the topic exists, but `BarrierRequester`
-  needs the leaders' routes from the coordinator, so the consumer would have to keep those.
 - Serving the idle consumer when the lookup is slow was rejected: a broker that is cut off would again return the deleted records.
 - A new producer still falls back to the topic that its client knows after one second without metadata. A deleted topic's streams are
   fenced, so a wrong fallback fails sends and stores nothing.

@@ -24,15 +24,16 @@ just started defers its first assignment until it has two samples, for at most 1
 
 **A time counts as past only when the brokers' positions have passed it** (`StartResolver`). If the client's clock or the
 coordinator's says that `from` or `until` has passed, every barrier must reach it. The client waits for that, and fails with
-`TIMEOUT` after its request timeout. This also covers a single broker, and a majority of wrong clocks. A start without an end compares with the
-coordinator's clock first, so that it does not normally need a quorum for every key. A group's start is checked in the same way
+`TIMEOUT` after its request timeout. This also covers a single broker, and a majority of wrong clocks. A start without an end first compared only with the
+coordinator's clock, which was [a bug](bug-slow-clock-without-majority.md). A group's start is checked in the same way
 whatever the client's clock says, key by key, and is refused with `INVALID_ARGUMENT`.
 
 **A window that the append times cannot answer is refused** (`AppendTimeCheck`). If most of the clocks are ahead at once, no broker
 can tell that from the passing of time, and positions stay ahead after the correction. A read with an end sees that in its
 barriers. It then fails with `INVALID_ARGUMENT`, unless its times lie in streams that were sealed before the jump.
 
-That check first also refused a start without an end when it happened to take a barrier, which random seed 6102 showed. It now applies only to reads with an end.
+That check first also refused a start without an end when it happened to take a barrier, which random seed 6102 showed. It then applied only to reads with an end,
+until [every start by time took a barrier](bug-slow-clock-without-majority.md).
 
 **A broker's HTTP clients do not use a clock that its peers have outvoted.** They first did, and an independent model tester got 504 for a
 future `until` from a broker that was 6 hours ahead. `ClientConfig.maxTimeNanos` now bounds the local clock, and the gateway sets it from
@@ -41,7 +42,7 @@ command-line client whose own clock is ahead still fails, because it cannot tell
 
 **One peer does not outvote the local clock.** The earlier of two clocks first counted, so a broker that had reached only a slow peer
 took that peer's time, as the same tester showed (`ClusterClockTest#singleWrongPeerLeavesACorrectLocalClockUnchanged`). A broker with
-samples of fewer than two peers now uses its own clock, also when that is the wrong one, whether behind or ahead.
+samples of fewer than two peers now takes [its peer's median](bug-slow-clock-without-majority.md), or else uses its own clock.
 
 ## Options that were dropped
 
@@ -62,8 +63,7 @@ request timeout. An HTTP request has the clock of the broker that serves it, unl
 
 ## What remains
 
-After most of the clocks have been ahead, a start by time without an end takes no barrier, so it is not refused, and returns
-older records too. Once real time has passed the wrong append times, nothing marks them any more: windows then have no gap or overlap, but
+Once real time has passed the wrong append times, nothing marks them any more: windows then have no gap or overlap, but
 those records are in a later window than they belong to.
 
 The simulator's random clock fault steps one broker, which is now outvoted, so random runs see fewer jumps of positions than before.

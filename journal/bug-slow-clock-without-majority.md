@@ -1,12 +1,45 @@
-# A start by time skips the records of a slow leader while a broker is down
+# A start by time skipped the records of a slow leader while a broker was down
 
-**This bug is open.** An independent model tester found it. `cases/groups/slow-clock-wins-while-a-broker-is-down` shows it, and is expected to fail.
+An independent model tester found this, with the case `slow-clock-wins-while-a-broker-is-down`. Commit ab1abc30 has it too.
 
-**How it shows.** One of three brokers was down, and another restarted with a clock 5 minutes behind. Reads from a later time returned none of
-its new records. Commit ab1abc30 has it too.
+## How it showed
 
-**Cause.** A broker that reaches only one peer uses its own clock. A start without an end takes no barrier once the coordinator's clock
-has passed it, which assumes that all leaders agree with the coordinator.
+One of three brokers was down, and another restarted with a clock 5 minutes behind. Reads from a later time returned none of
+its new records. With a fast clock, the same broker pushed its keys' append times ahead. After any such jump, a start by time without an end
+returned older records too.
 
-**State.** Letting the earlier of two clocks count [failed](bug-one-clock-sets-append-times.md). A barrier for every start by time would find it, but needs a
-quorum for every key. That was not tried yet.
+## Cause
+
+- A broker that reached only one peer used its own clock, since two clocks have no median.
+- A start without an end took no barrier. It compared the time with the coordinator's clock, and assumed that the leaders' positions agree with that.
+
+## Fix
+
+**A peer's median counts.** The broker that kept running still has the vote of the one that is down, so it knows which clock is wrong.
+Each SWIM acknowledgement now carries the sender's median if it has two samples of its own, and a broker with fewer adopts it. An adopted time is
+never passed on, so brokers cannot confirm each other's guess. This also tells the case from its opposite, a right clock beside a slow peer,
+for which letting the earlier clock count had [failed](bug-one-clock-sets-append-times.md).
+
+**Every start by time takes a barrier.** It then gets the checks of a read with an end. It waits until the positions have passed a time that
+has passed, so no record that is acknowledged later lies before it. It is refused if the positions are ahead of the clocks.
+
+A barrier alone would have refused the tester's reads, but not answered them: those records already had wrong append times.
+
+## Tests
+
+`WrongClockTest` (`leaderThatRestartsWithAWrongClock…`, `startWithoutAnEndIsRefusedIfOnlyTheLeaderIsBehindIt` and
+`windowIsRefusedIfItsStreamTookAppendTimesThatAreAhead`, which used to demand that a start without an end is not refused).
+`StartInOutageTest#startByTimeServesTheKeysThatHaveAQuorum` covers the exception below. The simulator's readers accept the refusal only
+in runs with a clock step.
+
+## Cost
+
+A start by time takes one commit per stream, and 3 s if some keys have no quorum. While append times are ahead, it is refused for any time in the
+affected streams, also one before the jump.
+
+## What remains
+
+- Keys that do not answer within 3 s are compared with the coordinator's clock, as before. Waiting for them would let one unavailable range stop
+  the reads of all others, and a cursor cannot mark keys as unchecked. Records are skipped only if their leader then returns with a slow clock that nothing outvotes.
+- If two brokers both start while the third is down, neither has a median. A wrong clock then sets append times. Reads by time are refused while the
+  positions are behind the time or ahead of the coordinator's clock, but afterwards nothing marks those records.

@@ -1,10 +1,10 @@
 package io.rangelog.client;
 
-import io.rangelog.client.consume.NameResolver;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.consume.ConsumerHandle;
+import io.rangelog.client.consume.NameResolver;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.AdminClient;
@@ -141,7 +141,11 @@ final class DefaultClient implements RangelogClient {
           "until is " + until + ", which is before the start time " + at.time());
     }
     return submitResolution(
-        topic, start, options, StartResolver::resolveStart, (resolved, future) -> startConsumer(resolved, options, future));
+        topic,
+        start,
+        options,
+        StartResolver::resolveStart,
+        (resolved, future) -> startConsumer(resolved, options, future));
   }
 
   @Override
@@ -219,15 +223,16 @@ final class DefaultClient implements RangelogClient {
     Objects.requireNonNull(start, "start");
     return calls.submitCall(
         future ->
-resolution.accept(new StartResolver(
+            resolution.accept(
+                new StartResolver(
                     firstLoop.control(),
                     sender.getBarrierRequester(),
                     topic,
                     start,
                     options,
                     resolved -> onResolved.accept(resolved, future),
-                    future::completeExceptionally)
-, names));
+                    future::completeExceptionally),
+                names));
   }
 
   private void startConsumer(

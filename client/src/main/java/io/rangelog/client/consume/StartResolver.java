@@ -1,6 +1,5 @@
 package io.rangelog.client.consume;
 
-import io.rangelog.protocol.cursor.PositionLines;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
@@ -15,9 +14,8 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.Routes;
 import java.time.Duration;
@@ -74,7 +72,7 @@ public final class StartResolver {
 
   public void resolveStart() {
     control.sendRequest(
- NameResolver.createRequest(topicName),
+        NameResolver.createRequest(topicName),
         response -> resolveCursor(response.getRoutes()),
         onFailure);
   }
@@ -176,7 +174,8 @@ public final class StartResolver {
           routes,
           cursor.getIntervals(),
           Math.min(START_BARRIER_TIMEOUT_NANOS, context.config().requestTimeout().toNanos()),
-          line -> checkEndLine(routes, cursor, pastLine, PositionLines.overlayLine(clockLine, line)),
+          line ->
+              checkEndLine(routes, cursor, pastLine, PositionLines.overlayLine(clockLine, line)),
           onFailure);
       return;
     }

@@ -1,8 +1,5 @@
 package io.rangelog.client.produce;
 
-import java.util.HashMap;
-import java.util.Collection;
-import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
@@ -11,6 +8,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -18,6 +16,8 @@ import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,7 +71,9 @@ public final class BarrierRequester {
         onFailure);
   }
 
-  /** As {@link #resolveEndLine}, but omits the keys that do not answer within {@code timeoutNanos}. */
+  /**
+   * As {@link #resolveEndLine}, but omits the keys that do not answer within {@code timeoutNanos}.
+   */
   public void resolvePartialLine(
       Routes routes,
       IntervalSet intervals,
@@ -88,7 +90,8 @@ public final class BarrierRequester {
    * Sends one barrier request to each of {@code leaderAddresses}, without retries, and calls {@code
    * onCommitted} once if any stream of the topic commits it. Returns the action that cancels this.
    */
-  public Runnable requestAnyCommit(long topicId, Collection<String> leaderAddresses, Runnable onCommitted) {
+  public Runnable requestAnyCommit(
+      long topicId, Collection<String> leaderAddresses, Runnable onCommitted) {
     BarrierRequest request = createRequest(topicId);
     commitCallbacks.put(request.getRequestId(), onCommitted);
     leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
@@ -120,10 +123,10 @@ public final class BarrierRequester {
 
   private RangelogException createTimeoutError() {
     return new RangelogException(
-              ErrorCode.TIMEOUT,
-              "the end of the topic was not determined within "
-                  + context.config().requestTimeout().toMillis()
-                  + " ms, because some keys are unavailable");
+        ErrorCode.TIMEOUT,
+        "the end of the topic was not determined within "
+            + context.config().requestTimeout().toMillis()
+            + " ms, because some keys are unavailable");
   }
 
   /** All retries share one request ID: each was sent after the call, so any answer is valid. */
@@ -149,10 +152,7 @@ public final class BarrierRequester {
       this.unanswered = intervals;
       this.onResolved = onResolved;
       this.onFailure = onFailure;
-      this.deadlineTimer =
-          context
-              .loop()
-              .schedule(timeoutNanos, this::returnLine);
+      this.deadlineTimer = context.loop().schedule(timeoutNanos, this::returnLine);
     }
 
     void sendRequests(Routes routes) {

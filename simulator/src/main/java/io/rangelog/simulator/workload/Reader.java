@@ -1,7 +1,7 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.client.ErrorCode;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;

@@ -1,20 +1,20 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.rangelog.protocol.proto.TopicSettings;
-import io.rangelog.client.Cursor;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

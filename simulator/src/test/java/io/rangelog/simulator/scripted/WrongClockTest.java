@@ -68,7 +68,8 @@ class WrongClockTest {
     BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).crash());
     List.of(0, 1).forEach(brokerId -> run.getBroker(brokerId).start());
     run.runFor(Duration.ofSeconds(5));
-    int coordinatorId = run.await(run.getAdmin().getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
+    int coordinatorId =
+        run.await(run.getAdmin().getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
     int leaderId = 1 - coordinatorId;
     run.handOff(Keys.LOWER, List.of(leaderId, coordinatorId, 2));
     // Neither broker has a third clock.

@@ -1,10 +1,10 @@
 package io.rangelog.broker.cluster.link;
 
-import org.jspecify.annotations.Nullable;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.LinkedHashMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The median of this broker's wall clock and its peers'. A position never decreases, so one reading
@@ -12,8 +12,9 @@ import java.util.random.RandomGenerator;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts, but a single peer never outvotes the local clock. A broker that has reached only one peer takes that peer's median instead, if it has one. The control loop
- * updates the clock, and any loop may read it.
+ * values, the earlier counts, but a single peer never outvotes the local clock. A broker that has
+ * reached only one peer takes that peer's median instead, if it has one. The control loop updates
+ * the clock, and any loop may read it.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -69,9 +70,7 @@ public final class ClusterClock {
     return offsetNanos == Long.MAX_VALUE ? Long.MAX_VALUE : loop.getMonotonicNanos() + offsetNanos;
   }
 
-  /**
-   * Returns the time for peers to adopt, or 0 if this broker has too few samples of its own.
-   */
+  /** Returns the time for peers to adopt, or 0 if this broker has too few samples of its own. */
   public long getMedianTimeNanos(EventLoop loop) {
     return majorityMaxOffsetNanos == Long.MAX_VALUE ? 0 : getTimeNanos(loop);
   }
@@ -97,7 +96,12 @@ public final class ClusterClock {
    *
    * @param medianClockNanos the peer's {@link #getMedianTimeNanos} at that moment
    */
-  public void addSample(int brokerId, long wallClockNanos, long medianClockNanos, long requestNanos, long responseNanos) {
+  public void addSample(
+      int brokerId,
+      long wallClockNanos,
+      long medianClockNanos,
+      long requestNanos,
+      long responseNanos) {
     if (responseNanos - requestNanos <= MAX_ROUND_TRIP_NANOS) {
       if (medianClockNanos != 0) {
         medianSample = new Sample(medianClockNanos, requestNanos, responseNanos);
@@ -127,7 +131,10 @@ public final class ClusterClock {
       int middleIndex = sampleCount / 2;
       offsets = new OffsetRange(minOffsets[middleIndex - 1], maxOffsets[middleIndex]);
     } else if (medianSample != null) {
-      offsets = new OffsetRange(medianSample.computeMinOffsetNanos(nowNanos), medianSample.computeMaxOffsetNanos(nowNanos));
+      offsets =
+          new OffsetRange(
+              medianSample.computeMinOffsetNanos(nowNanos),
+              medianSample.computeMaxOffsetNanos(nowNanos));
     }
     if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {

@@ -121,8 +121,10 @@ public final class SwimDriver implements SwimHost {
           brokerId,
           new SentPing(message.getPing().getSequence(), local.getLoop().getMonotonicNanos()));
     } else if (message.hasAck()) {
-      stamped.getAckBuilder().setWallClockNanos(local.getLoop().getWallClockNanos())
- .setMedianClockNanos(local.getClock().getMedianTimeNanos(local.getLoop()));
+      stamped
+          .getAckBuilder()
+          .setWallClockNanos(local.getLoop().getWallClockNanos())
+          .setMedianClockNanos(local.getClock().getMedianTimeNanos(local.getLoop()));
     }
     directory.send(brokerId, PeerFrame.newBuilder().setSwim(stamped.build().toByteString()));
   }

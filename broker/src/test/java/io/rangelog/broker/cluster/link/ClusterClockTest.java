@@ -79,7 +79,12 @@ class ClusterClockTest {
     scheduler.runFor(roundTripNanos / 2);
     long wallClockNanos = correctProcess.getWallClockNanos() + offsetNanos;
     scheduler.runFor(roundTripNanos / 2);
-    clock.addSample(brokerId, wallClockNanos, /* medianClockNanos= */ 0, requestNanos, loop.getMonotonicNanos());
+    clock.addSample(
+        brokerId,
+        wallClockNanos,
+        /* medianClockNanos= */ 0,
+        requestNanos,
+        loop.getMonotonicNanos());
     clock.updateOffsets(loop.getMonotonicNanos(), /* peerCount= */ 2);
   }
 
