@@ -222,7 +222,7 @@ public final class Broker {
   private Network.Admission admit(Hello hello, TopicAccess access) {
     DataNode node = dataNode;
     return switch (hello.getKind()) {
-      case CLIENT_CONTROL, PEER_CONTROL -> clusterNode.admit(hello);
+      case CLIENT_CONTROL, PEER_CONTROL, PEER_REQUESTS -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
       case CLIENT_PRODUCE, CLIENT_FORWARDING ->
           node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello, access);

@@ -69,10 +69,10 @@ public final class ClusterNode {
     loop.execute(() -> getState().start());
   }
 
-  /** Answers the handshake of a CLIENT_CONTROL or PEER_CONTROL connection. */
+  /** Answers the handshake of a CLIENT_CONTROL, PEER_REQUESTS or PEER_CONTROL connection. */
   public Network.Admission admit(Hello hello) {
     return switch (hello.getKind()) {
-      case CLIENT_CONTROL ->
+      case CLIENT_CONTROL, PEER_REQUESTS ->
           new Network.Accept(
               loop, connection -> new ControlClientSession(connection, this::routeRequest));
       case PEER_CONTROL ->

@@ -67,7 +67,7 @@ public final class AccessControl {
       Hello hello, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
     return switch (hello.getKind()) {
       // The network has verified the certificate.
-      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING ->
+      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING, PEER_REQUESTS ->
           acceptor.apply(hello, TopicAccess.UNRESTRICTED);
       case CLIENT_CONTROL -> admitClient(hello, (_, grant) -> acceptControlConnection(grant));
       // The leader receives the original handshake, and checks the token's rights itself.

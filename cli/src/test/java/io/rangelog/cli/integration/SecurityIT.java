@@ -219,6 +219,7 @@ class SecurityIT {
         List.of(
             ConnectionKind.PEER_CONTROL,
             ConnectionKind.PEER_REPLICATION,
+            ConnectionKind.PEER_REQUESTS,
             ConnectionKind.PEER_TRANSFER)) {
       assertThat(openSocket(getAddress(0), kind, "admin").getRefusal().getMessage())
           .contains("requires a broker certificate");

@@ -148,6 +148,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
           PEER_REPLICATION,
           PEER_TRANSFER,
           PEER_FORWARDING,
+          PEER_REQUESTS,
           CONNECTION_KIND_UNSPECIFIED,
           UNRECOGNIZED ->
           false;

@@ -118,6 +118,14 @@ final class ScriptedRun {
     return adminHost.getSession().client().getAdmin();
   }
 
+  SimulationScenario getScenario() {
+    return scenario;
+  }
+
+  SimulatedProcess createProcess(String host) {
+    return scheduler.createProcess(host);
+  }
+
   long getNowNanos() {
     return scheduler.getNowNanos();
   }
