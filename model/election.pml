@@ -35,6 +35,8 @@ byte prefix[ENTRY_LIMIT]; /* The entry and its ancestors. */
 byte entry_term[ENTRY_LIMIT];
 byte voters[ENTRY_LIMIT];
 byte learners[ENTRY_LIMIT];
+/* The voters before a change that is committed only with this entry, or else its own voters. */
+byte previous_voters[ENTRY_LIMIT];
 byte verified[ENTRY_LIMIT]; /* The members whose lineage has not ended. */
 byte acknowledgers[ENTRY_LIMIT];
 byte committed_entries; /* Those that have been a commit index. */
@@ -59,6 +61,8 @@ hidden byte bit_index, entry, next_term, required_disks, held_entries, grantors,
 #define SELF (_pid - 1)
 #define LAST last_entry[SELF]
 #define MEMBERS(e) (voters[e] | learners[e])
+/* RaftLog.listQuorumMemberships. */
+#define PREVIOUS_VOTERS (HAS(committed_entries, LAST) -> voters[LAST] : previous_voters[LAST])
 #define IS_RUNNING(disk) (!HAS(lost_disks, disk))
 #define IS_LEADING HAS(leaders, SELF)
 /* One change at a time, after the first entry of the term is committed. */
@@ -84,6 +88,7 @@ inline append_entry(voter_set, learner_set, verified_set) {
   prefix[entry] = prefix[LAST] | BIT(entry);
   entry_term[entry] = term[SELF];
   voters[entry] = voter_set;
+  previous_voters[entry] = PREVIOUS_VOTERS;
   learners[entry] = learner_set;
   verified[entry] = (verified_set) & MEMBERS(entry);
   acknowledgers[entry] = BIT(SELF);
@@ -115,7 +120,8 @@ inline become_leader(voter_set, learner_set, verified_set, jump) {
        term[bit_index] = (HAS(grantors, bit_index) -> next_term : term[bit_index])
      }
      leaders = (leaders & ~grantors) | BIT(SELF);
-     append_entry(voter_set, learner_set, verified_set)
+     append_entry(voter_set, learner_set, verified_set);
+     previous_voters[LAST] = (jump -> voters[LAST] : previous_voters[LAST])
   :: else
   fi
 }
@@ -126,13 +132,21 @@ inline become_leader(voter_set, learner_set, verified_set, jump) {
 #define MAJORITY_VOTERS verified[LAST]
 #endif
 
+/* A change also needs the previous voters, unless their unanimous ballot has made it. */
+#ifdef BUG_CHANGE_WITHOUT_PREVIOUS_MAJORITY
+#define HAS_PREVIOUS_MAJORITY(set) true
+#else
+#define HAS_PREVIOUS_MAJORITY(set) IS_MAJORITY(set, PREVIOUS_VOTERS)
+#endif
+
 /* Ballot.hasMajority. */
 inline run_majority_election() {
   grantors = selection | BIT(SELF);
   collect_votes();
   if
   :: is_granted && HAS(verified[LAST] | verified[parent[LAST]], SELF) &&
-         HAS(voters[LAST] | voters[parent[LAST]], SELF) && (selection & ~voters[LAST]) == 0 &&
+         HAS(voters[LAST] | voters[parent[LAST]], SELF) &&
+         (selection & ~voters[LAST] & ~PREVIOUS_VOTERS) == 0 && HAS_PREVIOUS_MAJORITY(grantors) &&
          IS_MAJORITY(grantors & MAJORITY_VOTERS, voters[LAST]) ->
      become_leader(voters[LAST], learners[LAST], verified[LAST], 0)
   :: else
@@ -257,14 +271,6 @@ inline restore_log(restored_entry) {
          (SIZE(voters[LAST]) > PLACEMENT_SIZE || !IS_RUNNING(disk)) -> \
        append_entry(voters[LAST] & ~BIT(disk), learners[LAST], verified[LAST]) }
 
-/* A change also needs the previous voters, unless their unanimous ballot has made it. */
-#ifdef BUG_CHANGE_WITHOUT_PREVIOUS_MAJORITY
-#define HAS_PREVIOUS_MAJORITY true
-#else
-#define HAS_PREVIOUS_MAJORITY (entry_term[parent[LAST]] != entry_term[LAST] || \
-    IS_MAJORITY(acknowledgers[LAST], voters[parent[LAST]]))
-#endif
-
 proctype member() {
   byte selection;
 end:
@@ -291,7 +297,8 @@ end:
   /* Appends a command. */
   :: d_step { CAN_APPEND -> append_entry(voters[LAST], learners[LAST], verified[LAST]) }
   :: d_step { IS_LEADING && !HAS(committed_entries, LAST) &&
-         IS_MAJORITY(acknowledgers[LAST], voters[LAST]) && HAS_PREVIOUS_MAJORITY ->
+         IS_MAJORITY(acknowledgers[LAST], voters[LAST]) &&
+         HAS_PREVIOUS_MAJORITY(acknowledgers[LAST]) ->
        for (bit_index : 1 .. ENTRY_LIMIT - 1) {
          assert(!HAS(surviving_entries & ~prefix[LAST], bit_index) || HAS(prefix[bit_index], LAST))
        }

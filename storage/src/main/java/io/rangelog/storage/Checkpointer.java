@@ -35,7 +35,6 @@ final class Checkpointer implements WriteAheadLog.Listener {
   private final Manifest manifestHeader;
   private final DiskQueue queue;
   private final EntryFileScrubber scrubber;
-  private final Lineage lineage;
   private final WriteAheadLog log;
   private long appliedGroupNumber;
   private long checkpointGroupNumber;
@@ -59,7 +58,6 @@ final class Checkpointer implements WriteAheadLog.Listener {
     this.manifestHeader = manifest.toBuilder().setEpoch(recoveredLog.getNextEpoch()).build();
     this.queue = disk.createQueue("checkpoint");
     this.scrubber = new EntryFileScrubber(config, disk);
-    this.lineage = lineage;
     this.appliedGroupNumber = recoveredLog.getLastGroupNumber();
     this.checkpointGroupNumber = manifest.getGroupNumber();
     this.log = new WriteAheadLog(config, disk, recoveredLog, this, lineage::onGroupDurable);
@@ -132,7 +130,6 @@ final class Checkpointer implements WriteAheadLog.Listener {
               () -> {
                 checkpoint.write(
                     disk, state.getCatalog(), state.getFileNames(), () -> isUrgent(startNanos));
-                lineage.onCheckpointDurable(checkpoint.getGroupNumber());
                 scrubber.scrubDueFiles();
               },
               () -> finishCheckpoint(checkpoint));

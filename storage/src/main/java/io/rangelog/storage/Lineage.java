@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * of a lineage have consecutive <i>incarnations</i>, starting at that ID.
  *
  * <p>Why each lineage began is kept in the {@link LineageHistory}. A second memory, which outlasts
- * reboots, holds the numbers of the last start and checkpoint, and so reveals a restore after a
- * reboot too.
+ * reboots, holds the number of the last start and a lower bound of the sync counter, and so reveals
+ * a restore or a truncation after a reboot too.
  */
 public final class Lineage {
   static final long MAX_PROCESS_COUNT = 1 << 24;
@@ -41,7 +41,10 @@ public final class Lineage {
   /** Of the persistent memory, whose lower slots belong to the users of the storage. */
   private static final int START_NUMBER_SLOT = MachineMemory.SLOT_COUNT - 1;
 
-  private static final int CHECKPOINT_SLOT = START_NUMBER_SLOT - 1;
+  private static final int PERSISTENT_COUNTER_SLOT = START_NUMBER_SLOT - 1;
+
+  /** 1 if the first process ran on this machine. It may end before it stores its start number. */
+  private static final int FIRST_MACHINE_SLOT = PERSISTENT_COUNTER_SLOT - 1;
 
   private final MachineMemory memory;
   private final MachineMemory persistentMemory;
@@ -68,6 +71,9 @@ public final class Lineage {
     this.persistentMemory = persistentMemory;
     long storedIncarnation = storedHistory.getLastIncarnation();
     long storedStartNumber = storedHistory.stored().getStartNumber();
+    if (storedStartNumber == 0) {
+      persistentMemory.setValue(FIRST_MACHINE_SLOT, 1);
+    }
     boolean isLatestCopy =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
@@ -82,11 +88,12 @@ public final class Lineage {
     } else {
       id = random.nextLong(1, Long.MAX_VALUE / 2);
       incarnation = id;
-      loss =
-          salvaged
-              ? WriteLoss.DAMAGED
-              : classifyLoss(storedIncarnation, storedStartNumber, syncCounter);
-      if (isRolledBack() && !isDamaged()) {
+      loss = salvaged ? WriteLoss.DAMAGED : classifyLoss(storedHistory, syncCounter);
+      if (loss == WriteLoss.POSSIBLY_TRUNCATED) {
+        LOGGER.warn(
+            "The state directory has no record of the data directory, whose last process did not"
+                + " stop gracefully. It may be a snapshot, so its contents count only as a lower bound.");
+      } else if (isRolledBack() && !isDamaged()) {
         LOGGER.warn(
             "The data directory was restored or has lost writes: it has start number {} and sync"
                 + " counter {}, and this machine remembers {} and {}. Its contents count only as a"
@@ -136,7 +143,9 @@ public final class Lineage {
     return id <= otherIncarnation && otherIncarnation <= incarnation;
   }
 
-  /** Returns whether the lineage began with a known loss of writes, and not just with a reboot. */
+  /**
+   * Returns whether the lineage began with a known or suspected loss, and not just with a reboot.
+   */
   public boolean isRolledBack() {
     return loss.compareTo(WriteLoss.RESTORED) >= 0;
   }
@@ -164,14 +173,11 @@ public final class Lineage {
     memory.setValue(SYNC_COUNTER_SLOT, groupNumber);
     // Raised any earlier, a power loss would look like a restore.
     if (persistentMemory.getValue(START_NUMBER_SLOT) != history.stored().getStartNumber()) {
-      persistentMemory.setValue(CHECKPOINT_SLOT, 0);
+      persistentMemory.setValue(PERSISTENT_COUNTER_SLOT, 0);
       persistentMemory.setValue(START_NUMBER_SLOT, history.stored().getStartNumber());
     }
-  }
-
-  /** Lets a start after a reboot detect a snapshot that was taken while this process ran. */
-  void onCheckpointDurable(long groupNumber) {
-    persistentMemory.setValue(CHECKPOINT_SLOT, groupNumber);
+    // The kernel writes it back later, so a power loss leaves a lower bound.
+    persistentMemory.setValue(PERSISTENT_COUNTER_SLOT, groupNumber);
   }
 
   private WriteLoss readLoss() {
@@ -182,19 +188,24 @@ public final class Lineage {
         : stored;
   }
 
-  private WriteLoss classifyLoss(long storedIncarnation, long storedStartNumber, long syncCounter) {
+  private WriteLoss classifyLoss(LineageHistory storedHistory, long syncCounter) {
+    long storedIncarnation = storedHistory.getLastIncarnation();
+    long storedStartNumber = storedHistory.stored().getStartNumber();
     if (memory.getValue(INCARNATION_SLOT) == 0) {
       long lastStartNumber = persistentMemory.getValue(START_NUMBER_SLOT);
       if (lastStartNumber > storedStartNumber) {
         return WriteLoss.RESTORED;
       }
       if (lastStartNumber == storedStartNumber
-          && syncCounter < persistentMemory.getValue(CHECKPOINT_SLOT)) {
+          && syncCounter < persistentMemory.getValue(PERSISTENT_COUNTER_SLOT)) {
         return WriteLoss.TRUNCATED;
       }
-      return lastStartNumber == 0 && storedStartNumber > 0
+      if (lastStartNumber > 0 || persistentMemory.getValue(FIRST_MACHINE_SLOT) != 0) {
+        return WriteLoss.NO_KNOWN_LOSS;
+      }
+      return storedHistory.stored().getStopped()
           ? WriteLoss.UNDETECTABLE
-          : WriteLoss.NO_KNOWN_LOSS;
+          : WriteLoss.POSSIBLY_TRUNCATED;
     }
     boolean endsWithinProcess =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)

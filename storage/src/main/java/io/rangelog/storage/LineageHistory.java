@@ -53,7 +53,7 @@ record LineageHistory(StoredLineages stored) {
   }
 
   LineageHistory addProcess(long lineageId, long incarnation, WriteLoss loss, long startNumber) {
-    StoredLineages.Builder next = stored.toBuilder().setStartNumber(startNumber);
+    StoredLineages.Builder next = stored.toBuilder().setStartNumber(startNumber).clearStopped();
     int lastIndex = stored.getLineagesCount() - 1;
     if (lastIndex >= 0 && stored.getLineages(lastIndex).getFirstIncarnation() == lineageId) {
       next.removeLineages(lastIndex);
@@ -65,6 +65,10 @@ record LineageHistory(StoredLineages stored) {
         .setLastIncarnation(incarnation)
         .setLoss(loss);
     return new LineageHistory(next.build());
+  }
+
+  LineageHistory addStop() {
+    return new LineageHistory(stored.toBuilder().setStopped(true).build());
   }
 
   /** See {@link Lineage#getLossSince}. */

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Storage} over a {@link Disk}. Stopping it needs no call: every stop is a crash. */
+/** The {@link Storage} over a {@link Disk}. It may be stopped at any time, without a call. */
 public final class LogStorage implements Storage {
   private static final long MAINTENANCE_INTERVAL_NANOS = 1_000_000_000;
 
@@ -311,6 +311,17 @@ public final class LogStorage implements Storage {
     return stateLogs.open(name, loop);
   }
 
+  /**
+   * Records a graceful stop, which tells a start on another machine that the directory is no
+   * snapshot. All loops that use this storage must have ended.
+   *
+   * @param onDurable runs on any thread, and must not block
+   */
+  public void recordStop(Runnable onDurable) {
+    appendHistory(lineage.getHistory().addStop());
+    log.sync(onDurable);
+  }
+
   /** A damaged directory needs a checkpoint, and so free space, before it opens. */
   private static Recovery.Result recoverState(
       StorageConfig config,
@@ -331,17 +342,21 @@ public final class LogStorage implements Storage {
 
   /** Needs no commit of its own, because it is the first record of this process's first group. */
   private void appendIncarnation() {
-    Mutation.Builder mutation = Mutation.newBuilder();
-    mutation
-        .getReplaceStateBuilder()
-        .setName(LineageHistory.LOG_NAME)
-        .addAllEntries(lineage.getHistory().encodeEntries());
-    log.append(mutations.applyMutation(mutation.build()));
+    appendHistory(lineage.getHistory());
     if (lineage.isDamaged()) {
       log.append(
           mutations.applyMutation(
               Mutation.newBuilder().setDeleteState(Recovery.DAMAGE_LOG_NAME).build()));
     }
+  }
+
+  private void appendHistory(LineageHistory history) {
+    Mutation.Builder mutation = Mutation.newBuilder();
+    mutation
+        .getReplaceStateBuilder()
+        .setName(LineageHistory.LOG_NAME)
+        .addAllEntries(history.encodeEntries());
+    log.append(mutations.applyMutation(mutation.build()));
   }
 
   private StoredStream getExistingStream(long streamId) {

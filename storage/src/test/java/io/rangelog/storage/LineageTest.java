@@ -133,7 +133,6 @@ final class LineageTest {
   void snapshotOfTheLastProcessIsDetectedAfterAReboot() {
     SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
     fixture.writeStream(2, 1, 10);
-    fixture.waitForCheckpoint();
     fixture.disk.restoreSnapshot(snapshot);
 
     Lineage lineage = fixture.restartAfterPowerLoss().getLineage();
@@ -141,6 +140,21 @@ final class LineageTest {
     assertThat(lineage.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.TRUNCATED);
     fixture.syncWrites();
     assertThat(fixture.restartAfterPowerLoss().getLineage().isRolledBack()).isFalse();
+  }
+
+  @Test
+  void onlyAGracefulStopOfTheLastProcessRulesOutASnapshotOnANewMachine() {
+    ((LogStorage) fixture.storage).recordStop(() -> {});
+    fixture.syncWrites();
+    fixture.disk.moveToNewMachine();
+    Lineage moved = fixture.restart().getLineage();
+    assertThat(moved.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.UNDETECTABLE);
+    fixture.writeStream(2, 1, 10);
+
+    fixture.disk.moveToNewMachine();
+
+    assertThat(fixture.restart().getLineage().getLossSince(moved.getIncarnation()))
+        .isEqualTo(WriteLoss.POSSIBLY_TRUNCATED);
   }
 
   @Test

@@ -27,6 +27,9 @@ public interface ShardStateMachine<R> {
    */
   default void onEpochStarted(long epochId) {}
 
+  /** Follows {@link #onEpochStarted} if no disk has contradicted a restore of the whole cluster. */
+  default void onClusterRestored() {}
+
   byte[] createSnapshot();
 
   /** Replaces the whole state. Never called while a coordinator runs. */

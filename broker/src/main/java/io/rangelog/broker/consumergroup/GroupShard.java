@@ -79,6 +79,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   @Override
+  public void onClusterRestored() {
+    topics.onClusterRestored();
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     table.getGenerations().skipLostGenerations(RaftNode.countElections(term));

@@ -90,6 +90,11 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
+  public void onClusterRestored() {
+    getMetadata().applyClusterRestore();
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     getMetadata().applyLossOfEntries(RaftNode.countElections(term));
   }

@@ -48,6 +48,9 @@ public final class ShardMetadata {
   boolean reconciling;
   long epochId;
 
+  /** The last stream number at the latest restore of the whole cluster, or 0. */
+  long restoreStreamNumber;
+
   /** The last number of each range of stream numbers that was skipped, by its first. */
   final TreeMap<Long, Long> skippedStreamNumbers = new TreeMap<>();
 
@@ -106,6 +109,16 @@ public final class ShardMetadata {
    */
   public long getEpochId() {
     return epochId;
+  }
+
+  /** Records that the streams so far continue from backups, whatever these lack. */
+  public void applyClusterRestore() {
+    restoreStreamNumber = lastStreamNumber;
+  }
+
+  /** Returns whether the whole cluster has been restored since the stream's creation. */
+  public boolean precedesClusterRestore(long streamId) {
+    return ShardIds.getLocalId(streamId) <= restoreStreamNumber;
   }
 
   /** Applies the loss of commands that were committed before election {@code electionNumber}. */

@@ -43,6 +43,7 @@ public final class SnapshotEncoder {
             .addAllDeletedTopics(metadata.deletedTopics)
             .addAllPendingDeletions(metadata.getPendingDeletions())
             .setEpochId(metadata.epochId)
+            .setRestoreStreamNumber(metadata.restoreStreamNumber)
             .addAllSkippedStreamNumbers(
                 metadata.skippedStreamNumbers.entrySet().stream()
                     .flatMap(range -> Stream.of(range.getKey(), range.getValue()))

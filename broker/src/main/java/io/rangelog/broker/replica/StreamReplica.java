@@ -298,6 +298,7 @@ public final class StreamReplica {
           .setFenceRoundId(fenceRoundId)
           .setRolledBack(loss.compareTo(WriteLoss.RESTORED) >= 0)
           .setRestoredAfterIncarnation(loss == WriteLoss.RESTORED)
+          .setPossiblyTruncated(loss == WriteLoss.POSSIBLY_TRUNCATED)
           .setLineageId(context.storage().getLineage().getId());
     } else {
       status

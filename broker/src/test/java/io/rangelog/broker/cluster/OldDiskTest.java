@@ -130,7 +130,7 @@ class OldDiskTest {
     subject.restartProcess();
 
     assertNoCoordinatorStarts();
-    assertAllGroupsWait(bystander, /* needsDataLoss= */ !reboots, holder.getBrokerId());
+    assertAllGroupsWait(bystander, /* needsDataLoss= */ true, holder.getBrokerId());
 
     cluster.startAll();
     assertThat(cluster.readNames(subject)).containsExactly("acknowledged");
@@ -199,7 +199,7 @@ class OldDiskTest {
     restoreFoundersAfterGrowth(reboots);
     assertNoCoordinatorStarts();
 
-    if (founderCount == 3 && !reboots) {
+    if (founderCount == 3) {
       // Three of five voters are known to have lost writes.
       cluster.brokers.subList(3, 6).forEach(TestBroker::startProcess);
       cluster.runFor(5_000);
@@ -259,13 +259,11 @@ class OldDiskTest {
     voters.forEach(TestBroker::startProcess);
     assertNoCoordinatorStarts();
 
-    if (!usesNewMachines) {
-      // The two restored disks are a majority, and their machines know that they have lost writes.
-      TestBroker restored = voters.getLast();
-      assertThat(cluster.declareLost(restored, restored.getBrokerId(), true).hasBrokerLost())
-          .isTrue();
-      assertNoCoordinatorStarts();
-    }
+    // The two restored disks are a majority, and their machines know or suspect lost writes.
+    TestBroker restored = voters.getLast();
+    assertThat(cluster.declareLost(restored, restored.getBrokerId(), true).hasBrokerLost())
+        .isTrue();
+    assertNoCoordinatorStarts();
     assertThat(cluster.startAll().readNames(voters.getFirst())).containsExactly("acknowledged");
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.storage.LogStorage;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -33,7 +34,7 @@ class RandomRestoreTest {
       cluster.runFor(5_000);
       cluster.writeName(client, "saved-" + round);
       List<String> savedNames = List.copyOf(cluster.getHistory(0));
-      cluster.brokers.forEach(TestBroker::crash);
+      stopGracefully(cluster);
       List<SimulatedDisk.Snapshot> backups =
           cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
       cluster.brokers.forEach(broker -> changeMachine(broker, random));
@@ -60,6 +61,14 @@ class RandomRestoreTest {
       }
       cluster.getHistory(0).retainAll(names);
     }
+  }
+
+  private static void stopGracefully(TestCluster cluster) {
+    for (TestBroker broker : cluster.brokers) {
+      ((LogStorage) broker.storage).recordStop(() -> broker.process.crash());
+    }
+    cluster.waitUntil(() -> cluster.brokers.stream().noneMatch(TestBroker::isRunning), 1_000);
+    cluster.brokers.forEach(broker -> broker.disk.crashProcess());
   }
 
   private static void changeMachine(TestBroker broker, RandomGenerator random) {

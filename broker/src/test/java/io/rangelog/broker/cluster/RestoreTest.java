@@ -61,6 +61,30 @@ class RestoreTest {
     assertThat(cluster.readNames(voters.getFirst())).containsExactly("saved");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void snapshotsOfAllRunningVotersNeedAnAcceptance(Machine machine) {
+    cluster.writeName(voters.getFirst(), "saved");
+    cluster.runFor(1_000);
+    voters.forEach(voter -> backups.put(voter, voter.disk.takeSnapshot()));
+    cluster.writeName(voters.getFirst(), "lost");
+    cluster.runFor(100);
+
+    restoreBackups(voters);
+    voters.forEach(voter -> machine.change.accept(voter.disk));
+
+    assertWaitUntilAcceptance(voters.getLast());
+  }
+
+  @Test
+  void earlierMoveOfTheWholeClusterDoesNotExcuseSnapshotsOfTheVoters() {
+    cluster.brokers.forEach(TestBroker::crash);
+    cluster.brokers.forEach(broker -> broker.disk.moveToNewMachine());
+    cluster.startAll();
+
+    snapshotsOfAllRunningVotersNeedAnAcceptance(Machine.REPLACED);
+  }
+
   @Test
   void earlierCompleteRestoreDoesNotExcuseAPartialOne() {
     takeBackupsAndWriteName();

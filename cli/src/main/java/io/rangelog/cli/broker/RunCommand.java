@@ -15,7 +15,6 @@ import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.storage.LogStorage;
-import io.rangelog.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +33,7 @@ import picocli.CommandLine.Mixin;
 final class RunCommand implements Callable<Integer> {
   private static final int FATAL_ERROR_EXIT_CODE = 70;
   private static final long DRAIN_TIMEOUT_SECONDS = 30;
+  private static final long STOP_RECORD_TIMEOUT_SECONDS = 2;
 
   @Mixin final BrokerOptions options = new BrokerOptions();
   @Mixin private final HttpOptions httpOptions = new HttpOptions();
@@ -72,7 +72,7 @@ final class RunCommand implements Callable<Integer> {
                   .toList(),
               runtime.getNetwork(),
               disk);
-      Storage storage = LogStorage.open(config.storage(), disk, brokerRuntime.dataLoop());
+      LogStorage storage = LogStorage.open(config.storage(), disk, brokerRuntime.dataLoop());
       warmUp.join();
       Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, tokens);
       HeapHeadroom.applySoftLimit();
@@ -107,7 +107,7 @@ final class RunCommand implements Callable<Integer> {
         LoggerFactory.getLogger(RunCommand.class)
             .info("HTTP is served at {}", httpOptions.getUrl());
       }
-      try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime))) {
+      try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime, storage))) {
         new CountDownLatch(1).await();
       }
     } finally {
@@ -125,8 +125,8 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** Only spares clients a failover: the process is safe to end at any point. */
-  private static void drainBroker(Broker broker, NettyRuntime runtime) {
+  /** Spares clients a failover, and records the stop. The process is safe to end at any point. */
+  private static void drainBroker(Broker broker, NettyRuntime runtime, LogStorage storage) {
     Logger logger = LoggerFactory.getLogger(RunCommand.class);
     logger.info("Draining after a signal");
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -139,6 +139,11 @@ final class RunCommand implements Callable<Integer> {
     // An exiting JVM runs no Java code, but waits up to 300 ms for threads in native calls before
     // its sockets close. Subscribers would wait that long before moving to another replica.
     runtime.close();
+    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+    storage.recordStop(() -> recorded.complete(true));
+    if (!recorded.completeOnTimeout(false, STOP_RECORD_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      logger.warn("The disk has not recorded the stop after {} s", STOP_RECORD_TIMEOUT_SECONDS);
+    }
     LoggingConfigurator.stopLogging();
   }
 

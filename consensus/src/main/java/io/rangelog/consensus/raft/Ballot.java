@@ -114,6 +114,7 @@ final class Ballot {
     return LogEntry.newBuilder()
         .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
         .setEpochId(epochIds.getAsLong())
+        .setClusterRestored(evidence.mayBeClusterRestore())
         .setEntriesLost(mayLackEntries(disks::isDeclaredLost));
   }
 

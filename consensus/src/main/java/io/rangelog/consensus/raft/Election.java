@@ -283,6 +283,8 @@ final class Election {
     return response
         .setRolledBack(disks.isRolledBackSince(lineageId))
         .setDamaged(disks.isDamagedSince(lineageId))
+        .setPossiblyTruncated(disks.isPossiblyTruncatedSince(lineageId))
+        .setExcludedFromRestore(disks.isExcludedFromRestore())
         .setAnnouncedTerm(disks.getAnnouncedTerm())
         .setLastIndex(log.getLastIndex())
         .setLastTerm(log.getLastTerm())

@@ -57,6 +57,11 @@ final class LossEvidence {
             .allMatch(response -> getLogEnd(response).compareTo(end) <= 0);
   }
 
+  /** Returns whether every responder may have been restored, or moved to another machine. */
+  boolean mayBeClusterRestore() {
+    return responsesByMember.values().stream().noneMatch(VoteResponse::getExcludedFromRestore);
+  }
+
   /** Returns whether the voter's successor has reported a loss of the voter's writes. */
   boolean isRolledBack(MemberId voter) {
     return hasSuccessorResponse(voter, VoteResponse::getRolledBack);
@@ -72,10 +77,15 @@ final class LossEvidence {
       return false;
     }
     return membership.voters().stream()
-            .anyMatch(isMissing.or(voter -> hasSuccessorResponse(voter, VoteResponse::getDamaged)))
+            .anyMatch(isMissing.or(voter -> hasSuccessorResponse(voter, this::isDamaged)))
         || !holdsCommittedEntries(
             responder ->
                 membership.findMemberOnDisk(responder).filter(this::isRolledBack).isPresent());
+  }
+
+  /** A snapshot of a running broker is a backup only as part of a restore of the whole cluster. */
+  private boolean isDamaged(VoteResponse response) {
+    return response.getDamaged() || (response.getPossiblyTruncated() && !mayBeClusterRestore());
   }
 
   private static LogPosition getLogEnd(VoteResponse response) {

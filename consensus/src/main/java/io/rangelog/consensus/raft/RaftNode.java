@@ -382,6 +382,9 @@ public final class RaftNode<R> {
       if (entry.getEpochId() != 0) {
         stateMachine.onEpochStarted(entry.getEpochId());
       }
+      if (entry.getClusterRestored()) {
+        stateMachine.onClusterRestored();
+      }
       if (entry.getEntriesLost()) {
         LOGGER.warn(
             "{}: entries before index {} may be lost, as accepted", groupName, appliedIndex);

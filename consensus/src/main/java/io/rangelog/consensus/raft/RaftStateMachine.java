@@ -25,6 +25,9 @@ public interface RaftStateMachine<R> {
    */
   default void onEpochStarted(long epochId) {}
 
+  /** Follows {@link #onEpochStarted} if no disk has contradicted a restore of the whole cluster. */
+  default void onClusterRestored() {}
+
   /** Serializes the whole state into a new array. */
   byte[] createSnapshot();
 

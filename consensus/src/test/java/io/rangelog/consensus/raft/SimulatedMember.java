@@ -154,6 +154,16 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isPossiblyTruncatedSince(long lineageId) {
+    return false;
+  }
+
+  @Override
+  public boolean isExcludedFromRestore() {
+    return true;
+  }
+
+  @Override
   public boolean mayHaveBeenRestored() {
     return restored;
   }

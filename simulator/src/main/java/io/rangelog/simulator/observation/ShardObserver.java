@@ -86,6 +86,11 @@ public final class ShardObserver {
     }
 
     @Override
+    public void onClusterRestored() {
+      delegate.onClusterRestored();
+    }
+
+    @Override
     public void onEpochStarted(long epochId) {
       delegate.onEpochStarted(epochId);
       recordCommand(new WireWriter().writeLong(epochId).toByteArray());

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -67,6 +70,120 @@ class RolledBackReplicasTest {
     assertThat(consumer.getRecords()).containsExactly(saved);
     assertThat(consumer.getLossNoticeCount()).isZero();
     assertThat(run.getOwner(Keys.UPPER).getStreamId() - savedStreamId).isGreaterThan(1L << 30);
+  }
+
+  @SeededTest
+  void snapshotsOfRunningReplicasOnNewMachinesWaitForAnAcceptance(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    List<BrokerHost> replicas = handOffToNonMembers(run);
+    Runnable restore = takeSnapshots(replicas);
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+
+    restore.run();
+    replicas.forEach(broker -> broker.getDisk().moveToNewMachine());
+
+    assertWaitUntilAcceptance(run, replicas);
+  }
+
+  @SeededTest
+  void lastWritesThatAreLostTogetherWithARebootWaitForAnAcceptance(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    List<BrokerHost> replicas = handOffToNonMembers(run);
+    Runnable restore = takeSnapshots(replicas);
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofMillis(20));
+
+    restore.run();
+    replicas.forEach(BrokerHost::losePower);
+
+    assertWaitUntilAcceptance(run, replicas);
+  }
+
+  /** Neither the state directories nor the disks reveal the loss. */
+  @SeededTest
+  void committedSplitRevealsMachinesThatWereRolledBackAsAWhole(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    List<BrokerHost> replicas = handOffToNonMembers(run);
+    Runnable restore = takeSnapshots(replicas);
+    List<MachineMemory> memories =
+        replicas.stream()
+            .map(
+                broker ->
+                    Objects.requireNonNull(broker.getRunningBroker())
+                        .storage()
+                        .getPersistentMemory())
+            .toList();
+    List<long[]> savedValues =
+        memories.stream()
+            .map(
+                memory ->
+                    IntStream.range(0, MachineMemory.SLOT_COUNT)
+                        .mapToLong(memory::getValue)
+                        .toArray())
+            .toList();
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+
+    restore.run();
+    replicas.forEach(BrokerHost::losePower);
+    for (int index = 0; index < memories.size(); index++) {
+      for (int slotIndex = 0; slotIndex < MachineMemory.SLOT_COUNT; slotIndex++) {
+        memories.get(index).setValue(slotIndex, savedValues.get(index)[slotIndex]);
+      }
+    }
+
+    assertWaitUntilAcceptance(run, replicas);
+  }
+
+  @SeededTest
+  void killedClusterOnNewMachinesServesWithoutALoss(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    handOffToNonMembers(run);
+    SentRecord saved = run.startProducer("producer").sendAndWait(Keys.UPPER);
+    List<BrokerHost> brokers = IntStream.range(0, 8).mapToObj(run::getBroker).toList();
+
+    brokers.forEach(BrokerHost::losePower);
+    brokers.forEach(broker -> broker.getDisk().moveToNewMachine());
+    brokers.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(10));
+
+    TestConsumer consumer = readTopic(run);
+    assertThat(consumer.getRecords()).containsExactly(saved);
+    assertThat(consumer.getLossNoticeCount()).isZero();
+  }
+
+  /** Moves the topic to three brokers outside its shard, and returns them. */
+  private static List<BrokerHost> handOffToNonMembers(ScriptedRun run) {
+    List<Integer> memberIds = run.getShardMemberIds();
+    List<Integer> replicaIds =
+        IntStream.range(0, 8).filter(id -> !memberIds.contains(id)).limit(3).boxed().toList();
+    run.handOff(Keys.UPPER, replicaIds);
+    run.runFor(Duration.ofSeconds(1));
+    return replicaIds.stream().map(run::getBroker).toList();
+  }
+
+  /** Returns the action that kills the brokers and restores the snapshots. */
+  private static Runnable takeSnapshots(List<BrokerHost> brokers) {
+    List<SimulatedDisk.Snapshot> snapshots =
+        brokers.stream().map(broker -> broker.getDisk().takeSnapshot()).toList();
+    return () ->
+        brokers.forEach(
+            broker -> {
+              broker.crash();
+              broker.getDisk().restoreSnapshot(snapshots.get(brokers.indexOf(broker)));
+            });
+  }
+
+  private static void assertWaitUntilAcceptance(ScriptedRun run, List<BrokerHost> replicas) {
+    // The checkers assume that a copy of each acknowledged record survives.
+    run.getModel().removeListeners();
+    replicas.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(run.listAwaitedBrokerIds())
+        .isEqualTo(replicas.stream().map(BrokerHost::getBrokerId).toList());
+    run.declareLost(replicas.getFirst().getBrokerId(), /* acceptDataLoss= */ true);
+    assertThat(readTopic(run).getLossNoticeCount()).isOne();
   }
 
   private static TestConsumer readTopic(ScriptedRun run) {

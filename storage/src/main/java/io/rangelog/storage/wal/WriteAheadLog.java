@@ -172,11 +172,16 @@ public final class WriteAheadLog {
   }
 
   /** Runs {@code callback} on {@code loop} once the appended records are durable. */
-  public synchronized void sync(EventLoop loop, Runnable callback) {
+  public void sync(EventLoop loop, Runnable callback) {
+    sync(() -> loop.execute(callback));
+  }
+
+  /** Runs {@code notification} under the log's lock, on any thread, so it must not block. */
+  public synchronized void sync(Runnable notification) {
     if (appendedOffset == durableOffset) {
-      loop.execute(callback);
+      notification.run();
     } else {
-      addWaiter(() -> loop.execute(callback));
+      addWaiter(notification);
     }
   }
 

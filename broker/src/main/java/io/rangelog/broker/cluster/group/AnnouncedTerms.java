@@ -11,23 +11,28 @@ import java.util.TreeMap;
 /**
  * The highest term of each group that a leader has announced to this broker, member or not. A
  * leader announces a term once it has committed an entry in it. A disk that knows a later term than
- * a group's logs therefore proves that they were restored without it.
+ * a group's logs therefore proves that they were restored without it. So does a disk that has not
+ * been restored itself since it last heard of a leader, so the lineage of that time is stored too.
  */
 final class AnnouncedTerms {
   private static final String LOG_NAME = "cluster-announced-terms-v1";
 
   private final StateLog log;
   private final Map<Integer, Long> termsByGroup = new TreeMap<>();
+  private final Map<Integer, Long> lineageIdsByGroup = new TreeMap<>();
+  private final long lineageId;
   private boolean changed;
   private boolean writing;
 
   AnnouncedTerms(LocalBroker local) {
     this.log = local.getStorage().openStateLog(LOG_NAME, local.getLoop());
-    for (byte[] entry : log.takeRecoveredEntries()) {
-      WireReader reader = new WireReader(entry);
-      while (reader.hasRemaining()) {
-        termsByGroup.put(reader.readInt(), reader.readLong());
-      }
+    this.lineageId = local.getStorage().getLineage().getId();
+    List<byte[]> entries = log.takeRecoveredEntries();
+    if (!entries.isEmpty()) {
+      decodeValues(entries.getFirst(), termsByGroup);
+    }
+    if (entries.size() > 1) {
+      decodeValues(entries.getLast(), lineageIdsByGroup);
     }
   }
 
@@ -35,9 +40,19 @@ final class AnnouncedTerms {
     return termsByGroup.getOrDefault(group, 0L);
   }
 
+  /** Returns the local lineage that last heard of a leader of the group, or 0. */
+  long getLineageId(int group) {
+    return lineageIdsByGroup.getOrDefault(group, 0L);
+  }
+
+  /** {@code term} is the highest that has been announced to this process, or 0. */
   void raiseTerm(int group, long term) {
     if (term > getTerm(group)) {
       termsByGroup.put(group, term);
+      changed = true;
+    }
+    if (term > 0 && getLineageId(group) != lineageId) {
+      lineageIdsByGroup.put(group, lineageId);
       changed = true;
     }
   }
@@ -49,13 +64,24 @@ final class AnnouncedTerms {
     }
     writing = true;
     changed = false;
-    WireWriter writer = new WireWriter();
-    termsByGroup.forEach((group, term) -> writer.writeInt(group).writeLong(term));
     log.replace(
-        List.of(writer.toByteArray()),
+        List.of(encodeValues(termsByGroup), encodeValues(lineageIdsByGroup)),
         () -> {
           writing = false;
           writeChanges();
         });
+  }
+
+  private static byte[] encodeValues(Map<Integer, Long> valuesByGroup) {
+    WireWriter writer = new WireWriter();
+    valuesByGroup.forEach((group, value) -> writer.writeInt(group).writeLong(value));
+    return writer.toByteArray();
+  }
+
+  private static void decodeValues(byte[] entry, Map<Integer, Long> valuesByGroup) {
+    WireReader reader = new WireReader(entry);
+    while (reader.hasRemaining()) {
+      valuesByGroup.put(reader.readInt(), reader.readLong());
+    }
   }
 }

@@ -193,6 +193,21 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public boolean isPossiblyTruncatedSince(long lineageId) {
+    return getLossSince(lineageId) == WriteLoss.POSSIBLY_TRUNCATED;
+  }
+
+  @Override
+  public boolean isExcludedFromRestore() {
+    long lineageId = announcedTerms.getLineageId(group);
+    return lineageId != 0
+        && switch (getLossSince(lineageId)) {
+          case UNDETECTABLE, RESTORED, POSSIBLY_TRUNCATED -> false;
+          case NO_KNOWN_LOSS, FORGOTTEN, TRUNCATED, DAMAGED, UNRECOGNIZED -> true;
+        };
+  }
+
+  @Override
   public boolean mayHaveBeenRestored() {
     return getLossSince(0) != WriteLoss.NO_KNOWN_LOSS;
   }

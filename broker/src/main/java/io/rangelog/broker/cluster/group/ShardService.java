@@ -48,6 +48,11 @@ final class ShardService<R> implements GroupService<R> {
   }
 
   @Override
+  public void onClusterRestored() {
+    stateMachine.onClusterRestored();
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     stateMachine.onEntriesLost(term);
   }

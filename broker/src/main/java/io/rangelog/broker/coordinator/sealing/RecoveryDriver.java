@@ -191,7 +191,10 @@ public final class RecoveryDriver {
 
   private RecoveryRule.Decision decideEnd(Recovery recovery) {
     return RecoveryRule.decideEnd(
-        recovery.stream, recovery.repliesByBrokerId.values(), services.brokers().getLosses());
+        services.metadata(),
+        recovery.stream,
+        recovery.repliesByBrokerId.values(),
+        services.brokers().getLosses());
   }
 
   private void advanceRecovery(Recovery recovery) {

@@ -2,7 +2,9 @@ package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
@@ -53,11 +55,14 @@ final class RecoveryRule {
   private final OpenStream stream;
   private final List<Reply> sortedReplies;
   private final DeclaredLosses losses;
+  private final boolean precedesClusterRestore;
 
   /** The replicas that may have acknowledged a block. */
   private final List<ReplicaId> voters;
 
-  private RecoveryRule(OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
+  private RecoveryRule(
+      ShardMetadata metadata, OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
+    this.precedesClusterRestore = metadata.precedesClusterRestore(stream.getStreamId());
     this.stream = stream;
     this.sortedReplies = replies.stream().sorted(BY_POSITION).toList();
     this.losses = losses;
@@ -68,8 +73,9 @@ final class RecoveryRule {
             .toList();
   }
 
-  static Decision decideEnd(OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
-    RecoveryRule rule = new RecoveryRule(stream, replies, losses);
+  static Decision decideEnd(
+      ShardMetadata metadata, OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
+    RecoveryRule rule = new RecoveryRule(metadata, stream, replies, losses);
     return rule.findProvenEnd()
         .<Decision>map(
             reply -> new End(reply.status(), /* possibleLoss= */ false, /* proven= */ true))
@@ -116,10 +122,10 @@ final class RecoveryRule {
             .filter(
                 reply -> reply.isIntact() && reply.status().getRolledBack() && !isVerified(reply))
             .toList();
-    // After a restore of the whole cluster, each backup holds all writes of the named incarnation.
-    boolean isCompleteRestore =
-        failed.isEmpty()
-            && rolledBack.stream().allMatch(reply -> reply.status().getRestoredAfterIncarnation());
+    boolean isCompleteRestore = failed.isEmpty() && rolledBack.stream().allMatch(this::isBackup);
+    // A silent disk may still hold the blocks.
+    boolean lacksCommittedBlock =
+        silent.isEmpty() && longest.getLastPosition() < getKnownCommittedPosition();
     List<ReplicaId> unreadable =
         sortedReplies.stream()
             .filter(reply -> reply.status().getUnreadablePosition() > longest.getLastPosition())
@@ -127,14 +133,16 @@ final class RecoveryRule {
             .toList();
     boolean possibleLoss =
         (!isCompleteRestore && failed.size() + rolledBack.size() >= stream.getMajorityCount())
-            || !unreadable.isEmpty();
+            || !unreadable.isEmpty()
+            || lacksCommittedBlock;
+    List<Reply> shortened = lacksCommittedBlock ? sortedReplies : rolledBack;
     // A process finds unreadable blocks at any time, also after its acceptance.
     long damageId = DeclaredLosses.computeDamageId(stream.getStreamId(), 0);
     List<ReplicaId> awaited =
         Stream.of(
                 silent.stream(),
                 unreadable.stream().filter(_ -> !losses.isKnownDamage(damageId)),
-                possibleLoss ? listUnacceptedLosses(failed, rolledBack) : Stream.<ReplicaId>empty())
+                possibleLoss ? listUnacceptedLosses(failed, shortened) : Stream.<ReplicaId>empty())
             .flatMap(replicas -> replicas)
             .distinct()
             .toList();
@@ -147,6 +155,27 @@ final class RecoveryRule {
             .setNeedsDataLoss(possibleLoss)
             .addAllDamageIds(unreadable.isEmpty() ? List.of() : List.of(damageId))
             .build());
+  }
+
+  /**
+   * A backup from after the end of the named incarnation holds all of its writes. Any other may be
+   * a snapshot, which only a restore of the whole cluster excuses.
+   */
+  private boolean isBackup(Reply reply) {
+    return reply.status().getRestoredAfterIncarnation()
+        || (reply.status().getPossiblyTruncated() && precedesClusterRestore);
+  }
+
+  /** Returns the position of the last split or merge, whose marker was committed, or 0. */
+  private long getKnownCommittedPosition() {
+    return stream.getOwnedIntervals().stream()
+        .flatMap(interval -> stream.getTopic().getRanges(interval).stream())
+        .filter(
+            range ->
+                range.segmentStartPosition() > stream.getLatestOwnershipStart(range.interval()))
+        .mapToLong(Range::segmentStartPosition)
+        .max()
+        .orElse(0);
   }
 
   private Stream<ReplicaId> listUnacceptedLosses(List<ReplicaId> failed, List<Reply> rolledBack) {
