@@ -14,6 +14,9 @@ the two have been heard side by side for 2 s, the copy is refused, and exits wit
 The link to the old address was up, because the new process answered there, so its frames were dropped for good. The guard now
 admits the sender once the original has not answered its probes for 2 s.
 
-**Test.** `FormationTest.refusesACopyOfARunningBroker` and `brokerMovesToAnAliasOfItsRegisteredAddress`.
+**A bug of the second fix.** An independent model found by reading that those 2 s ran from the original's last frame. A copy whose frames were
+2 s apart was therefore admitted, although the original had answered. They now run from the oldest unanswered probe.
+
+**Test.** `CopyGuardTest`, `FormationTest.refusesACopyOfARunningBroker` and `brokerMovesToAnAliasOfItsRegisteredAddress`.
 
 **Cost.** A broker that moves is heard only after a probe of its old address has failed, which takes at most 2 s.

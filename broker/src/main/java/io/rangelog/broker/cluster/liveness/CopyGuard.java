@@ -18,7 +18,8 @@ public final class CopyGuard {
   /** Exceeds the time for which a frame of a process that has ended can be on its way. */
   private static final long MIN_OVERLAP_NANOS = 2_000_000_000;
 
-  private record Claim(long incarnation, long firstNanos) {}
+  /** {@code probeNanos} is the time of the oldest probe that the original has not answered. */
+  private record Claim(long incarnation, long firstNanos, long probeNanos) {}
 
   private record Frame(long diskId, long receiveNanos) {}
 
@@ -56,10 +57,16 @@ public final class CopyGuard {
     Claim claim =
         claimsByBrokerId.merge(
             brokerId,
-            new Claim(sender.getIdentity().getIncarnation(), nowNanos),
-            (first, next) -> first.incarnation() == next.incarnation() ? first : next);
+            new Claim(sender.getIdentity().getIncarnation(), nowNanos, nowNanos),
+            (first, next) ->
+                first.incarnation() != next.incarnation()
+                    ? next
+                    : new Claim(
+                        first.incarnation(),
+                        first.firstNanos(),
+                        original.receiveNanos() < first.probeNanos() ? first.probeNanos() : nowNanos));
     // The link is also up if the old address leads to the sender itself.
-    if (nowNanos - Math.max(original.receiveNanos(), claim.firstNanos()) >= MIN_OVERLAP_NANOS) {
+    if (nowNanos - claim.probeNanos() >= MIN_OVERLAP_NANOS) {
       return true;
     }
     links.probe(address);
