@@ -1,7 +1,10 @@
 package io.rangelog.client;
 
+import io.rangelog.client.produce.KeyAvailability;
+import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
+import static io.rangelog.client.ClientSimulation.UPPER_HALF;
 import static io.rangelog.client.ClientSimulation.UPPER_KEY;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +83,23 @@ class KeyAvailabilityTest {
 
     assertThat(simulation.awaitResult(producer.trySend(toBytes(LOWER_KEY), VALUE)))
         .isEqualTo(SendResult.APPENDED);
+  }
+
+  @Test
+  void idleRangeThatFailedOverIsAvailableWhileAnotherIsNot() {
+    simulation.topic.moveInterval(LOWER_HALF, 1);
+    simulation.topic.moveInterval(UPPER_HALF, 2);
+    Producer producer = simulation.createProducer();
+    simulation.awaitResult(producer.trySend(toBytes(UPPER_KEY), VALUE));
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    simulation.brokers[2].crash();
+    simulation.topic.moveInterval(UPPER_HALF, 0);
+
+    var unused = producer.trySend(toBytes(LOWER_KEY), VALUE);
+    simulation.runForMillis(5000);
+
+    assertThat(((KeyAvailability) producer).getUnavailableKeys())
+        .isEqualTo(IntervalSet.of(LOWER_HALF));
   }
 
   /** The simulation runs the client's loop on this thread. */

@@ -203,8 +203,12 @@ final class TopicSender {
 
   void onTick(long nowNanos) {
     routes.expireFailures(nowNanos, !waitingRecords.isEmpty());
+    // Only a record can show that a route works again, so an idle route must get one.
     unavailableKeys =
-        waitingRecords.isEmpty() ? IntervalSet.EMPTY : findUnavailableIntervals(nowNanos);
+        waitingRecords.isEmpty()
+            ? IntervalSet.EMPTY
+            : findUnavailableIntervals(nowNanos)
+                .intersect(IntervalSet.copyOf(waitingRecords.listIntervals()));
     if (waitingRecords.isEmpty()) {
       return;
     }
@@ -226,7 +230,7 @@ final class TopicSender {
     return routes.findUnavailableIntervals(nowNanos);
   }
 
-  /** Returns the unavailable intervals as of the last tick. Thread-safe. */
+  /** Returns the unavailable intervals that had waiting records at the last tick. Thread-safe. */
   IntervalSet getUnavailableKeys() {
     return unavailableKeys;
   }
