@@ -1,5 +1,7 @@
 package io.rangelog.runtime;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import java.util.function.Function;
@@ -18,6 +20,11 @@ public interface Network {
    * @throws java.io.UncheckedIOException if the address cannot be bound
    */
   void listen(String address, Function<Hello, Admission> acceptor);
+
+  /** Looks up the IP addresses of {@code host}. A failure gives none. Thread-safe. */
+  default CompletableFuture<List<String>> resolveHost(String host) {
+    return CompletableFuture.completedFuture(List.of(host));
+  }
 
   /**
    * Returns whether all connections use TLS. A listener then admits a peer connection only with a

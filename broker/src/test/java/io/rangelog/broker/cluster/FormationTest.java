@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,6 +161,23 @@ class FormationTest {
     cluster.addBroker(3).startProcess();
 
     cluster.waitUntilHealthy(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host-0", "host-9"})
+  void seedThatIsDownCountsAsAMemberIfItResolvesToOne(String resolvedHost) {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.getBroker(0).losePower();
+    TestBroker broker = cluster.addBroker(3);
+    broker.ipAddressesByHost = Map.of("alias", List.of(resolvedHost));
+    List<String> seeds =
+        List.of(TestCluster.getAddress(0).replace("host-0", "alias"), TestCluster.getAddress(1));
+    broker.config = ClusterConfig.createDefault(3, "rack-0", TestCluster.getAddress(3), seeds);
+
+    broker.startProcess();
+    cluster.runFor(5_000);
+
+    assertThat(broker.isServing()).isEqualTo(resolvedHost.equals("host-0"));
   }
 
   /** One wipe among kills, and any number of reboots without a wipe, need no operator. */

@@ -1,5 +1,10 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Connection;
+import io.rangelog.protocol.proto.Hello;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
@@ -36,6 +41,26 @@ final class TestBroker implements DataPlane {
   BrokerLoad load = BrokerLoad.NONE;
   int commandCount;
   List<String> aliasAddresses = List.of();
+  Map<String, List<String>> ipAddressesByHost = Map.of();
+
+  private record ResolvingNetwork(Network network, Map<String, List<String>> ipAddressesByHost)
+      implements Network {
+    @Override
+    public Connection connect(
+        EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
+      return network.connect(loop, address, hello, handler);
+    }
+
+    @Override
+    public void listen(String address, Function<Hello, Admission> acceptor) {
+      network.listen(address, acceptor);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> resolveHost(String host) {
+      return CompletableFuture.completedFuture(ipAddressesByHost.getOrDefault(host, List.of(host)));
+    }
+  }
 
   TestBroker(TestCluster cluster, String host, ClusterConfig config) {
     this.cluster = cluster;
@@ -71,7 +96,7 @@ final class TestBroker implements DataPlane {
                   throw new AssertionError(error);
                 }),
             dataLoop);
-    Network network = cluster.network.attach(process);
+    Network network = new ResolvingNetwork(cluster.network.attach(process), ipAddressesByHost);
     node =
         new ClusterNode(
             config,

@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -148,6 +149,17 @@ final class NettyNetwork implements Network {
           "cannot listen on " + address + ": " + reason, new IOException(cause));
     }
     serverChannels.add(binding.channel());
+  }
+
+  @Override
+  public CompletableFuture<List<String>> resolveHost(String host) {
+    try {
+      return hostResolver
+          .resolveHost(host)
+          .thenApply(addresses -> addresses.stream().map(InetAddress::getHostAddress).toList());
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.completedFuture(List.of());
+    }
   }
 
   @Override

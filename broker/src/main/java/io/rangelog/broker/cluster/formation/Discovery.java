@@ -216,6 +216,9 @@ public final class Discovery {
         seeds.stream()
             .filter(seed -> !memberAddresses.contains(seed))
             .filter(seed -> !memberAddresses.contains(advertisedAddressesBySeed.get(seed)))
+            .filter(
+                seed ->
+                    memberAddresses.stream().noneMatch(member -> links.isSameSocket(seed, member)))
             .toList();
     return unknownSeeds.isEmpty()
         ? null

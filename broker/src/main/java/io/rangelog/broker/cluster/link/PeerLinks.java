@@ -1,5 +1,8 @@
 package io.rangelog.broker.cluster.link;
 
+import io.rangelog.runtime.HostAndPort;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.protocol.FrameType;
@@ -36,6 +39,7 @@ public final class PeerLinks {
   private final Listener listener;
   private final Map<String, OutboundLink> outboundLinks = new LinkedHashMap<>();
   private final Set<InboundLink> inboundLinks = new LinkedHashSet<>();
+  private final Map<String, CompletableFuture<List<String>>> lookupsByHost = new LinkedHashMap<>();
 
   public PeerLinks(LocalBroker local, Network network, Listener listener) {
     this.local = local;
@@ -69,6 +73,27 @@ public final class PeerLinks {
             network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
         paddingBytes,
         minHandshakeNanos);
+  }
+
+  /**
+   * Returns whether both addresses are known to name one socket. The first call starts the lookups
+   * of their hosts, so the caller must ask again.
+   */
+  public boolean isSameSocket(String firstAddress, String secondAddress) {
+    HostAndPort first = HostAndPort.parse(firstAddress);
+    HostAndPort second = HostAndPort.parse(secondAddress);
+    return first.equals(second)
+        || (first.port() == second.port()
+            && !Collections.disjoint(pollIpAddresses(first.host()), pollIpAddresses(second.host())));
+  }
+
+  private List<String> pollIpAddresses(String host) {
+    CompletableFuture<List<String>> lookup =
+        lookupsByHost.computeIfAbsent(host, network::resolveHost);
+    if (lookup.isDone() && lookup.join().isEmpty()) {
+      var _ = lookupsByHost.remove(host);
+    }
+    return lookup.getNow(List.of());
   }
 
   /** Returns whether a recently used link was reset or refused, or is silent. */

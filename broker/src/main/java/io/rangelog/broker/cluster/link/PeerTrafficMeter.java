@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.link;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -27,6 +29,11 @@ public final class PeerTrafficMeter {
       public Connection connect(
           EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
         return wrapConnection(hello, network.connect(loop, address, hello, handler));
+      }
+
+      @Override
+      public CompletableFuture<List<String>> resolveHost(String host) {
+        return network.resolveHost(host);
       }
 
       @Override
