@@ -1,6 +1,6 @@
 # Two impaired brokers mark a healthy one as impaired
 
-**This bug is open.** An independent model tester found it. `cases/reports/two-faulty-checkers-blame-healthy-broker` shows it, and is expected to fail.
+**Found by** an independent model tester, as the case `reports/two-faulty-checkers-blame-healthy-broker`.
 
 **How it shows.** The certificates of brokers 0 and 1 of six expired. Health also named broker 2. Half of the brokers then counted as impaired,
 so none drained, and sends failed.
@@ -8,4 +8,10 @@ so none drained, and sends failed.
 **Cause.** The [connection checks](bug-impaired-broker-keeps-keys.md) introduced the false verdict. A broker's checkers are its two predecessors by ID, and
 `ImpairmentDetector` counts the reports of checkers that are impaired themselves.
 
-**State.** By reading, ignoring those reports would also clear broker 1, so the checkers must be selected anew. That was not tried yet.
+**Fix.** The gossip says whether any peer passes a checker's checks. The reports of a checker without a pass count only if no check passes anywhere.
+That alone would leave broker 1 with one checker, so each broker now checks its neighbors in both directions, up to the first that passes. Without any
+pass it goes at most two brokers far, so that a congested network gets few more checks.
+
+**Test.** `ImpairedBrokerTest.brokersThatFailInBothDirectionsImpairNoOtherBroker`.
+
+**Cost.** Each further impaired broker with an adjacent ID is found about 5 s later. While all checks fail, a broker makes four of them, and not two.

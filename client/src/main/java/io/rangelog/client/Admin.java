@@ -43,8 +43,8 @@ public interface Admin {
   /**
    * Returns what stopping {@code brokerIds} now would leave unavailable or under-replicated, and
    * their roles. They are safe to stop if no finding is of an unavailable kind. The report also
-   * includes the stop of each other drained broker, unless all of {@code brokerIds} were drained
-   * before it.
+   * includes the stop of each impaired broker, and of each other drained broker, unless all of
+   * {@code brokerIds} were drained before it.
    */
   default Health getHealthWithout(List<Integer> brokerIds) {
     return awaitResult(getHealthWithoutAsync(brokerIds));

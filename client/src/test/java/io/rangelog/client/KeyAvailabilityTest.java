@@ -1,7 +1,5 @@
 package io.rangelog.client;
 
-import io.rangelog.client.produce.KeyAvailability;
-import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
 import static io.rangelog.client.ClientSimulation.UPPER_HALF;
@@ -9,7 +7,9 @@ import static io.rangelog.client.ClientSimulation.UPPER_KEY;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.produce.KeyAvailability;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.rangelog.runtime;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Opens framed connections between addresses of the form {@code HOST:PORT}. */

@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

@@ -1,16 +1,14 @@
 package io.rangelog.broker.cluster;
 
-import io.rangelog.runtime.ConnectionHandler;
-import io.rangelog.runtime.Connection;
-import io.rangelog.protocol.proto.Hello;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedDisk;
@@ -21,6 +19,8 @@ import io.rangelog.storage.StorageConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One host with its disk, and the current process on it: a real control plane, fakes above it. */
 final class TestBroker implements DataPlane {

@@ -74,16 +74,18 @@ public final class AdminClient implements Admin {
     return calls.submitCall(future -> requestHealth(brokerIds, future));
   }
 
-  /** Repeats the request until it also assumes the stop of each broker that was drained earlier. */
+  /** Repeats the request until it also assumes the stop of each unreliable broker. */
   private void requestHealth(List<Integer> brokerIds, CompletableFuture<Health> future) {
     control.sendRequest(
         ModeChange.createHealthRequest(brokerIds),
         response -> {
-          List<Integer> priorIds = response.getHealth().getPriorDrainedBrokerIdsList();
-          if (priorIds.isEmpty()) {
+          List<Integer> unreliableIds = response.getHealth().getUnreliableBrokerIdsList();
+          if (unreliableIds.isEmpty()) {
             future.complete(response.getHealth());
           } else {
-            requestHealth(Stream.concat(brokerIds.stream(), priorIds.stream()).toList(), future);
+            requestHealth(
+                Stream.concat(brokerIds.stream(), unreliableIds.stream()).distinct().toList(),
+                future);
           }
         },
         future::completeExceptionally);

@@ -2,10 +2,12 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulated.Frame;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,33 @@ class ImpairedBrokerTest {
     run.runFor(MAX_DELAY);
 
     assertThat(listImpairedBrokerIds(run)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,1", "0,2", "0,1,2", "1,3,5"})
+  void brokersThatFailInBothDirectionsImpairNoOtherBroker(String faultyIdList) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(7).start();
+    List<Integer> faultyIds = Stream.of(faultyIdList.split(",")).map(Integer::valueOf).toList();
+
+    for (int brokerId : faultyIds) {
+      run.getFrameRules()
+          .hold(Frames.isTo(brokerId).or(Frames.isFrom(brokerId)).and(ImpairedBrokerTest::isLarge));
+    }
+    run.runFor(MAX_DELAY.multipliedBy(2));
+
+    assertThat(listImpairedBrokerIds(run)).isEqualTo(faultyIds);
+  }
+
+  @Test
+  void stopMustNotRelyOnAnImpairedBroker() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    run.getFrameRules().hold(Frames.isTo(1).and(ImpairedBrokerTest::isLarge));
+    run.runFor(MAX_DELAY);
+
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of(1))).getFindingsList())
+        .noneMatch(Findings::isUnavailable);
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of(2))).getFindingsList())
+        .anyMatch(Findings::isUnavailable);
   }
 
   private static int selectLeader(ScriptedRun run) {

@@ -193,7 +193,7 @@ final class RegistryLeader implements GroupService.Role {
                 .setShard(ClusterView.ROOT_GROUP)
                 .getRolesBuilder()
                 .setMode(BrokerModes.getLowestMode(request.getBrokerIdsList(), view::getMode));
-            health.addAllPriorDrainedBrokerIds(
+            health.addAllUnreliableBrokerIds(
                 ModeRules.listPriorDrainedIds(view.getBrokers(), request.getBrokerIdsList()));
             RaftHealth.addMembers(health, request, environment, node);
           }

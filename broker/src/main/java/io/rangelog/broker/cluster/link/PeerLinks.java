@@ -1,20 +1,20 @@
 package io.rangelog.broker.cluster.link;
 
-import io.rangelog.runtime.HostAndPort;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.Network;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Sends and receives {@link PeerFrame}s. Links are dialled on first use and closed when idle. */
@@ -84,7 +84,8 @@ public final class PeerLinks {
     HostAndPort second = HostAndPort.parse(secondAddress);
     return first.equals(second)
         || (first.port() == second.port()
-            && !Collections.disjoint(pollIpAddresses(first.host()), pollIpAddresses(second.host())));
+            && !Collections.disjoint(
+                pollIpAddresses(first.host()), pollIpAddresses(second.host())));
   }
 
   private List<String> pollIpAddresses(String host) {

@@ -1,7 +1,5 @@
 package io.rangelog.broker.cluster.link;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -10,6 +8,8 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 

@@ -64,7 +64,9 @@ public final class CopyGuard {
                     : new Claim(
                         first.incarnation(),
                         first.firstNanos(),
-                        original.receiveNanos() < first.probeNanos() ? first.probeNanos() : nowNanos));
+                        original.receiveNanos() < first.probeNanos()
+                            ? first.probeNanos()
+                            : nowNanos));
     // The link is also up if the old address leads to the sender itself.
     if (nowNanos - claim.probeNanos() >= MIN_OVERLAP_NANOS) {
       return true;

@@ -5,27 +5,33 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.link.ConnectionCheck.State;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether this broker is <i>impaired</i>: alive, but unable to serve clients. It checks
- * the two live brokers that follow it by ID, and the gossip carries the results. No evidence comes
- * from a client.
+ * the live brokers on both sides of its ID, up to the first that passes, and the gossip carries the
+ * results. An impaired broker thus has two checkers that are not. No evidence comes from a client.
  */
 public final class ImpairmentDetector {
   private static final Logger LOG = LoggerFactory.getLogger(ImpairmentDetector.class);
 
   /** A single checker's failure may be its own fault, or that of one path. */
   private static final int CHECKER_COUNT = 2;
+
+  /** A broker whose checks all fail is probably at fault itself, so it adds little load. */
+  private static final int MAX_DISTANCE_WITHOUT_PASS = 2;
 
   /** Tolerates a tokens file that reaches the brokers one after another. */
   private static final long TOKENS_TIMEOUT_NANOS = 5_000_000_000L;
@@ -71,7 +77,8 @@ public final class ImpairmentDetector {
     selectTargets(peers);
     List<BrokerChecks> peerChecks = peers.stream().map(peer -> peer.load().checks()).toList();
     setImpairment(findImpairment(load.checks(), peerChecks));
-    BrokerChecks.Builder checks = load.checks().toBuilder().setImpairment(impairment);
+    BrokerChecks.Builder checks =
+        load.checks().toBuilder().setImpairment(impairment).setHasPassedCheck(hasPassedCheck());
     checkers.forEach(
         (incarnation, checker) -> {
           if (checker.hasFailed()) {
@@ -101,10 +108,30 @@ public final class ImpairmentDetector {
   private void selectTargets(List<BrokerInfo> peers) {
     int firstIndex =
         (int) peers.stream().filter(peer -> peer.getBrokerId() < local.getBrokerId()).count();
+    List<BrokerInfo> successors = new ArrayList<>(peers);
+    Collections.rotate(successors, -firstIndex);
     targets =
-        IntStream.range(0, peers.size() < CHECKER_COUNT ? 0 : CHECKER_COUNT)
-            .mapToObj(i -> peers.get((firstIndex + i) % peers.size()))
-            .toList();
+        peers.size() < CHECKER_COUNT
+            ? List.of()
+            : Stream.of(successors, successors.reversed())
+                .flatMap(this::selectUntilPass)
+                .distinct()
+                .toList();
+  }
+
+  private Stream<BrokerInfo> selectUntilPass(List<BrokerInfo> peers) {
+    long count = peers.stream().takeWhile(peer -> hasResult(peer, State.FAILED)).count() + 1;
+    return peers.stream()
+        .limit(hasPassedCheck() ? count : Math.min(count, MAX_DISTANCE_WITHOUT_PASS));
+  }
+
+  private boolean hasPassedCheck() {
+    return targets.stream().anyMatch(target -> hasResult(target, State.PASSED));
+  }
+
+  private boolean hasResult(BrokerInfo peer, State result) {
+    PeerChecker checker = checkers.get(peer.incarnation());
+    return checker != null && checker.getLastResult() == result;
   }
 
   private Impairment findImpairment(BrokerChecks ownChecks, List<BrokerChecks> peerChecks) {
@@ -112,7 +139,11 @@ public final class ImpairmentDetector {
       tokensMatchedNanos = local.getUptimeNanos();
     }
     long incarnation = local.getIdentity().getIncarnation();
+    // A checker without a pass counts only if no check passes anywhere.
+    boolean hasAnyPass =
+        hasPassedCheck() || peerChecks.stream().anyMatch(BrokerChecks::getHasPassedCheck);
     if (peerChecks.stream()
+            .filter(peer -> peer.getHasPassedCheck() || !hasAnyPass)
             .filter(peer -> peer.getFailedIncarnationsList().contains(incarnation))
             .count()
         >= CHECKER_COUNT) {

@@ -30,6 +30,7 @@ final class PeerChecker {
   private @Nullable ConnectionCheck check;
   private boolean usesLargePadding;
   private int largeFailureCount;
+  private ConnectionCheck.@Nullable State lastResult;
 
   /** Measures the distance of the peer. The latest handshake would include its congestion. */
   private long minHandshakeNanos = Long.MAX_VALUE;
@@ -47,12 +48,17 @@ final class PeerChecker {
     return largeFailureCount >= REPORTED_FAILURE_COUNT;
   }
 
+  /** Returns {@code PASSED} or {@code FAILED}, or null before the first check has ended. */
+  ConnectionCheck.@Nullable State getLastResult() {
+    return lastResult;
+  }
+
   /** Returns whether a check is still running, which needs further calls to end. */
   boolean pollCheck() {
     if (check != null) {
-      switch (check.pollState()) {
-        case PASSED -> finishCheck(/* passed= */ true, check);
-        case FAILED -> finishCheck(/* passed= */ false, check);
+      ConnectionCheck.State state = check.pollState();
+      switch (state) {
+        case PASSED, FAILED -> finishCheck(state, check);
         case CONNECTING, SENDING -> {}
       }
     }
@@ -70,7 +76,9 @@ final class PeerChecker {
     }
   }
 
-  private void finishCheck(boolean passed, ConnectionCheck finished) {
+  private void finishCheck(ConnectionCheck.State result, ConnectionCheck finished) {
+    lastResult = result;
+    boolean passed = result == ConnectionCheck.State.PASSED;
     long durationNanos = finished.getDurationNanos();
     minHandshakeNanos = finished.getMinHandshakeNanos();
     long nowNanos = local.getUptimeNanos();

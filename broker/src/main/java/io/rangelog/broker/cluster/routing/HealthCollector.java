@@ -47,15 +47,21 @@ public final class HealthCollector {
   }
 
   /**
-   * Names the brokers that are impaired or short of file descriptors, unless the request is about a
-   * stop.
+   * Names the brokers that are impaired or short of file descriptors. A request about a stop gets
+   * only the impaired ones, as unreliable.
    */
   static ControlResponse addBrokerFindings(
       GetHealth request, List<BrokerInfo> brokers, ControlResponse response) {
-    if (request.getBrokerIdsCount() > 0 || !response.hasHealth()) {
+    if (!response.hasHealth()) {
       return response;
     }
     Health.Builder health = response.getHealth().toBuilder();
+    if (request.getBrokerIdsCount() > 0) {
+      listLiveBrokerIds(brokers, load -> load.checks().getImpairment() != Impairment.NONE).stream()
+          .filter(brokerId -> !request.getBrokerIdsList().contains(brokerId))
+          .forEach(health::addUnreliableBrokerIds);
+      return response.toBuilder().setHealth(health).build();
+    }
     addFinding(
         health,
         Finding.Kind.DESCRIPTORS_LOW,
