@@ -16,6 +16,4 @@ When no broker has the state, the keys wait, and health demands an accepted loss
 
 **Cost.** After a disk is replaced, health is `ok` later, by the time that the copy takes at 5 MB/s. Keys whose state is lost wait for an operator.
 
-**Still open: `known/K10`.** After the loss is accepted, the retry of a deleted record is stored again. The broker then has no trace of that record, so its retry and
-the first send of a new record are the same request. The only safe answer would refuse every named producer on those keys for 7 days. That would break the
-promises that the retry of a lost record is stored and that the keys continue, so it was not built.
+What happens after that acceptance has [its own entry](bug-lost-producer-state-stores-retry-twice.md).

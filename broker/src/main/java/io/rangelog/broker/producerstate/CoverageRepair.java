@@ -22,8 +22,6 @@ import org.slf4j.LoggerFactory;
  * destroyed and nothing can rebuild it. The keys continue without it once that loss is accepted.
  */
 final class CoverageRepair {
-  private static final Logger LOG = LoggerFactory.getLogger(CoverageRepair.class);
-
   private final EventLoop loop;
   private final TransferClient transferClient;
   private final ProducerBudget budget;
@@ -107,7 +105,7 @@ final class CoverageRepair {
     }
     if (openRepair.getLossAccepted()) {
       fetcher.getState().refuseExpiredRetries();
-      lostRuns.forEach(this::coverDeletedRun);
+      lostRuns.forEach(run -> coverDeletedRun(run, openRepair.getExpiredPosition()));
     } else {
       stateLost = true;
     }
@@ -142,14 +140,12 @@ final class CoverageRepair {
         < run.getEndPosition();
   }
 
-  private void coverDeletedRun(SealedRun run) {
+  private void coverDeletedRun(SealedRun run, long expiredPosition) {
     HashInterval interval = HashInterval.fromProto(run.getInterval());
-    LOG.warn(
-        "Every copy of the producer state of topic {} in {} before position {} is lost: a named producer's retry"
-            + " of a record that retention has deleted there may be stored again",
-        topicId,
-        interval,
-        run.getEndPosition());
+    // Otherwise the run had no records, or the table covers all of them.
+    if (expiredPosition > fetcher.getState().getCoveredThrough(interval, run.getStartPosition())) {
+      fetcher.getState().addLostHistory(interval, Math.min(expiredPosition, run.getEndPosition()));
+    }
     fetcher.getState().addCoverage(interval, run.getStartPosition(), run.getEndPosition());
   }
 }

@@ -80,6 +80,10 @@ final class ProducerLookup {
     peerAddresses = addresses;
   }
 
+  List<String> getPeerAddresses() {
+    return peerAddresses;
+  }
+
   /** Returns whether another lookup would exceed the bound on the replies in memory. */
   boolean isBusy() {
     return runningCount >= MAX_CONCURRENT_COUNT;

@@ -57,6 +57,7 @@ public final class ProducerStates {
     CoverageFetcher fetcher = openTopic(topicId);
     return new ScopeRebuilder(
         transferClient,
+        lookup,
         fetcher,
         new CoverageRepair(context.loop(), transferClient, budget, fetcher, topicId));
   }

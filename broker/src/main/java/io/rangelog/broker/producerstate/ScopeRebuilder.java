@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import java.util.stream.Stream;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ProducerScope;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
  */
 public final class ScopeRebuilder {
   private final TransferClient transferClient;
+  private final ProducerLookup lookup;
   private final CoverageFetcher fetcher;
   private final CoverageRepair repair;
   private final ProducerState state;
@@ -44,7 +46,12 @@ public final class ScopeRebuilder {
   private long expiredPosition;
   private boolean requesting;
 
-  ScopeRebuilder(TransferClient transferClient, CoverageFetcher fetcher, CoverageRepair repair) {
+  ScopeRebuilder(
+      TransferClient transferClient,
+      ProducerLookup lookup,
+      CoverageFetcher fetcher,
+      CoverageRepair repair) {
+    this.lookup = lookup;
     this.repair = repair;
     this.transferClient = transferClient;
     this.fetcher = fetcher;
@@ -90,25 +97,31 @@ public final class ScopeRebuilder {
 
   /**
    * Only the rows of earlier scopes know the expired records. If this broker lacks them, it asks
-   * each broker that may have them, but does not wait, because the loss may have destroyed them.
+   * each running broker, but does not wait, because the loss may have destroyed them.
    */
   private void finishScope(ProducerScope scope, Operation.Open open) {
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
     if (state.getCoveredThrough(interval, 0) < scope.getExpiredPosition()) {
-      List<BrokerEndpoint> brokers = new ArrayList<>(open.getSourcesList());
-      brokers.addAll(open.getFallbackSourcesList());
-      for (BrokerEndpoint broker : brokers) {
-        if (queriedAddresses.add(broker.getAddress())) {
+      List<String> addresses =
+          Stream.concat(
+                  Stream.concat(
+                          open.getSourcesList().stream(), open.getFallbackSourcesList().stream())
+                      .map(BrokerEndpoint::getAddress),
+                  lookup.getPeerAddresses().stream())
+              .toList();
+      for (String address : addresses) {
+        if (queriedAddresses.add(address)) {
           requesting = true;
           fetcher.copyTable(
-              broker.getAddress(),
-              () -> {
+              address,
+            () -> {
                 requesting = false;
                 requestBlocks();
               });
           return;
         }
       }
+      state.addLostHistory(interval, scope.getExpiredPosition());
     }
     expiredPosition = Math.max(expiredPosition, scope.getExpiredPosition());
     state.addScope(scope, open.getStartPosition());

@@ -492,6 +492,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       }
       List<PendingRecord> section = records.subList(sectionStart, records.size());
       ProducerSummary summary = producer.createSummary(section, nowNanos, context.loop());
+      ProduceRequest.writeFirstUse(writer, producer.firstUseSeconds);
       if (producer.isEstablished() && summary.sequences().isEmpty()) {
         ProduceRequest.writeEstablishedMarker(writer);
       }

@@ -26,6 +26,9 @@ final class ProducerSendState {
   /** Sorts records in {@link DispatchOrder}. States with one producer ID have one number. */
   final long number;
 
+  /** See {@link ProducerId#parseFirstUseSeconds}. */
+  final long firstUseSeconds;
+
   final FlushTracker flushes = new FlushTracker();
 
   private final ProducerId id;
@@ -40,7 +43,8 @@ final class ProducerSendState {
   private int reportEpoch;
   private boolean established;
 
-  ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic) {
+  ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic, long firstUseSeconds) {
+    this.firstUseSeconds = firstUseSeconds;
     this.topic = topic;
     this.id = id;
     this.number = number;

@@ -86,17 +86,17 @@ public final class Sender implements Ticker.Listener {
         topic -> {
           ProducerId id = ProducerId.createAutomatic(loop.getRandom());
           return new ProducerHandle.Automatic(
-              this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ true));
+              this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ true, /* firstUseSeconds= */ 0));
         });
   }
 
   public CompletableFuture<SequencedProducer> submitProducerCreation(
-      String topicName, ProducerId id) {
+      String topicName, ProducerId id, long firstUseSeconds) {
     return submitCreation(
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
-                this, new ProducerSendState(topic, id, id.low(), /* automatic= */ false)));
+                this, new ProducerSendState(topic, id, id.low(), /* automatic= */ false, firstUseSeconds)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */

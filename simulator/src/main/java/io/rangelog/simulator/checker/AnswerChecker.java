@@ -41,7 +41,10 @@ final class AnswerChecker {
     boolean resolved = false;
     for (SentRecord.Send send : sends) {
       // After an accepted loss, a broker cannot tell an expired record from a lost one.
-      boolean ambiguous = history.isLossAccepted() && record.mayBeExpired(send.endNanos());
+      boolean ambiguous =
+          history.isLossAccepted()
+              && (record.mayBeExpired(send.endNanos())
+                  || (record.isRefusedForLostState() && mayHaveExpiredRecord(history, record, send)));
       if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE
           && !resolved
           && !ambiguous
@@ -50,6 +53,14 @@ final class AnswerChecker {
       }
       resolved |= send.outcome() != SentRecord.Outcome.UNRESOLVED;
     }
+  }
+
+  /** Without producer state, any record of a topic may be the retry of one that has expired. */
+  private static boolean mayHaveExpiredRecord(
+      History history, SentRecord refused, SentRecord.Send send) {
+    return history.getRecords().stream()
+        .filter(record -> record.getTopic().equals(refused.getTopic()))
+        .anyMatch(record -> !record.getSends().isEmpty() && record.mayBeExpired(send.endNanos()));
   }
 
   /**

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 /**
  * Judges a demand for {@code --accept-data-loss} by the injected faults. The demand is justified
  * only if the brokers cannot tell the state of the named topic or shard from one in which
- * continuing loses acknowledged data. A closed stream never justifies it, because {@link
- * LossBudget} leaves it a listed copy.
+ * continuing loses acknowledged data. A closed stream justifies it only as the source of producer state, because {@link
+ * LossBudget} leaves its blocks a listed copy.
  */
 final class LossDemandChecker {
   private final SimulatedCluster cluster;
@@ -35,7 +35,8 @@ final class LossDemandChecker {
   List<String> listJustifiedSubjects() {
     Stream<String> topics =
         model.getStreams().stream()
-            .filter(stream -> !stream.isClosed() && !stream.isRemoved() && mayLackBlocks(stream))
+            .filter(stream -> !stream.isRemoved())
+            .filter(stream -> stream.isClosed() ? mayLackProducerState(stream) : mayLackBlocks(stream))
             .map(stream -> "topic '%s',".formatted(model.getTopic(stream.getTopicId()).name()));
     Stream<String> shards =
         IntStream.range(ClusterView.ROOT_GROUP, cluster.getScenario().shardCount())
@@ -69,6 +70,25 @@ final class LossDemandChecker {
                         voter.getLineageId()))
             .count();
     return 2 * failedCount > membership.getVotersCount();
+  }
+
+  /**
+   * Only a majority of a stream is certain to have the producer state that a pending Open needs, and
+   * no block can rebuild what that state knows about a removed stream.
+   */
+  private boolean mayLackProducerState(StreamModel source) {
+    long failedCount =
+        source.getInitialBrokerIds().stream().filter(id -> hasLostDataSince(source, id)).count();
+    return failedCount >= source.getMajoritySize()
+        && model.getTopic(source.getTopicId()).pendingOperationCount() > 0
+        && model.findStreams(source.getTopicId()).stream().anyMatch(StreamModel::isRemoved);
+  }
+
+  private boolean hasLostDataSince(StreamModel stream, int brokerId) {
+    long incarnation = stream.getIncarnation(brokerId);
+    return cluster.getBroker(brokerId).isDestroyed()
+        || (incarnation != OpenStream.NO_INCARNATION
+            && budget.getLastLossEndNanos(brokerId) > model.getStartNanos(incarnation));
   }
 
   private boolean mayLackBlocks(StreamModel stream) {

@@ -42,6 +42,7 @@ public final class SentRecord {
   private long acknowledgedNanos = History.NEVER;
   private boolean refusedForSpace;
   private boolean refusedForSpans;
+  private boolean refusedForLostState;
 
   SentRecord(int id, HistoryTopic topic, String producerName, String key, int valueBytes) {
     this.id = id;
@@ -136,6 +137,15 @@ public final class SentRecord {
 
   public void markRefusedForSpans() {
     refusedForSpans = true;
+  }
+
+  /** Logs that a send was refused because the producer state of its key is lost. */
+  public void markRefusedForLostState() {
+    refusedForLostState = true;
+  }
+
+  public boolean isRefusedForLostState() {
+    return refusedForLostState;
   }
 
   public boolean isRefusedForSpans() {

@@ -39,6 +39,9 @@ public final class WorkloadSender {
         future.whenComplete(
             (result, failure) -> {
               pendingCount--;
+              if (String.valueOf(failure).contains("producer state of this key was lost")) {
+                record.markRefusedForLostState();
+              }
               record.finishSend(sendIndex, session.getNowNanos(), convertOutcome(result, failure));
             });
     session.handleResult(future, _ -> {}, failure -> checkFailure(record, failure));

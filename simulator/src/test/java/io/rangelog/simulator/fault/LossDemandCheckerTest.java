@@ -1,5 +1,9 @@
 package io.rangelog.simulator.fault;
 
+import io.rangelog.simulator.observation.TopicView;
+import io.rangelog.broker.metadata.ReplicaId;
+import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.simulated.Scheduler;
@@ -23,8 +27,12 @@ class LossDemandCheckerTest {
       "may lose acknowledged records of topic 'topic0', since";
   private static final String SHARD_REFUSAL = "may lose committed metadata of shard 0, since";
 
-  @Test
-  void demandIsJustifiedOnlyByTheSecondLostDiskOfThree() {
+  private ClusterModel model;
+  private SimulatedCluster cluster;
+  private LossDemandChecker checker;
+
+  @BeforeEach
+  void startCluster() {
     LogCapture.setSink(null);
     SimulationScenario scenario =
         LongStream.iterate(1, seed -> seed + 1)
@@ -34,15 +42,18 @@ class LossDemandCheckerTest {
             .orElseThrow();
     Scheduler scheduler = new Scheduler(scenario.seed());
     SimulatedNetwork network = new SimulatedNetwork(scheduler);
-    ClusterModel model = new ClusterModel(new History(), scheduler::getNowNanos);
-    SimulatedCluster cluster = new SimulatedCluster(scheduler, network, model, scenario);
+    model = new ClusterModel(new History(), scheduler::getNowNanos);
+    cluster = new SimulatedCluster(scheduler, network, model, scenario);
     Redundancy redundancy = new Redundancy(cluster, model, scenario.shardCount());
     LossBudget budget = new LossBudget(scheduler, cluster, model, redundancy, 3);
-    LossDemandChecker checker = new LossDemandChecker(cluster, model, budget);
+    checker = new LossDemandChecker(cluster, model, budget);
     Workload _ = new Workload(scheduler, network, model.getHistory(), scenario);
     IntStream.range(0, 3).forEach(_ -> cluster.addBroker());
     scheduler.runFor(TimeUnit.SECONDS.toNanos(5));
+  }
 
+  @Test
+  void demandIsJustifiedOnlyByTheSecondLostDiskOfThree() {
     cluster.getBroker(0).destroy();
     cluster.getBroker(1).losePower();
     cluster.getBroker(1).start();
@@ -54,5 +65,28 @@ class LossDemandCheckerTest {
     cluster.getBroker(1).destroy();
     checker.checkRefusal(TOPIC_REFUSAL, List.of());
     checker.checkRefusal(SHARD_REFUSAL, List.of());
+  }
+
+  @Test
+  void lostProducerStateJustifiesADemandOnlyForAPendingOpenAfterRetention() {
+    String subject = "topic 'closed',";
+    cluster.getBroker(0).destroy();
+    cluster.getBroker(1).destroy();
+
+    updateTopic(/* pendingOperationCount= */ 1, List.of(-1L, -2L));
+    assertThat(checker.listJustifiedSubjects()).doesNotContain(subject);
+    updateTopic(/* pendingOperationCount= */ 0, List.of(-2L));
+    assertThat(checker.listJustifiedSubjects()).doesNotContain(subject);
+    updateTopic(/* pendingOperationCount= */ 1, List.of(-2L));
+    assertThat(checker.listJustifiedSubjects()).contains(subject);
+  }
+
+  private void updateTopic(int pendingOperationCount, List<Long> closedStreamIds) {
+    List<ReplicaId> replicas = IntStream.range(0, 3).mapToObj(id -> new ReplicaId(id, 0)).toList();
+    List<TopicView.Stream> streams =
+        closedStreamIds.stream()
+            .map(id -> new TopicView.Stream(id, replicas, List.of(), 1, List.of()))
+            .toList();
+    model.updateTopic(new TopicView(-1, "closed", 1, List.of(), streams, pendingOperationCount));
   }
 }

@@ -48,6 +48,8 @@ class LostProducerStateTest {
     run.declareLost(holderId, /* acceptDataLoss= */ true);
 
     run.waitUntil("the acknowledgement", waitingRecord::isAcknowledged);
+    assertThat(expiredProducer.resendAndWait(expiredProducer.getRecords().getFirst()))
+        .isIn(SentRecord.Outcome.DUPLICATE, SentRecord.Outcome.STALE_SEQUENCE);
   }
 
   @SeededTest
@@ -94,7 +96,7 @@ class LostProducerStateTest {
     run.getBroker(holderId).crash();
     firstCopy.release();
     secondCopy.release();
-    waitingRecord = run.startProducer("waiting").send(Keys.UPPER);
+    waitingRecord = run.startProducer(TestProducer.appendFirstUse(run, "waiting")).send(Keys.UPPER);
     run.runFor(Duration.ofSeconds(25));
 
     assertThat(waitingRecord.isAcknowledged()).isFalse();

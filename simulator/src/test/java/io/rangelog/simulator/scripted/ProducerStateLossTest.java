@@ -59,7 +59,7 @@ class ProducerStateLossTest {
     run.pollUntil(
         "the demand of an accepted loss",
         () -> listFindings().stream().anyMatch(finding -> finding.getWait().getNeedsDataLoss()));
-    SentRecord waiting = run.startProducer("other").send(Keys.UPPER);
+    SentRecord waiting = run.startProducer(TestProducer.appendFirstUse(run, "other")).send(Keys.UPPER);
     assertThatThrownBy(() -> run.declareLost(replicaIds.getFirst(), /* acceptDataLoss= */ false))
         .hasMessageContaining("--accept-data-loss");
     assertThat(waiting.isAcknowledged()).isFalse();
@@ -67,6 +67,8 @@ class ProducerStateLossTest {
     run.declareLost(replicaIds.getFirst(), /* acceptDataLoss= */ true);
 
     run.waitUntil("the waiting record", waiting::isAcknowledged);
+    assertThat(run.startProducer("outbox").resendAndWait(expired))
+        .isEqualTo(SentRecord.Outcome.STALE_SEQUENCE);
   }
 
   private FrameRules.Rule expireRecordAndHoldPages(long seed) {

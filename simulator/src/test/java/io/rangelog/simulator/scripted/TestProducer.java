@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import java.util.concurrent.TimeUnit;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulator.history.SentRecord;
@@ -37,6 +39,12 @@ final class TestProducer {
         new WorkloadSender(
             session,
             record -> producer.trySend(record.getId(), record.encodeKey(), record.encodeValue()));
+  }
+
+  /** Returns a producer ID that states the present time as that of its first use. */
+  static String appendFirstUse(ScriptedRun run, String name) {
+    long nowNanos = run.createClient(config -> config).getSession().loop().getWallClockNanos();
+    return name + ProducerId.FIRST_USE_SEPARATOR + TimeUnit.NANOSECONDS.toSeconds(nowNanos);
   }
 
   ClientHost getHost() {

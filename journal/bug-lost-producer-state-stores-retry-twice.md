@@ -1,0 +1,43 @@
+# After the loss of all producer state, the retry of a deleted record was stored again (K10)
+
+**Found by** an independent model tester: `known/K10`.
+
+**How it showed.** Retention had deleted 100 records, and all copies of their producer state were destroyed. After `--accept-data-loss`, their retries were stored again.
+
+**Cause.** `CoverageRepair` and `ScopeRebuilder` marked the deleted history as covered, and left no trace that it was not.
+
+**Fix.** The producer state records, per interval, the position of the last deleted record that it lacks (`LostHistory`). Every page carries that, so it survives
+restarts and handoffs. On those keys, `LostStateRule` refuses a record that is not known to be stored, unless evidence shows that it is new. The client reports `STALE_SEQUENCE`, and its message names the way out.
+
+| Evidence | Result |
+|---|---|
+| Retention has deleted no record of the keys | Nothing is recorded or refused. |
+| Any running broker has state that covers the deleted records | The same. A scope's rebuild now asks all of them, not only the previous replicas. |
+| The sequence is in a surviving row | `DUPLICATE`, or `STALE_SEQUENCE` if the row is from before lost records. |
+| An automatic producer first sent the record after the last deleted one | Stored. |
+| The producer's name ends with `~since-T`, and Unix time T is after the last deleted record | Stored. This is the way out. |
+| The last deleted record is older than the idle timeout, 7 days or the retention | Stored, unless the sequence is below the producer's older watermark. |
+
+With a retention of 7 days or more and no size limit, the last row applies at once.
+
+**Evidence that was rejected.**
+
+- A sequence above all that survive of its producer. Sequences may decrease, and even an ascending producer can have 100 stored before 99 if their keys differ.
+- A producer ID that no broker knows. That is exactly how a producer looks whose records were all deleted.
+- A first transmission. Only an automatic producer's client knows that; a named producer's sequence may come from an earlier process.
+
+A broker sees only the hash of a name, and IDs have no creation time. The name therefore has to state that time itself, and the client passes it on with each section.
+
+**Tests.** `RetryAfterStateLossTest`, and `ProducerStateLossTest#lastCopyIsGivenUpOnlyWithAnAcceptedLoss`. That test and `LostProducerStateTest` expected a new named producer to be stored after
+the acceptance, which is the same request as the retry. Their producers now state their first use.
+
+**Cost.** If the retention is below 7 days, or a size limit has deleted records, the keys refuse all other named producers until 7 days after the last deleted record. That includes the
+retries of lost records. An application that changes its ID must not send its surviving records again under the new one. Afterwards, these keys still refuse a first send that comes over a quarter
+of the retention after a higher sequence. The end of the 7 days follows the cluster's clock.
+
+**What remains.** A producer that stays active must be remembered beyond the idle timeout. Its retry of a deleted record is then still stored again, unless its leader knows a higher sequence
+of it that is over a quarter of the retention old. The exact rule would refuse every active producer on those keys forever, also with the default retention. The test
+`#afterTheIdleTimeoutTheRetryOfAProducerWithoutOldSequencesIsRefused` shows it.
+
+**The simulator.** `LossDemandChecker` took every demand for lost producer state for a violation. It now allows one while the topic has a pending operation, retention has removed a stream, and a majority of a
+retained closed stream has lost data. `AnswerChecker` allows the new refusal only after an accepted loss, in a topic with a record that may have expired.

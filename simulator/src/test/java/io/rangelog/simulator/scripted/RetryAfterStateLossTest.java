@@ -1,0 +1,156 @@
+package io.rangelog.simulator.scripted;
+
+import io.rangelog.protocol.proto.ForceOperations;
+import static io.rangelog.simulator.history.SentRecord.Outcome.APPENDED;
+import static io.rangelog.simulator.history.SentRecord.Outcome.STALE_SEQUENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Producer;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.workload.ClientSession;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All three replicas of the upper keys are destroyed, with their records and producer state. */
+@Execution(ExecutionMode.CONCURRENT)
+class RetryAfterStateLossTest {
+  private static final int BROKER_COUNT = 9;
+  private static final Duration RETENTION = Duration.ofSeconds(20);
+  private static final Duration BEYOND_IDLE_TIMEOUT = Duration.ofDays(8);
+
+  private ScriptedRun run;
+  private List<Integer> replicaIds;
+
+  @SeededTest
+  void retryOfADeletedRecordIsRefusedOnEveryLaterLeader(long seed) {
+    startRun(seed, RETENTION);
+    TestProducer producer = run.startProducer("outbox");
+    SentRecord deleted = sendAndExpire(producer);
+
+    destroyReplicas();
+
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+    List<Integer> otherIds =
+        listSurvivorIds().stream()
+            .filter(id -> !run.getReplicaIds(Keys.UPPER).contains(id))
+            .toList();
+    run.handOff(Keys.UPPER, otherIds);
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+    listSurvivorIds().forEach(id -> run.getBroker(id).crash());
+    listSurvivorIds().forEach(id -> run.getBroker(id).start());
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+    producer.sendAndWait(Keys.LOWER);
+  }
+
+  @SeededTest
+  void refusalNamesTheProducersThatAreServed(long seed) {
+    startRun(seed, RETENTION);
+    String earlierId = TestProducer.appendFirstUse(run, "outbox");
+    SentRecord deleted = sendAndExpire(run.startProducer(earlierId));
+
+    destroyReplicas();
+
+    assertThat(run.startProducer(earlierId).resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+    ClientSession session = run.createClient(config -> config).getSession();
+    String topicName = run.getTopic().name();
+    SequencedProducer named = run.await(session.client().createProducerAsync(topicName, "named"));
+    SentRecord record = run.getModel().getHistory().createRecord(run.getTopic(), "p", Keys.UPPER, 8);
+    byte[] key = Keys.UPPER.getBytes(StandardCharsets.UTF_8);
+    assertThatThrownBy(() -> run.await(named.trySend(0, key, record.encodeValue())))
+        .hasMessageContaining("ends with ~since-<current Unix time in seconds>");
+    Producer automatic = run.await(session.client().createProducerAsync(topicName));
+    assertThat(run.await(automatic.trySend(key, record.encodeValue())))
+        .isEqualTo(SendResult.APPENDED);
+    run.startProducer(TestProducer.appendFirstUse(run, "outbox")).sendAndWait(Keys.UPPER);
+  }
+
+  @SeededTest
+  void nothingIsRefusedIfRetentionHasDeletedNoRecord(long seed) {
+    startRun(seed, Duration.ofDays(7));
+    TestProducer producer = run.startProducer("outbox");
+    SentRecord lost = producer.sendAndWait(Keys.UPPER);
+
+    destroyReplicas();
+
+    assertThat(producer.resendAndWait(lost)).isEqualTo(APPENDED);
+  }
+
+  @SeededTest
+  void afterTheIdleTimeoutOnlyOldSequencesOfActiveProducersAreRefused(long seed) {
+    startRun(seed, RETENTION);
+    TestProducer producer = run.startProducer("outbox");
+    SentRecord deleted = sendAndExpire(producer);
+    destroyReplicas();
+
+    listSurvivorIds().forEach(id -> run.getBroker(id).stepClock(BEYOND_IDLE_TIMEOUT.toNanos()));
+    run.runFor(Duration.ofSeconds(5));
+
+    run.startProducer("new").sendAndWait(Keys.UPPER);
+    for (int index = 0; index < 3; index++) {
+      producer.sendAndWait(Keys.UPPER);
+      run.runFor(RETENTION.dividedBy(2));
+    }
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-lost-producer-state-stores-retry-twice.md",
+      withExceptions = AssertionError.class)
+  void afterTheIdleTimeoutTheRetryOfAProducerWithoutOldSequencesIsRefused() {
+    startRun(1, RETENTION);
+    TestProducer producer = run.startProducer("outbox");
+    SentRecord deleted = sendAndExpire(producer);
+    destroyReplicas();
+    producer.sendAndWait(Keys.LOWER);
+
+    listSurvivorIds().forEach(id -> run.getBroker(id).stepClock(BEYOND_IDLE_TIMEOUT.toNanos()));
+    run.runFor(Duration.ofSeconds(5));
+
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+  }
+
+  /** The destroyed brokers are a minority of the shard, and share no stream with the others. */
+  private void startRun(long seed, Duration retention) {
+    run = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).setRetention(retention).start();
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    List<Integer> memberIds = run.getShardMemberIds();
+    replicaIds =
+        IntStream.range(0, BROKER_COUNT)
+            .mapToObj(run::selectReplicas)
+            .filter(ids -> ids.stream().filter(memberIds::contains).count() < 3)
+            .findFirst()
+            .orElseThrow();
+    run.handOff(Keys.LOWER, listSurvivorIds().subList(0, 3));
+    run.handOff(Keys.UPPER, replicaIds);
+  }
+
+  private SentRecord sendAndExpire(TestProducer producer) {
+    SentRecord record = producer.sendAndWait(Keys.UPPER);
+    StreamModel stream = run.getOwner(Keys.UPPER);
+    run.waitUntil("the expiry of the record's stream", stream::isRemoved);
+    return record;
+  }
+
+  private void destroyReplicas() {
+    run.getModel().removeListeners();
+    replicaIds.forEach(id -> run.getBroker(id).destroy());
+    run.runFor(Duration.ofSeconds(3));
+    replicaIds.forEach(id -> run.declareLost(id, /* acceptDataLoss= */ true));
+    run.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<Integer> listSurvivorIds() {
+    return IntStream.range(0, BROKER_COUNT).boxed().filter(id -> !replicaIds.contains(id)).toList();
+  }
+}
