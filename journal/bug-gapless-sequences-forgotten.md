@@ -21,5 +21,5 @@ against the producer's share.
 **Cost.** A row is looked up whenever it has doubled above 65,536 spans, at one request per broker for each 131,072 spans. A running broker that does not answer
 delays each request by 2 s.
 
-**What remains.** After an accepted loss, the lost keys use other rows, which cannot be filled from the old ones, since those list lost records. These keys still depend on
-reports. Rows are also trimmed without a lookup at the budget's hard limit, and [after a sample](bug-incomplete-lookup-refuses-sends.md) that confirms gaps.
+**What remains.** After an accepted loss, the lost keys use other rows, which cannot be filled from the old ones, since those list lost records. These keys [still depend on
+reports](bug-scoped-rows-forgotten.md). Rows are also trimmed without a lookup at the budget's hard limit, and [after a sample](bug-incomplete-lookup-refuses-sends.md) that confirms gaps.

@@ -58,8 +58,8 @@ public record ProducerId(long high, long low) {
     return isScoped() ? 1 + (int) ((high & SCOPE_TAG_MASK) >>> SCOPE_TAG_SHIFT) : 0;
   }
 
-  /** One name in 2^32 looks scoped, which affects only its tag. */
-  private boolean isScoped() {
+  /** One name in 2^32 looks scoped, which affects only its tag and delays its expiry. */
+  public boolean isScoped() {
     return isAutomatic()
         ? (high & SCOPED_AUTOMATIC_BIT) != 0
         : (high & SCOPED_NAMED_MASK) == SCOPED_NAMED_PREFIX;

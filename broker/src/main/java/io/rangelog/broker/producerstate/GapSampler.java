@@ -29,7 +29,6 @@ final class GapSampler {
 
   private final ProducerLookup lookup;
   private final SpanBudget budget;
-  private final long topicId;
   private final ProducerState state;
   private final ProducerTable table;
   private final RowSequences sequenceSets;
@@ -43,10 +42,9 @@ final class GapSampler {
   private boolean running;
   private boolean hasConfirmedAnyRow;
 
-  GapSampler(ProducerLookup lookup, SpanBudget budget, long topicId, ProducerState state) {
+  GapSampler(ProducerLookup lookup, SpanBudget budget, ProducerState state) {
     this.lookup = lookup;
     this.budget = budget;
-    this.topicId = topicId;
     this.state = state;
     this.table = state.getTable();
     this.sequenceSets = table.getSequenceSets();
@@ -71,8 +69,7 @@ final class GapSampler {
     if (!queries.isEmpty()) {
       running = true;
       lookup.sendQueries(
-          topicId,
-          state.getLedIntervals(),
+          state,
           queries,
           /* includeFollowers= */ true,
           response -> applyResponse(queries, response));

@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import java.util.Map;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
 import com.google.protobuf.ByteString;
@@ -33,12 +34,20 @@ final class ProducerLookup {
 
   private static final int MAX_CONCURRENT_COUNT = 4;
 
-  /** An empty reply that stands for this broker, so that a lookup without peers completes too. */
-  private static final TransferResponse LOCAL_REPLY =
-      TransferResponse.newBuilder().setRequestId(1).build();
-
   /** Selects a producer's stored sequences in [firstSequence, endSequence). */
-  record Query(ProducerId producerId, long firstSequence, long endSequence) {}
+  record Query(ProducerId producerId, long firstSequence, long endSequence) {
+    static Query fromProto(LookUpProducers.Query query) {
+      return new Query(
+          new ProducerId(query.getIdHigh(), query.getIdLow()),
+          query.getFirstSequence(),
+          query.getEndSequence());
+    }
+
+    /** Returns whether it asks for the idle time of a scoped row, which costs a table scan. */
+    boolean needsScan() {
+      return endSequence == 0 && producerId.isScoped();
+    }
+  }
 
   /** The union of the answers to one query. */
   static final class Result {
@@ -55,6 +64,37 @@ final class ProducerLookup {
 
     Result(long endSequence) {
       this.endSequence = endSequence;
+    }
+
+    private void addRow(
+        ProducerTable table, ProducerId producerId, Query query, int maxSpanCount, long nowNanos) {
+      int row = table.findRow(producerId);
+      if (row == NO_ROW) {
+        return;
+      }
+      SpanSet rowSpans =
+          table
+              .getSequenceSets()
+              .loadSequences(row)
+              .spans
+              .copyRange(query.firstSequence(), query.endSequence(), maxSpanCount);
+      if (rowSpans.getSpanCount() == maxSpanCount) {
+        endSequence = Math.min(endSequence, rowSpans.getEnd());
+      }
+      spans.addAll(rowSpans);
+      idleNanos = Math.min(idleNanos, nowNanos - table.getLastActiveNanos(row));
+    }
+
+    private Answer toAnswer() {
+      Answer.Builder answer = Answer.newBuilder().setEndSequence(endSequence);
+      if (idleNanos != Long.MAX_VALUE) {
+        WireWriter writer = new WireWriter();
+        spans.write(writer);
+        answer
+            .setSpans(ByteString.copyFrom(writer.getArray(), 0, writer.getSize()))
+            .setIdleNanos(idleNanos);
+      }
+      return answer.build();
     }
   }
 
@@ -92,17 +132,10 @@ final class ProducerLookup {
   /**
    * Passes one result per query to {@code callback}, never inline. It passes an empty list if some
    * keys have no leader that replied.
-   *
-   * @param localIntervals those that this broker leads
    */
-  void lookUpProducers(
-      long topicId,
-      IntervalSet localIntervals,
-      List<Query> queries,
-      Consumer<List<Result>> callback) {
+  void lookUpProducers(ProducerState state, List<Query> queries, Consumer<List<Result>> callback) {
     sendQueries(
-        topicId,
-        localIntervals,
+        state,
         queries,
         /* includeFollowers= */ false,
         response -> callback.accept(response.complete() ? response.results() : List.of()));
@@ -110,8 +143,7 @@ final class ProducerLookup {
 
   /** Passes the results to {@code callback} even if they are incomplete, and never inline. */
   void sendQueries(
-      long topicId,
-      IntervalSet localIntervals,
+      ProducerState state,
       List<Query> queries,
       boolean includeFollowers,
       Consumer<Response> callback) {
@@ -119,7 +151,7 @@ final class ProducerLookup {
     LookUpProducers.Builder lookup =
         request
             .getLookUpProducersBuilder()
-            .setTopicId(topicId)
+            .setTopicId(state.getTopicId())
             .setIncludeFollowers(includeFollowers)
             .setMaxSpanCount(Math.ceilDiv(MAX_SPAN_COUNT, peerAddresses.size() + 1));
     for (Query query : queries) {
@@ -138,10 +170,16 @@ final class ProducerLookup {
           replies.add(reply);
           if (replies.size() == replyCount) {
             runningCount--;
-            callback.accept(combineReplies(localIntervals, queries, replies));
+            callback.accept(combineReplies(queries, replies));
           }
         };
-    loop.execute(() -> onReply.accept(LOCAL_REPLY));
+    TransferResponse localReply =
+        TransferResponse.newBuilder()
+            .setRequestId(1)
+            .setProducerLookup(
+                createReply(state, lookup.build(), /* isLocal= */ true, loop.getMonotonicNanos()))
+            .build();
+    loop.execute(() -> onReply.accept(localReply));
     for (String address : peerAddresses) {
       transferClient.send(address, request, onReply);
     }
@@ -149,60 +187,65 @@ final class ProducerLookup {
 
   /** Passes those of {@code producerIds} that any other leader is found to know. */
   void findKnownProducers(
-      long topicId, List<ProducerId> producerIds, Consumer<Set<ProducerId>> callback) {
+      ProducerState state, List<ProducerId> producerIds, Consumer<Set<ProducerId>> callback) {
     List<Query> queries = producerIds.stream().map(id -> new Query(id, 0, 0)).toList();
     // A positive answer counts even if some keys have no leader.
-    lookUpProducers(
-        topicId,
-        IntervalSet.ALL,
+    sendQueries(
+        state,
         queries,
-        results ->
+        /* includeFollowers= */ false,
+        response ->
             callback.accept(
-                IntStream.range(0, results.size())
-                    .filter(index -> results.get(index).idleNanos != Long.MAX_VALUE)
+                IntStream.range(0, queries.size())
+                    .filter(index -> response.results().get(index).idleNanos != Long.MAX_VALUE)
                     .mapToObj(producerIds::get)
                     .collect(Collectors.toSet())));
   }
 
+  /**
+   * An answer also covers the producer's rows in other scopes.
+   *
+   * @param isLocal whether this broker has sent the request, and so knows the queried rows
+   */
   static ProducerLookupReply createReply(
-      ProducerState state, LookUpProducers request, long nowNanos) {
+      ProducerState state, LookUpProducers request, boolean isLocal, long nowNanos) {
     IntervalSet ledIntervals = state.getLedIntervals();
     ProducerLookupReply.Builder reply =
         ProducerLookupReply.newBuilder().addAllLedIntervals(ledIntervals.toProto());
-    ProducerTable table = state.getTable();
-    int remainingCount =
-        ledIntervals.isEmpty() && !request.getIncludeFollowers()
-            ? 0
-            : Math.min(request.getMaxSpanCount(), MAX_SPAN_COUNT);
-    for (int index = 0; index < request.getQueriesCount() && remainingCount > 0; index++) {
-      LookUpProducers.Query query = request.getQueries(index);
-      Answer.Builder answer = reply.addAnswersBuilder().setEndSequence(query.getEndSequence());
-      int row = table.findRow(new ProducerId(query.getIdHigh(), query.getIdLow()));
-      if (row == NO_ROW) {
-        continue;
+    if (ledIntervals.isEmpty() && !request.getIncludeFollowers()) {
+      return reply.build();
+    }
+    List<Query> queries = request.getQueriesList().stream().map(Query::fromProto).toList();
+    Map<Long, Long> idleNanosByBits =
+        state
+            .getTable()
+            .findIdleNanosInAllScopes(
+                queries.stream().filter(Query::needsScan).map(Query::producerId).toList(),
+                nowNanos);
+    int remainingCount = Math.min(request.getMaxSpanCount(), MAX_SPAN_COUNT);
+    for (int index = 0; index < queries.size() && remainingCount > 0; index++) {
+      Query query = queries.get(index);
+      Result result = new Result(query.endSequence());
+      if (query.needsScan()) {
+        result.idleNanos =
+            idleNanosByBits.getOrDefault(query.producerId().getUnmaskedBits(), Long.MAX_VALUE);
       }
-      SpanSet spans =
-          table
-              .getSequenceSets()
-              .loadSequences(row)
-              .spans
-              .copyRange(query.getFirstSequence(), query.getEndSequence(), remainingCount);
-      remainingCount -= spans.getSpanCount();
-      if (remainingCount == 0) {
-        answer.setEndSequence(spans.getEnd());
+      List<ProducerId> producerIds = new ArrayList<>(state.listScopedIds(query.producerId()));
+      if (!isLocal) {
+        producerIds.add(query.producerId());
       }
-      WireWriter writer = new WireWriter();
-      spans.write(writer);
-      answer
-          .setSpans(ByteString.copyFrom(writer.getArray(), 0, writer.getSize()))
-          .setIdleNanos(nowNanos - table.getLastActiveNanos(row));
+      for (ProducerId producerId : producerIds) {
+        result.addRow(state.getTable(), producerId, query, remainingCount, nowNanos);
+      }
+      remainingCount -= result.spans.getSpanCount();
+      reply.addAnswers(result.toAnswer());
     }
     return reply.build();
   }
 
   private static Response combineReplies(
-      IntervalSet localIntervals, List<Query> queries, List<TransferResponse> replies) {
-    IntervalSet ledIntervals = localIntervals;
+      List<Query> queries, List<TransferResponse> replies) {
+    IntervalSet ledIntervals = IntervalSet.EMPTY;
     List<Result> results = queries.stream().map(query -> new Result(query.endSequence())).toList();
     int failedRequestCount = 0;
     for (TransferResponse response : replies) {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import java.util.TreeSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -63,6 +64,8 @@ public final class ProducerState {
   private final LostHistory lostHistory = new LostHistory();
   private final Runnable onCoverageAdded;
   private final Map<Long, Supplier<IntervalSet>> ledIntervalsByStreamId = new TreeMap<>();
+  // Of the scopes that this process has led.
+  private final Set<Long> idMasks = new TreeSet<>();
   private final long topicId;
   private @Nullable ProducerLookup lookup;
   private long retentionMillis;
@@ -104,18 +107,35 @@ public final class ProducerState {
         .reduce(IntervalSet.EMPTY, IntervalSet::union);
   }
 
+  void addIdMask(long idMask) {
+    idMasks.add(idMask);
+  }
+
+  /**
+   * Returns the IDs that an unscoped producer has in the scopes that this process has led. Their
+   * sequences are valid for the unscoped row, which serves no key that has lost records. The
+   * reverse does not hold, because the unscoped row may list those records.
+   */
+  List<ProducerId> listScopedIds(ProducerId producerId) {
+    return producerId.isScoped() ? List.of() : idMasks.stream().map(producerId::withMask).toList();
+  }
+
+  long getTopicId() {
+    return topicId;
+  }
+
   void setLookup(ProducerLookup producerLookup) {
     lookup = producerLookup;
   }
 
   /** See {@link ProducerLookup#findKnownProducers}. It never calls back inline. */
   public void findKnownProducers(List<ProducerId> producerIds, Consumer<Set<ProducerId>> callback) {
-    Objects.requireNonNull(lookup).findKnownProducers(topicId, producerIds, callback);
+    Objects.requireNonNull(lookup).findKnownProducers(this, producerIds, callback);
   }
 
   /** Answers a peer's {@link ProducerLookup}. */
   public ProducerLookupReply lookUpProducers(LookUpProducers request) {
-    return ProducerLookup.createReply(this, request, loop.getMonotonicNanos());
+    return ProducerLookup.createReply(this, request, /* isLocal= */ false, loop.getMonotonicNanos());
   }
 
   /** Returns the time of the topic's {@link SendClock}, which is after the send time floor. */

@@ -48,7 +48,7 @@ public final class ProducerStates {
       reconcilersByTopicId.put(
           topicId,
           new RowReconciler(
-              context.loop(), lookup, budget.getSpanBudget(), topicId, fetcher.getState()));
+              context.loop(), lookup, budget.getSpanBudget(), fetcher.getState()));
     }
     return fetcher;
   }

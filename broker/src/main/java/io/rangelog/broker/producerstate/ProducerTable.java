@@ -1,5 +1,8 @@
 package io.rangelog.broker.producerstate;
 
+import org.agrona.collections.LongHashSet;
+import java.util.HashMap;
+import java.util.Map;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
@@ -191,6 +194,23 @@ public final class ProducerTable {
 
   long getLastActiveNanos(int row) {
     return rows.getLong(row, LAST_ACTIVE_NANOS);
+  }
+
+  /**
+   * Returns the shortest idle time of each producer's rows in all scopes, by its {@link
+   * ProducerId#getUnmaskedBits}. It scans the table, since a scoped ID does not give the others.
+   */
+  Map<Long, Long> findIdleNanosInAllScopes(List<ProducerId> producerIds, long nowNanos) {
+    LongHashSet selectedBits = new LongHashSet();
+    producerIds.forEach(producerId -> selectedBits.add(producerId.getUnmaskedBits()));
+    Map<Long, Long> idleNanosByBits = new HashMap<>();
+    for (int row = rows.getProducerCount(); row != NO_ROW && !selectedBits.isEmpty(); row--) {
+      long bits = getProducerId(row).getUnmaskedBits();
+      if (selectedBits.contains(bits)) {
+        idleNanosByBits.merge(bits, nowNanos - getLastActiveNanos(row), Math::min);
+      }
+    }
+    return idleNanosByBits;
   }
 
   /** Sets the retention from which the period of {@link SequenceWatermarks} follows. */

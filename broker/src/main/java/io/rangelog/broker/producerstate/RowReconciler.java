@@ -28,10 +28,12 @@ final class RowReconciler {
   /** Follows an incomplete lookup, and a pass that could drop nothing. */
   private static final int RETRY_DELAY_TICK_COUNT = 10;
 
+  /** Follows a lookup for which every leader scans its table. */
+  private static final int SCAN_DELAY_TICK_COUNT = 300;
+
   private final EventLoop loop;
   private final ProducerLookup lookup;
   private final SpanBudget budget;
-  private final long topicId;
   private final ProducerState state;
   private final ProducerTable table;
   private final RowSequences sequenceSets;
@@ -45,19 +47,19 @@ final class RowReconciler {
   private boolean visitsAllRows;
   private boolean hasDroppedSpans;
   private int delayTickCount;
+  private int idleDelayTickCount;
   private boolean running;
   private boolean stopped;
 
   RowReconciler(
-      EventLoop loop, ProducerLookup lookup, SpanBudget budget, long topicId, ProducerState state) {
+      EventLoop loop, ProducerLookup lookup, SpanBudget budget, ProducerState state) {
     this.loop = loop;
     this.lookup = lookup;
     this.budget = budget;
-    this.topicId = topicId;
     this.state = state;
     this.table = state.getTable();
     this.sequenceSets = table.getSequenceSets();
-    this.gapSampler = new GapSampler(lookup, budget, topicId, state);
+    this.gapSampler = new GapSampler(lookup, budget, state);
   }
 
   void stop() {
@@ -66,6 +68,7 @@ final class RowReconciler {
 
   void onTick() {
     gapSampler.onTick();
+    idleDelayTickCount = Math.max(0, idleDelayTickCount - 1);
     if (budget.exceedsTrimLimit() && gapSampler.hasConfirmedAnyRow()) {
       sequenceSets.trimRowsWithConfirmedGaps(loop.getMonotonicNanos());
     }
@@ -73,14 +76,24 @@ final class RowReconciler {
       return;
     }
     if (queries.isEmpty()) {
-      table
-          .findIdleProducers(state.getIdleTimeoutNanos(), loop.getMonotonicNanos())
-          .forEach(producerId -> queries.add(new Query(producerId, 0, 0)));
+      queueIdleProducers();
       if (nextRow == NO_ROW) {
         startPass();
       }
     }
     continuePass();
+  }
+
+  private void queueIdleProducers() {
+    if (idleDelayTickCount > 0) {
+      return;
+    }
+    table
+        .findIdleProducers(state.getIdleTimeoutNanos(), loop.getMonotonicNanos())
+        .forEach(producerId -> queries.add(new Query(producerId, 0, 0)));
+    if (queries.stream().anyMatch(Query::needsScan)) {
+      idleDelayTickCount = SCAN_DELAY_TICK_COUNT;
+    }
   }
 
   private void startPass() {
@@ -100,7 +113,7 @@ final class RowReconciler {
       queries.clear();
       running = true;
       lookup.lookUpProducers(
-          topicId, state.getLedIntervals(), batch, results -> applyResults(batch, results));
+          state, batch, results -> applyResults(batch, results));
     } else if (nextRow == NO_ROW && visitsAllRows && !hasDroppedSpans) {
       delayTickCount = RETRY_DELAY_TICK_COUNT;
     }
@@ -125,7 +138,8 @@ final class RowReconciler {
     }
     if (results.isEmpty()) {
       queries.addAll(batch);
-      delayTickCount = RETRY_DELAY_TICK_COUNT;
+      delayTickCount =
+          batch.stream().anyMatch(Query::needsScan) ? SCAN_DELAY_TICK_COUNT : RETRY_DELAY_TICK_COUNT;
       return;
     }
     long previousSpanCount = sequenceSets.getSparseSpanCount();

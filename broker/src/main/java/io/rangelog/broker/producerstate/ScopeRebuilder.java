@@ -77,6 +77,9 @@ public final class ScopeRebuilder {
    */
   public void setOperations(List<Operation> assignedOperations) {
     operations = assignedOperations;
+    for (Operation operation : operations) {
+      operation.getOpen().getScopesList().forEach(scope -> state.addIdMask(scope.getIdMask()));
+    }
     repair.startSearch(operations);
     requestBlocks();
   }
