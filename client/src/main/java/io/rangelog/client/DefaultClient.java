@@ -129,7 +129,9 @@ final class DefaultClient implements RangelogClient {
       throw new IllegalArgumentException("producerId must not be empty");
     }
     return sender.submitProducerCreation(
-        Objects.requireNonNull(topic, "topic"), ProducerId.fromName(producerId), ProducerId.parseFirstUseSeconds(producerId));
+        Objects.requireNonNull(topic, "topic"),
+        ProducerId.fromName(producerId),
+        ProducerId.parseFirstUseSeconds(producerId));
   }
 
   @Override

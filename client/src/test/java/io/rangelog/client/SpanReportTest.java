@@ -4,11 +4,13 @@ import static io.rangelog.client.ClientSimulation.TOPIC;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Each broker stores a part of a gapless producer's sequences, and must still keep few spans. */
@@ -138,6 +140,27 @@ class SpanReportTest {
               assertThat(connection.summaries).hasSize(2);
               assertThat(connection.maxSpanCount).isEqualTo(1);
             });
+  }
+
+  @Test
+  void waitingRecordsOfAnAutomaticProducerAreNoGaps() {
+    Producer producer = simulation.createProducer();
+    getTopic().stalledIntervals.put(HashInterval.ALL.getLowerHalf(), true);
+    for (int index = 0; index < 500; index++) {
+      for (String key : List.of(ClientSimulation.LOWER_KEY, ClientSimulation.UPPER_KEY)) {
+        var unused = producer.trySend(toBytes(key), toBytes("v"));
+      }
+      simulation.runForMillis(10);
+    }
+    CompletableFuture<Void> flush = producer.flushAsync();
+    simulation.runForMillis(100);
+
+    assertThat(flush).isNotDone();
+    assertThat(simulation.cluster.produceConnections)
+        .allMatch(connection -> connection.maxSpanCount < 5);
+    getTopic().stalledIntervals.put(HashInterval.ALL.getLowerHalf(), null);
+    simulation.awaitResult(flush);
+    assertThat(getTopic().listValues()).hasSize(1000);
   }
 
   /** A record that is sent before a connection opens is never reported. */

@@ -1,6 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import java.util.Map;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -243,8 +243,7 @@ final class ProducerLookup {
     return reply.build();
   }
 
-  private static Response combineReplies(
-      List<Query> queries, List<TransferResponse> replies) {
+  private static Response combineReplies(List<Query> queries, List<TransferResponse> replies) {
     IntervalSet ledIntervals = IntervalSet.EMPTY;
     List<Result> results = queries.stream().map(query -> new Result(query.endSequence())).toList();
     int failedRequestCount = 0;

@@ -1,6 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import java.util.TreeSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -135,7 +135,8 @@ public final class ProducerState {
 
   /** Answers a peer's {@link ProducerLookup}. */
   public ProducerLookupReply lookUpProducers(LookUpProducers request) {
-    return ProducerLookup.createReply(this, request, /* isLocal= */ false, loop.getMonotonicNanos());
+    return ProducerLookup.createReply(
+        this, request, /* isLocal= */ false, loop.getMonotonicNanos());
   }
 
   /** Returns the time of the topic's {@link SendClock}, which is after the send time floor. */

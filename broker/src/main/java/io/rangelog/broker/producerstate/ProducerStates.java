@@ -47,8 +47,7 @@ public final class ProducerStates {
       fetcher.getState().setLookup(lookup);
       reconcilersByTopicId.put(
           topicId,
-          new RowReconciler(
-              context.loop(), lookup, budget.getSpanBudget(), fetcher.getState()));
+          new RowReconciler(context.loop(), lookup, budget.getSpanBudget(), fetcher.getState()));
     }
     return fetcher;
   }

@@ -1,8 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import org.agrona.collections.LongHashSet;
-import java.util.HashMap;
-import java.util.Map;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_HIGH;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.ID_LOW;
 import static io.rangelog.broker.producerstate.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
@@ -21,9 +18,12 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -51,8 +51,7 @@ final class RowReconciler {
   private boolean running;
   private boolean stopped;
 
-  RowReconciler(
-      EventLoop loop, ProducerLookup lookup, SpanBudget budget, ProducerState state) {
+  RowReconciler(EventLoop loop, ProducerLookup lookup, SpanBudget budget, ProducerState state) {
     this.loop = loop;
     this.lookup = lookup;
     this.budget = budget;
@@ -112,8 +111,7 @@ final class RowReconciler {
       List<Query> batch = new ArrayList<>(queries);
       queries.clear();
       running = true;
-      lookup.lookUpProducers(
-          state, batch, results -> applyResults(batch, results));
+      lookup.lookUpProducers(state, batch, results -> applyResults(batch, results));
     } else if (nextRow == NO_ROW && visitsAllRows && !hasDroppedSpans) {
       delayTickCount = RETRY_DELAY_TICK_COUNT;
     }
@@ -139,7 +137,9 @@ final class RowReconciler {
     if (results.isEmpty()) {
       queries.addAll(batch);
       delayTickCount =
-          batch.stream().anyMatch(Query::needsScan) ? SCAN_DELAY_TICK_COUNT : RETRY_DELAY_TICK_COUNT;
+          batch.stream().anyMatch(Query::needsScan)
+              ? SCAN_DELAY_TICK_COUNT
+              : RETRY_DELAY_TICK_COUNT;
       return;
     }
     long previousSpanCount = sequenceSets.getSparseSpanCount();

@@ -84,8 +84,16 @@ final class RowSequences {
   boolean extendsLargeSet(int row, long sequence) {
     SparseSequences sequences = findSparseSequences(row);
     return sequences != null
-        && budget.isLargeSet(sequences.spans.getSpanCount())
+        && budget.isLargeTable(sparseSpanCount)
+        && budget.isLargeSet(countRetainedSpans(sequences))
         && (sequence < sequences.spans.getFirst(0) - 1 || sequence > sequences.spans.getEnd());
+  }
+
+  /** Returns how many spans {@link #trimRowsWithConfirmedGaps} cannot drop. */
+  private static int countRetainedSpans(SparseSequences sequences) {
+    SpanSet spans = sequences.spans;
+    return spans.getSpanCount()
+        - (sequences.hasConfirmedGaps ? spans.findSpan(sequences.lowestUnresolvedSequence) : 0);
   }
 
   long getSparseSpanCount() {
@@ -308,6 +316,8 @@ final class RowSequences {
   }
 
   private void countSparseProducers(long deltaProducerCount, long deltaSpanCount) {
+    budget.addSparseTables(
+        Long.signum(sparseProducerCount + deltaProducerCount) - Long.signum(sparseProducerCount));
     sparseProducerCount += deltaProducerCount;
     sparseSpanCount += deltaSpanCount;
     budget.addSparseRows(deltaProducerCount, deltaSpanCount);

@@ -1,6 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import java.util.stream.Stream;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ProducerScope;
@@ -13,7 +12,6 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds, on a stream's leader, the producer rows of its new scopes from the surviving blocks of
@@ -117,7 +116,7 @@ public final class ScopeRebuilder {
           requesting = true;
           fetcher.copyTable(
               address,
-            () -> {
+              () -> {
                 requesting = false;
                 requestBlocks();
               });

@@ -11,7 +11,8 @@ import java.util.Set;
  *   <li>Above the <i>target</i>, a row that is trimmed keeps only an equal share of it.
  *   <li>Above the <i>soft limit</i>, each {@link RowReconciler} fills and trims all its rows.
  *   <li>Above the <i>trim limit</i>, rows with confirmed gaps are trimmed without a full lookup.
- *   <li>Above the <i>admission limit</i>, leaders refuse the records that extend a large set.
+ *   <li>Above the <i>admission limit</i>, leaders refuse the records that extend a large set of a
+ *       large table, unless the next trim removes its excess.
  *   <li>Above the <i>hard limit</i>, rows are trimmed at once. Imports, start-up and records that
  *       no leader refuses can reach it.
  * </ol>
@@ -34,6 +35,7 @@ final class SpanBudget {
   private final int maxSpanCount;
   private final int maxResolvedSpanCount;
   private final Set<RowSequences> tables = new LinkedHashSet<>();
+  private int sparseTableCount;
   private long sparseRowCount;
   private long spanCount;
 
@@ -48,6 +50,11 @@ final class SpanBudget {
 
   void removeTable(RowSequences table) {
     tables.remove(table);
+  }
+
+  /** Counts the tables that have any sparse row. */
+  void addSparseTables(int deltaCount) {
+    sparseTableCount += deltaCount;
   }
 
   void addSparseRows(long deltaRowCount, long deltaSpanCount) {
@@ -73,6 +80,15 @@ final class SpanBudget {
   /** Returns whether a set is large enough for its records to be refused. */
   boolean isLargeSet(int setSpanCount) {
     return setSpanCount > maxSpanCount / SMALL_SET_DIVISOR && setSpanCount > getShareSpanCount();
+  }
+
+  /**
+   * Returns whether a table is large enough for its records to be refused. The others together hold
+   * at most half of the space between the admission limit and the hard limit.
+   */
+  boolean isLargeTable(long tableSpanCount) {
+    double headroomCount = maxSpanCount * (HARD_LIMIT_FACTOR - ADMISSION_LIMIT_FACTOR);
+    return tableSpanCount * sparseTableCount > headroomCount / 2;
   }
 
   boolean exceedsTarget() {

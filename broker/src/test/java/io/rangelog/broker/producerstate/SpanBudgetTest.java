@@ -90,6 +90,32 @@ class SpanBudgetTest {
     assertThat(table.getStatus(trimmedId, 2 * STEP + 2)).isEqualTo(SequenceStatus.NOT_STORED);
   }
 
+  @Test
+  void gapsOfOneTopicGetNoRecordOfASmallTopicRefused() {
+    ProducerTable smallTable = new ProducerTable(budget, 2, 2);
+    for (int index = 0; index < 100; index++) {
+      table.addSummary(new ProducerSummary(new ProducerId(0, index), 0, createSpans(28)), 0, 0);
+    }
+    smallTable.addSummary(new ProducerSummary(WAITING_ID, 0, createSpans(100)), 0, 0);
+
+    assertThat(budget.getSpanBudget().isExhausted()).isTrue();
+    assertThat(table.extendsLargeSet(new ProducerId(0, 0), 1000 * STEP)).isTrue();
+    assertThat(smallTable.extendsLargeSet(WAITING_ID, 1000 * STEP)).isFalse();
+
+    smallTable.addSummary(new ProducerSummary(WAITING_ID, 0, createSpans(200)), 0, 0);
+    assertThat(smallTable.extendsLargeSet(WAITING_ID, 1000 * STEP)).isTrue();
+  }
+
+  @Test
+  void spansThatTheNextTrimDropsGetNoRecordRefused() {
+    table.addSummary(new ProducerSummary(WAITING_ID, 2990 * STEP, createSpans(3000)), 0, 0);
+    assertThat(table.extendsLargeSet(WAITING_ID, 5000 * STEP)).isTrue();
+
+    table.getSequenceSets().loadSequences(table.findRow(WAITING_ID)).hasConfirmedGaps = true;
+
+    assertThat(table.extendsLargeSet(WAITING_ID, 5000 * STEP)).isFalse();
+  }
+
   private void addResolvedRows(long nowNanos) {
     int firstIndex = table.getProducerCount();
     for (int index = firstIndex; index < firstIndex + 100; index++) {

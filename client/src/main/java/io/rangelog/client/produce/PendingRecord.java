@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One send. The application's thread creates it, and after that only the loop uses it. It is a node
- * of two linked lists, so that resolving it in any order takes constant time.
+ * of three linked lists, so that resolving it in any order takes constant time.
  */
 final class PendingRecord {
+  static final long NO_SEQUENCE = -1;
+
   /** The approximate size of this object and its future. */
   private static final int OVERHEAD_BYTES = 128;
 
@@ -21,6 +23,8 @@ final class PendingRecord {
   final long keyHash;
   final int encodedLength;
   byte[] encoded;
+
+  /** An automatic producer's record has {@link #NO_SEQUENCE} until its first transmission. */
   long sequence;
 
   /** The send order over all producers of the client. */
@@ -53,6 +57,8 @@ final class PendingRecord {
   @Nullable PendingRecord nextInClient;
   @Nullable PendingRecord previousInProducer;
   @Nullable PendingRecord nextInProducer;
+  @Nullable PendingRecord previousInSendOrder;
+  @Nullable PendingRecord nextInSendOrder;
 
   PendingRecord(
       ProducerSendState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {

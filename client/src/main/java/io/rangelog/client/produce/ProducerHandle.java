@@ -113,7 +113,7 @@ abstract class ProducerHandle implements KeyAvailability {
     return CompletableFuture.failedFuture(failure);
   }
 
-  /** The loop assigns the sequences, in {@link DispatchOrder}. */
+  /** The loop assigns each sequence at its record's first transmission. */
   static final class Automatic extends ProducerHandle implements Producer {
     Automatic(Sender sender, ProducerSendState state) {
       super(sender, state);

@@ -33,6 +33,7 @@ final class ProducerSendState {
 
   private final ProducerId id;
   private final ProducerSequences sequences = new ProducerSequences();
+  private final SendOrderList unresolvedRecords = new SendOrderList();
   private long nextAutomaticSequence;
   private long recordsSinceReport;
   private long lastSentSequence = -1;
@@ -43,7 +44,8 @@ final class ProducerSendState {
   private int reportEpoch;
   private boolean established;
 
-  ProducerSendState(TopicSender topic, ProducerId id, long number, boolean automatic, long firstUseSeconds) {
+  ProducerSendState(
+      TopicSender topic, ProducerId id, long number, boolean automatic, long firstUseSeconds) {
     this.firstUseSeconds = firstUseSeconds;
     this.topic = topic;
     this.id = id;
@@ -52,9 +54,28 @@ final class ProducerSendState {
   }
 
   void addRecord(PendingRecord record) {
+    unresolvedRecords.addRecord(record);
     if (automatic) {
-      record.sequence = nextAutomaticSequence++;
+      record.sequence = PendingRecord.NO_SEQUENCE;
+    } else {
+      trackSequence(record);
     }
+  }
+
+  /**
+   * A record that waited for an unavailable key with a sequence would be a gap in the rows of all
+   * other brokers, which they must keep. So only a transmission assigns it.
+   */
+  private void assignSequences(List<PendingRecord> records) {
+    for (PendingRecord record : records) {
+      if (record.sequence == PendingRecord.NO_SEQUENCE) {
+        record.sequence = nextAutomaticSequence++;
+        trackSequence(record);
+      }
+    }
+  }
+
+  private void trackSequence(PendingRecord record) {
     sequences.addRecord(record);
     recordsSinceReport++;
     gapCountSinceIdle += record.sequence == lastSentSequence + 1 ? 0 : 1;
@@ -64,7 +85,10 @@ final class ProducerSendState {
   /** {@code result} is null for a record that has failed. */
   void removeRecord(PendingRecord record, @Nullable SendResult result) {
     established |= result != null;
-    sequences.removeRecord(record, result != null && isReportable(record, result));
+    unresolvedRecords.removeRecord(record);
+    if (record.sequence != PendingRecord.NO_SEQUENCE) {
+      sequences.removeRecord(record, result != null && isReportable(record, result));
+    }
   }
 
   /** Returns whether any record was acknowledged, so that some broker knows the ID. */
@@ -90,8 +114,9 @@ final class ProducerSendState {
     }
   }
 
-  /** Returns the summary for a section of unresolved {@code records}. */
+  /** Returns the summary for a section of unresolved {@code records}, which are transmitted now. */
   ProducerSummary createSummary(List<PendingRecord> records, long nowNanos, EventLoop loop) {
+    assignSequences(records);
     PendingRecord oldest = sequences.getOldestRecord();
     // A random draw replaces a counter per pair of producer and connection.
     boolean includeAll =
@@ -130,7 +155,7 @@ final class ProducerSendState {
   }
 
   void completeFlushes() {
-    PendingRecord oldest = sequences.getOldestRecord();
+    PendingRecord oldest = unresolvedRecords.getOldestRecord();
     if (oldest == null) {
       // Brokers keep each span from the last lowest unresolved sequence on, until they learn this.
       if (gapCountSinceIdle >= topic.getMinRecordsPerReport()) {

@@ -86,7 +86,9 @@ public final class Sender implements Ticker.Listener {
         topic -> {
           ProducerId id = ProducerId.createAutomatic(loop.getRandom());
           return new ProducerHandle.Automatic(
-              this, new ProducerSendState(topic, id, producerCount++, /* automatic= */ true, /* firstUseSeconds= */ 0));
+              this,
+              new ProducerSendState(
+                  topic, id, producerCount++, /* automatic= */ true, /* firstUseSeconds= */ 0));
         });
   }
 
@@ -96,7 +98,9 @@ public final class Sender implements Ticker.Listener {
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
-                this, new ProducerSendState(topic, id, id.low(), /* automatic= */ false, firstUseSeconds)));
+                this,
+                new ProducerSendState(
+                    topic, id, id.low(), /* automatic= */ false, firstUseSeconds)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */

@@ -44,7 +44,8 @@ final class AnswerChecker {
       boolean ambiguous =
           history.isLossAccepted()
               && (record.mayBeExpired(send.endNanos())
-                  || (record.isRefusedForLostState() && mayHaveExpiredRecord(history, record, send)));
+                  || (record.isRefusedForLostState()
+                      && mayHaveExpiredRecord(history, record, send)));
       if (send.outcome() == SentRecord.Outcome.STALE_SEQUENCE
           && !resolved
           && !ambiguous

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 /**
  * Judges a demand for {@code --accept-data-loss} by the injected faults. The demand is justified
  * only if the brokers cannot tell the state of the named topic or shard from one in which
- * continuing loses acknowledged data. A closed stream justifies it only as the source of producer state, because {@link
- * LossBudget} leaves its blocks a listed copy.
+ * continuing loses acknowledged data. A closed stream justifies it only as the source of producer
+ * state, because {@link LossBudget} leaves its blocks a listed copy.
  */
 final class LossDemandChecker {
   private final SimulatedCluster cluster;
@@ -36,7 +36,8 @@ final class LossDemandChecker {
     Stream<String> topics =
         model.getStreams().stream()
             .filter(stream -> !stream.isRemoved())
-            .filter(stream -> stream.isClosed() ? mayLackProducerState(stream) : mayLackBlocks(stream))
+            .filter(
+                stream -> stream.isClosed() ? mayLackProducerState(stream) : mayLackBlocks(stream))
             .map(stream -> "topic '%s',".formatted(model.getTopic(stream.getTopicId()).name()));
     Stream<String> shards =
         IntStream.range(ClusterView.ROOT_GROUP, cluster.getScenario().shardCount())
@@ -73,8 +74,8 @@ final class LossDemandChecker {
   }
 
   /**
-   * Only a majority of a stream is certain to have the producer state that a pending Open needs, and
-   * no block can rebuild what that state knows about a removed stream.
+   * Only a majority of a stream is certain to have the producer state that a pending Open needs,
+   * and no block can rebuild what that state knows about a removed stream.
    */
   private boolean mayLackProducerState(StreamModel source) {
     long failedCount =

@@ -1,11 +1,9 @@
 package io.rangelog.simulator.fault;
 
-import io.rangelog.simulator.observation.TopicView;
-import io.rangelog.broker.metadata.ReplicaId;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.Redundancy;
@@ -13,6 +11,7 @@ import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.TopicView;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.workload.Workload;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LossDemandCheckerTest {

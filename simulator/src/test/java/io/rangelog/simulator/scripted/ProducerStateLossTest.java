@@ -59,7 +59,8 @@ class ProducerStateLossTest {
     run.pollUntil(
         "the demand of an accepted loss",
         () -> listFindings().stream().anyMatch(finding -> finding.getWait().getNeedsDataLoss()));
-    SentRecord waiting = run.startProducer(TestProducer.appendFirstUse(run, "other")).send(Keys.UPPER);
+    SentRecord waiting =
+        run.startProducer(TestProducer.appendFirstUse(run, "other")).send(Keys.UPPER);
     assertThatThrownBy(() -> run.declareLost(replicaIds.getFirst(), /* acceptDataLoss= */ false))
         .hasMessageContaining("--accept-data-loss");
     assertThat(waiting.isAcknowledged()).isFalse();

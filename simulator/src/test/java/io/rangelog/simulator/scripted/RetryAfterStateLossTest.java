@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.proto.ForceOperations;
 import static io.rangelog.simulator.history.SentRecord.Outcome.APPENDED;
 import static io.rangelog.simulator.history.SentRecord.Outcome.STALE_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.workload.ClientSession;
@@ -64,7 +64,8 @@ class RetryAfterStateLossTest {
     ClientSession session = run.createClient(config -> config).getSession();
     String topicName = run.getTopic().name();
     SequencedProducer named = run.await(session.client().createProducerAsync(topicName, "named"));
-    SentRecord record = run.getModel().getHistory().createRecord(run.getTopic(), "p", Keys.UPPER, 8);
+    SentRecord record =
+        run.getModel().getHistory().createRecord(run.getTopic(), "p", Keys.UPPER, 8);
     byte[] key = Keys.UPPER.getBytes(StandardCharsets.UTF_8);
     assertThatThrownBy(() -> run.await(named.trySend(0, key, record.encodeValue())))
         .hasMessageContaining("ends with ~since-<current Unix time in seconds>");

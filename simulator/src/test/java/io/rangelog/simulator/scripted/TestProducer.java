@@ -1,8 +1,7 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.concurrent.TimeUnit;
-import io.rangelog.protocol.ProducerId;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A sequenced producer on its own client host. Its sends are recorded in the run's history. */

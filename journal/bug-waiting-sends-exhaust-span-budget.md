@@ -1,0 +1,22 @@
+# Records that waited for unavailable keys got sends to healthy keys refused
+
+**Found by** the simulator: seeds 22000785 and 22000869 at c0a99cd7, with budgets of 305 and 399 spans.
+
+**How it showed.** During an outage of other keys, the probe's record for a healthy key was refused with `TOO_MANY_SPANS`.
+
+**Cause.** The first guess, rows whose gaps cannot be confirmed, was wrong. A replay that printed the rows at each refusal showed almost no resolved spans. Most rows were those of automatic
+producers, the probe among them. The client numbered their records when they were sent, so each one that waited for an unavailable key was a gap on all other brokers, which they must keep. In seed 22000785, half of
+the budget was also held by other topics.
+
+**Fix.**
+
+- An automatic producer's record gets its sequence at its first transmission. Only the records that were in flight when their keys failed are gaps.
+- A leader refuses no record of a topic with few spans. Those topics share half of the space between the admission limit and the hard limit.
+- Spans that the next trim drops anyway, the resolved ones of a row with confirmed gaps, no longer make a set large.
+
+**Tests.** `SpanReportTest#waitingRecordsOfAnAutomaticProducerAreNoGaps`, `SpanBudgetTest#gapsOfOneTopicGetNoRecordOfASmallTopicRefused` and `#spansThatTheNextTrimDropsGetNoRecordRefused`.
+
+**Cost.** Two more references per unresolved record in the client. Small topics may use half of the space that imports had before the hard limit.
+
+**What remains.** A named producer's waiting sends are gaps by its own choice of sequences. Above 2.9 M of them per 512 MiB of heap, a broker must refuse new ones or forget old ones. It refuses,
+in the topics with many spans. Only imports and sequences between existing spans still reach the hard limit, where the oldest become stale.
