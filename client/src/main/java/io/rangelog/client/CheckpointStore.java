@@ -28,4 +28,14 @@ public interface CheckpointStore {
    * throws, its outcome may be unknown, and the next poll repeats it.
    */
   void updateCheckpoints(String topic, String group, UnaryOperator<List<Checkpoint>> update);
+
+  /**
+   * Returns a random number that was stored when the store was created, and that its backups
+   * include, or 0 if there is none. It tells a store that has lost a group's checkpoints, whose
+   * claims fail, from a new one, which starts at the cluster's cursor. It is called before each
+   * {@link #updateCheckpoints}, and may block and throw in the same way.
+   */
+  default long readStoreId() {
+    return 0;
+  }
 }

@@ -1,5 +1,7 @@
 package io.rangelog.client;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.security.SecureRandom;
 import static io.rangelog.client.JdbcTransactionRunner.bindParameters;
 
 import java.sql.Connection;
@@ -56,6 +58,13 @@ public final class JdbcCheckpointStore implements CheckpointStore {
       "UPDATE rangelog_groups SET claim_count = claim_count + 1" + WHERE_GROUP;
   private static final String INSERT_GROUP =
       "INSERT INTO rangelog_groups (topic, group_name, claim_count) VALUES (?, ?, 1)";
+
+  // No topic name starts with a dot. A third table would need the CREATE privilege in an upgrade.
+  private static final String SELECT_STORE_ID =
+      "SELECT claim_count FROM rangelog_groups WHERE topic = '.' AND group_name = 'store-id'";
+  private static final String INSERT_STORE_ID =
+      "INSERT INTO rangelog_groups (topic, group_name, claim_count) VALUES ('.', 'store-id', ?)";
+
   private static final String SELECT_CHECKPOINTS =
       "SELECT generation, cursor_text FROM rangelog_checkpoints" + WHERE_GROUP;
   private static final String SELECT_CHECKPOINT =
@@ -106,6 +115,7 @@ public final class JdbcCheckpointStore implements CheckpointStore {
             statement.execute(CREATE_GROUPS_TABLE);
             statement.execute(CREATE_CHECKPOINTS_TABLE);
           }
+          readOrInsertStoreId(connection);
           return true;
         });
   }
@@ -181,6 +191,43 @@ public final class JdbcCheckpointStore implements CheckpointStore {
               group, topic, e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>Tables that {@link #createTables} has not created get their ID now.
+   *
+   * @throws CheckpointStoreException if the database fails
+   */
+  @Override
+  public long readStoreId() {
+    AtomicLong storeId = new AtomicLong();
+    try {
+      runner.runUntilCommitted(
+          connection -> {
+            storeId.set(readOrInsertStoreId(connection));
+            return true;
+          });
+    } catch (SQLException e) {
+      throw new CheckpointStoreException(
+          "cannot read the ID of the checkpoint store: " + e.getMessage(), e);
+    }
+    return storeId.get();
+  }
+
+  private static long readOrInsertStoreId(Connection connection) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(SELECT_STORE_ID);
+        ResultSet rows = statement.executeQuery()) {
+      if (rows.next()) {
+        return rows.getLong(1);
+      }
+    }
+    long storeId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    try (PreparedStatement statement = connection.prepareStatement(INSERT_STORE_ID)) {
+      bindParameters(statement, storeId).executeUpdate();
+    }
+    return storeId;
   }
 
   /** The rows of one group, within one transaction. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.proto.StoreRewind;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.HashInterval;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cursor of one group, and which worker owns which keys. */
 final class Group {
+  private static final int MAX_REWIND_COUNT = 16;
+
   private final GroupKey key;
   private final LongSupplier generations;
   private final TreeMap<Long, GroupMember> workers = new TreeMap<>();
@@ -43,6 +46,12 @@ final class Group {
   long resetGeneration;
   long resetId;
 
+  /** Of the last checkpoint store in which a worker has claimed keys, or 0. */
+  long storeId;
+
+  /** The latest resets that have moved the store back, oldest first. */
+  private final List<StoreRewind> rewinds = new ArrayList<>();
+
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
 
@@ -59,6 +68,8 @@ final class Group {
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
     group.resetGeneration = snapshot.getResetGeneration();
     group.resetId = snapshot.getResetId();
+    group.storeId = snapshot.getStoreId();
+    group.rewinds.addAll(snapshot.getRewindsList());
     if (!snapshot.getStartCursor().isEmpty()) {
       group.startLine = CursorCodec.decode(snapshot.getStartCursor().toByteArray()).positions();
     }
@@ -78,6 +89,8 @@ final class Group {
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
         .setResetId(resetId)
+        .setStoreId(storeId)
+        .addAllRewinds(rewinds)
         .setStartCursor(startLine == null ? ByteString.EMPTY : encodeLine(startLine))
         .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
         .build();
@@ -121,6 +134,22 @@ final class Group {
         .filter(worker -> joinKey != 0 && worker.joinKey() == joinKey)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Ends the pending reset, if any. {@code replacedCursorHash} is 0 unless it was a rewind. */
+  void completeReset(long replacedCursorHash) {
+    if (resetGeneration != 0 && replacedCursorHash != 0) {
+      rewinds.add(
+          StoreRewind.newBuilder()
+              .setResetGeneration(resetGeneration)
+              .setReplacedCursorHash(replacedCursorHash)
+              .build());
+      if (rewinds.size() > MAX_REWIND_COUNT) {
+        rewinds.removeFirst();
+      }
+    }
+    resetGeneration = 0;
+    resetId = 0;
   }
 
   boolean needsTargets() {
@@ -200,6 +229,8 @@ final class Group {
         assignment
             .setResetGeneration(resetGeneration)
             .setResetId(resetId)
+            .setStoreId(storeId)
+            .addAllRewinds(rewinds)
             .setStartCursor(encodeLine(PositionLines.restrictLine(getStartLine(), startKeys)));
       }
     }

@@ -161,6 +161,11 @@ final class GroupTable {
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
+    if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
+      // The progress so far is that of another store, and thus the start of this one.
+      group.storeId = heartbeat.getStoreId();
+      setLines(group, group.line, null);
+    }
     if (!heartbeat.getCursor().isEmpty()) {
       Outcome outcome = commitCursor(group, worker, heartbeat);
       if (!outcome.isOk()) {
@@ -168,8 +173,7 @@ final class GroupTable {
       }
     }
     if (heartbeat.getResetApplied()) {
-      group.resetGeneration = 0;
-      group.resetId = 0;
+      group.completeReset(heartbeat.getReplacedCursorHash());
     }
     if (heartbeat.getLeave()) {
       group.removeWorker(worker.workerId());

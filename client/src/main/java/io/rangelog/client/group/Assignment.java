@@ -1,5 +1,7 @@
 package io.rangelog.client.group;
 
+import java.util.List;
+import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.WorkerAssignment;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param startLine the group's cursor before the store's progress. It has the owned keys, and with
  *     a reset all keys.
  * @param reset moves the store to {@code startLine}, unless the store has applied it before
+ * @param storeId of the last store in which a worker has claimed keys, or 0
+ * @param rewinds the latest resets that have moved the store back
  */
 record Assignment(
     long workerId,
@@ -21,9 +25,10 @@ record Assignment(
     IntervalMap<Long> line,
     IntervalSet revokedKeys,
     IntervalMap<Long> startLine,
-    @Nullable Reset reset) {
+    @Nullable Reset reset,
+ long storeId, List<StoreRewind> rewinds) {
   static final Assignment NONE =
-      new Assignment(0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null);
+      new Assignment(0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of());
 
   /**
    * A reset of the group.
@@ -41,7 +46,7 @@ record Assignment(
         GroupId.decodeLine(assignment.getStartCursor()),
         assignment.getResetGeneration() == 0
             ? null
-            : new Reset(assignment.getResetId(), assignment.getResetGeneration()));
+            : new Reset(assignment.getResetId(), assignment.getResetGeneration()), assignment.getStoreId(), assignment.getRewindsList());
   }
 
   boolean isJoined() {

@@ -1,5 +1,7 @@
 package io.rangelog.client.group;
 
+import io.rangelog.protocol.proto.StoreRewind;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
@@ -20,16 +22,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first claim after a reset applies it to all keys, and adds a <em>reset marker</em>: a row
  * whose generation is the negated reset ID. The store thus applies each reset once, even if a
- * restored cluster presents it again or has generations that are below the stored ones.
+ * restored cluster presents it again or has generations that are below the stored ones. The marker keeps the cursor that the reset replaced, if the reset moved any key back.
+ *
+ * <p>A claim fails if the store was restored to a state from which its output cannot be told.
  */
 final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private final GroupId group;
   private final Assignment assignment;
+  private final long storeId;
   private @Nullable Checkpoint result;
+  private long replacedCursorHash;
   private long maxStoredGeneration;
   private boolean usesCopiedProgress;
 
-  CheckpointClaim(GroupId group, Assignment assignment) {
+  CheckpointClaim(GroupId group, Assignment assignment, long storeId) {
+    this.storeId = storeId;
     this.group = group;
     this.assignment = assignment;
   }
@@ -37,6 +44,15 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   /** Returns the claimed checkpoint, or null if the claim needs a higher generation. */
   @Nullable Checkpoint getResult() {
     return result;
+  }
+
+  long getStoreId() {
+    return storeId;
+  }
+
+  /** Returns the hash of the cursor that the assignment's reset has moved back, or 0. */
+  long getReplacedCursorHash() {
+    return replacedCursorHash;
   }
 
   long getMaxStoredGeneration() {
@@ -54,8 +70,15 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     usesCopiedProgress = false;
     maxStoredGeneration = checkpoints.stream().mapToLong(Checkpoint::generation).max().orElse(0);
     Assignment.Reset reset = assignment.reset();
-    if (reset == null || checkpoints.stream().anyMatch(row -> row.generation() == -reset.id())) {
+    if (reset == null) {
+      checkRewinds(checkpoints);
       return claimKeys(checkpoints);
+    }
+    for (Checkpoint row : checkpoints) {
+      if (row.generation() == -reset.id()) {
+        replacedCursorHash = hashRewoundLine(GroupId.toLine(row.cursor()));
+        return claimKeys(checkpoints);
+      }
     }
     if (reset.id() == 0) {
       return claimKeys(applyResetWithoutId(checkpoints, reset));
@@ -67,9 +90,69 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     Cursor cursor = group.toCursor(assignment.startLine());
     List<Checkpoint> updated =
         new ArrayList<>(checkpoints.stream().filter(CheckpointClaim::isResetMarker).toList());
-    updated.add(new Checkpoint(-reset.id(), cursor));
+    IntervalMap<Long> replacedLine = mergeStoredLines(checkpoints);
+    replacedCursorHash = hashRewoundLine(replacedLine);
+    updated.add(
+        new Checkpoint(-reset.id(), replacedCursorHash == 0 ? cursor : group.toCursor(replacedLine)));
     updated.add(new Checkpoint(reset.generation(), cursor));
     return claimKeys(updated);
+  }
+
+  /**
+   * A reset reaches the store only with the next claim, so backups from just before and just after
+   * it have equal rows. Only the second may have had its output deleted for the replay.
+   */
+  private void checkRewinds(List<Checkpoint> checkpoints) {
+    for (StoreRewind rewind : assignment.rewinds()) {
+      if (maxStoredGeneration < rewind.getResetGeneration()) {
+        IntervalMap<Long> line = mergeStoredLines(checkpoints);
+        if (hashLine(line) == rewind.getReplacedCursorHash()) {
+          throw new RangelogException(
+              ErrorCode.INVALID_ARGUMENT,
+              String.format(
+                  "the checkpoint store of %s was restored to the cursor that a reset has since"
+                      + " moved back. If the backup was taken after that reset, repeat the reset."
+                      + " Otherwise reset the group to the restored cursor, %s",
+                  group, group.toCursor(line).encode()));
+        }
+      }
+    }
+  }
+
+  /** Only a store that the group has never used may start at the cluster's copy of the progress. */
+  private void checkMissingKeys(List<Checkpoint> checkpoints) {
+    if (storeId != 0
+        && storeId == assignment.storeId()
+        && (usesCopiedProgress || checkpoints.isEmpty())) {
+      throw new RangelogException(
+          ErrorCode.INVALID_ARGUMENT,
+          String.format(
+              "the checkpoint store has lost the rows of %s, as after a restore from before its"
+                  + " first poll. Reset the group to the first record whose output is missing",
+              group));
+    }
+  }
+
+  /** Returns the stored positions, without those of other topics. */
+  private IntervalMap<Long> mergeStoredLines(List<Checkpoint> checkpoints) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    for (Checkpoint row : checkpoints) {
+      TopicCursor cursor = CursorCodec.decode(row.cursor().toBytes());
+      if (!isResetMarker(row) && cursor.topicId() == group.topicId()) {
+        cursor.positions().getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
+      }
+    }
+    return line;
+  }
+
+  /** Returns 0 unless the assignment's reset moves a key of {@code line} back. */
+  private long hashRewoundLine(IntervalMap<Long> line) {
+    IntervalMap<Long> resetLine = assignment.startLine();
+    return PositionLines.mergeLines(resetLine, line).equals(resetLine) ? 0 : hashLine(line);
+  }
+
+  private long hashLine(IntervalMap<Long> line) {
+    return Hashes.hashKey(group.encodeLine(line).toByteArray());
   }
 
   /** Earlier releases applied a reset key by key, so only the generations tell what is left. */
@@ -112,6 +195,9 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     usesCopiedProgress =
         !PositionLines.restrictLine(line, missingKeys)
             .equals(PositionLines.restrictLine(assignment.startLine(), missingKeys));
+    if (assignment.reset() == null) {
+      checkMissingKeys(checkpoints);
+    }
     result = new Checkpoint(assignment.generation(), group.toCursor(line));
     updated.add(result);
     return updated;

@@ -175,6 +175,8 @@ final class GroupSession implements Ticker.Listener {
             .setMaxSeenGeneration(progress.maxSeenGeneration())
             .setClaimRefused(progress.claimRefused())
             .setResetApplied(progress.resetApplied())
+            .setReplacedCursorHash(progress.replacedCursorHash())
+            .setStoreId(progress.storeId())
             .setRelease(progress.canRelease())
             .setLeave(leave);
     if (!progress.committedLine().equals(storedLine)) {

@@ -35,6 +35,8 @@ final class Worker {
       long maxSeenGeneration,
       boolean claimRefused,
       boolean resetApplied,
+      long replacedCursorHash,
+      long storeId,
       boolean hasReadToEnd) {}
 
   /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
@@ -68,6 +70,10 @@ final class Worker {
 
   /** The store has applied the group's reset, and the coordinator may not know. */
   private boolean resetApplied;
+
+  // Both come from the last claim that the store has applied.
+  private long replacedCursorHash;
+  private long storeId;
 
   /** The coordinator has said, after the reader reached its end, that no key is moving here. */
   private boolean endConfirmed;
@@ -103,7 +109,11 @@ final class Worker {
       claimRefused = true;
       maxSeenGeneration = Math.max(maxSeenGeneration, claim.getMaxStoredGeneration());
     } else {
-      resetApplied |= claimed.reset() != null;
+      if (claimed.reset() != null) {
+        resetApplied = true;
+        replacedCursorHash = claim.getReplacedCursorHash();
+      }
+      storeId = claim.getStoreId();
       reader.startAtCheckpoint(checkpoint);
     }
   }
@@ -196,6 +206,8 @@ final class Worker {
         maxSeenGeneration,
         claimRefused,
         resetApplied,
+        replacedCursorHash,
+        storeId,
         reader.isAtEnd());
   }
 
@@ -242,6 +254,7 @@ final class Worker {
   synchronized void endSession() {
     claimRefused = false;
     resetApplied = false;
+    storeId = 0;
     reader.setAssignment(Assignment.NONE);
   }
 

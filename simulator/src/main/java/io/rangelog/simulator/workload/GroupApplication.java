@@ -1,5 +1,6 @@
 package io.rangelog.simulator.workload;
 
+import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
@@ -162,10 +163,17 @@ final class GroupApplication {
             .withProcessingTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 10_000)))
             .withConsumerOptions(
                 ConsumerOptions.createDefault().withPrefetchBytes(style.prefetchBytes()));
-    return group.usesStore() ? options.withCheckpointStore(this::updateOrFail) : options;
+    return group.usesStore() ? options.withCheckpointStore(new FailingStore()) : options;
   }
 
-  private void updateOrFail(String topic, String name, UnaryOperator<List<Checkpoint>> update) {
+  private final class FailingStore implements CheckpointStore {
+  @Override
+  public long readStoreId() {
+    return store.readStoreId();
+  }
+
+  @Override
+  public void updateCheckpoints(String topic, String name, UnaryOperator<List<Checkpoint>> update) {
     boolean fails = drawIrregularity();
     if (!fails || random.nextBoolean()) {
       store.updateCheckpoints(topic, name, update);
@@ -173,6 +181,7 @@ final class GroupApplication {
     if (fails) {
       throw new GroupWorker.StoreException();
     }
+  }
   }
 
   /** A listing commits barriers, which would wake a stalled consumer while the run drains. */

@@ -11,6 +11,18 @@ import java.util.function.UnaryOperator;
 /** The checkpoint store of one group. It outlives client processes, as a database does. */
 public final class MemoryCheckpointStore implements CheckpointStore {
   private List<Checkpoint> checkpoints = List.of();
+  private long storeId = 1;
+
+  /** Turns this into another store, which has no checkpoints. */
+  public void replaceStore() {
+    checkpoints = List.of();
+    storeId++;
+  }
+
+  @Override
+  public long readStoreId() {
+    return storeId;
+  }
 
   @Override
   public void updateCheckpoints(

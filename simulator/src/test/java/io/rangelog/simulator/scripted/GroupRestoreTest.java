@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.rangelog.client.Cursor;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,18 +68,85 @@ class GroupRestoreTest {
   void storeWithoutRowsStartsAtTheClustersCursor() {
     produceAndProcess();
 
-    store.updateCheckpoints(TOPIC, GROUP, _ -> List.of());
+    store.replaceStore();
     produceAndProcess();
 
     assertThat(output).isEqualTo(produced);
   }
 
   @Test
-  void storeThatIsRestoredFromBeforeItsFirstClaimStartsAtAReset() {
+  void workersThatClaimANewStoreOneAfterTheOtherStartAtTheClustersCursor() {
+    produceAndProcess();
+    store.replaceStore();
+    List<Worker> workers = List.of(startStoreWorker(), startStoreWorker());
+    cluster.runFor(Duration.ofSeconds(2));
+    produceRecord();
+
+    processRecords(workers.getFirst());
+    // The new assignment names the new store, which lacks the keys of the second worker.
+    cluster.await(workers.getLast().consumer().closeAsync());
+    processRecords(workers.getFirst());
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void storeThatIsRestoredFromBetweenARewindAndItsClaimNeedsAnotherReset() {
+    produceAndProcess();
+    resetGroup(StartPosition.earliest());
+    output.clear();
     Runnable restore = backUpStore();
     produceAndProcess();
 
     restore.run();
+    assertThat(catchClaimError()).hasMessageContainingAll("INVALID_ARGUMENT", "repeat the reset");
+    resetGroup(StartPosition.earliest());
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void rewindIsReportedByTheSuccessorOfAWorkerThatDiedAfterItsClaim() {
+    produceAndProcess();
+    Runnable restore = backUpStore();
+    resetGroup(StartPosition.earliest());
+    Worker first = startStoreWorker();
+    first.process().pause();
+    first.consumer().pollNow();
+    cluster.runFor(Duration.ofSeconds(4));
+    processBacklog();
+
+    restore.run();
+    String message = catchClaimError().getMessage();
+    resetGroup(StartPosition.after(Cursor.parse(message.substring(message.lastIndexOf(' ') + 1))));
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void storeThatIsRestoredFromBeforeTheLastCommitBeforeARewindResumesAtItsCursor() {
+    produceAndProcess();
+    Runnable restore = backUpStore();
+    produceAndProcess();
+    resetGroup(StartPosition.earliest());
+    processBacklog();
+
+    restore.run();
+    processBacklog();
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  void storeThatIsRestoredFromBeforeItsFirstClaimNeedsAReset() {
+    Runnable restore = backUpStore();
+    produceAndProcess();
+
+    restore.run();
+    assertThat(catchClaimError()).hasMessageContainingAll("INVALID_ARGUMENT", "lost the rows");
     resetGroup(StartPosition.earliest());
     produceAndProcess();
 
@@ -234,6 +303,14 @@ class GroupRestoreTest {
     GroupBatch batch = worker.consumer().pollNow();
     assertThat(batch).isNotEmpty();
     return batch;
+  }
+
+  private Throwable catchClaimError() {
+    Worker worker = startStoreWorker();
+    Throwable error = catchThrowable(worker.consumer()::pollNow);
+    assertThat(error).as("the error of the first poll").isNotNull();
+    cluster.await(worker.consumer().closeAsync());
+    return error;
   }
 
   private void produceRecord() {
