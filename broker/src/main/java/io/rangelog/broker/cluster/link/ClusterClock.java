@@ -1,5 +1,8 @@
 package io.rangelog.broker.cluster.link;
 
+import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.ArrayList;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.LinkedHashMap;
@@ -12,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts, but a single peer never outvotes the local clock. A broker that has
- * reached only one peer takes that peer's median instead, if it has one. The control loop updates
- * the clock, and any loop may read it.
+ * values, the earlier counts, but a single peer never outvotes the local clock. While fewer than two
+ * peers run, the missing votes are the last samples of peers that are down, or else a peer's median.
+ * The control loop updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -27,6 +30,8 @@ public final class ClusterClock {
 
   /** Clocks drift apart by at most one part in this many, which is twice NTP's fastest slew. */
   private static final long DRIFT_DIVISOR = 1_000;
+
+  private static final OffsetRange UNBOUNDED_OFFSETS = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /** A peer's wall clock had {@code wallClockNanos} between the two monotonic times. */
   private record Sample(long wallClockNanos, long requestNanos, long responseNanos) {
@@ -41,14 +46,15 @@ public final class ClusterClock {
 
   private record OffsetRange(long minNanos, long maxNanos) {}
 
-  /** The least recent comes first. A peer that is down keeps its vote, which breaks ties. */
+  /** The least recent comes first. */
   private final LinkedHashMap<Integer, Sample> samplesByBrokerId = new LinkedHashMap<>();
 
   /** The latest median that a peer has reported. */
   private @Nullable Sample medianSample;
 
-  private volatile OffsetRange offsets = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private volatile OffsetRange offsets = UNBOUNDED_OFFSETS;
   private volatile long majorityMaxOffsetNanos = Long.MAX_VALUE;
+  private volatile boolean hasOwnMedian;
   private volatile boolean starting;
   private long startNanos;
 
@@ -72,7 +78,7 @@ public final class ClusterClock {
 
   /** Returns the time for peers to adopt, or 0 if this broker has too few samples of its own. */
   public long getMedianTimeNanos(EventLoop loop) {
-    return majorityMaxOffsetNanos == Long.MAX_VALUE ? 0 : getTimeNanos(loop);
+    return hasOwnMedian ? getTimeNanos(loop) : 0;
   }
 
   /** Returns whether the first samples, which could outvote the local clock, are still awaited. */
@@ -113,33 +119,49 @@ public final class ClusterClock {
     }
   }
 
-  /** Applies the samples, and their age. The cluster has {@code peerCount} other brokers. */
-  public void updateOffsets(long nowNanos, int peerCount) {
+  /** Forgets the clock of a broker that will not return. */
+  public void removeSample(int brokerId) {
+    samplesByBrokerId.remove(brokerId);
+  }
+
+  /**
+   * Applies the samples, and their age. The cluster has {@code peerCount} other brokers, and {@code
+   * isRunning} tests their IDs.
+   */
+  public void updateOffsets(long nowNanos, int peerCount, IntPredicate isRunning) {
     int sampleCount = samplesByBrokerId.size();
-    if (sampleCount >= MIN_PEER_COUNT) {
+    List<Sample> votes = selectVotes(isRunning);
+    if (votes.size() >= MIN_PEER_COUNT) {
       long[] minOffsets =
-          samplesByBrokerId.values().stream()
-              .mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos))
-              .sorted()
-              .toArray();
+          votes.stream().mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos)).sorted().toArray();
       long[] maxOffsets =
-          samplesByBrokerId.values().stream()
-              .mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos))
-              .sorted()
-              .toArray();
-      majorityMaxOffsetNanos = maxOffsets[(sampleCount + 1) / 2];
-      int middleIndex = sampleCount / 2;
+          votes.stream().mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos)).sorted().toArray();
+      majorityMaxOffsetNanos = maxOffsets[(votes.size() + 1) / 2];
+      int middleIndex = votes.size() / 2;
       offsets = new OffsetRange(minOffsets[middleIndex - 1], maxOffsets[middleIndex]);
-    } else if (medianSample != null) {
-      offsets =
-          new OffsetRange(
-              medianSample.computeMinOffsetNanos(nowNanos),
-              medianSample.computeMaxOffsetNanos(nowNanos));
+    } else {
+      majorityMaxOffsetNanos = Long.MAX_VALUE;
+      offsets = UNBOUNDED_OFFSETS;
     }
+    hasOwnMedian = sampleCount >= MIN_PEER_COUNT;
     if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {
       starting = false;
     }
+  }
+
+  /** A clock that can no longer be read only breaks a tie, so it never outvotes two that agree. */
+  private List<Sample> selectVotes(IntPredicate isRunning) {
+    List<Sample> votes = new ArrayList<>();
+    List<Sample> tieBreakers = new ArrayList<>();
+    samplesByBrokerId
+        .reversed()
+        .forEach((brokerId, sample) -> (isRunning.test(brokerId) ? votes : tieBreakers).add(sample));
+    if (medianSample != null) {
+      tieBreakers.add(medianSample);
+    }
+    tieBreakers.stream().limit(Math.max(0, MIN_PEER_COUNT - votes.size())).forEach(votes::add);
+    return votes;
   }
 
   private final class ClockLoop implements EventLoop {

@@ -58,6 +58,10 @@ public final class SwimDriver implements SwimHost {
     if (viewVersion != view.getVersion()) {
       viewVersion = view.getVersion();
       view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
+      view.getBrokers().stream()
+          .map(broker -> broker.getEndpoint().getBrokerId())
+          .filter(brokerId -> view.isRetired(brokerId, view.getDiskId(brokerId)))
+          .forEach(local.getClock()::removeSample);
       peerCount = view.getBrokers().size() - 1;
       updateClock();
     }
@@ -155,7 +159,12 @@ public final class SwimDriver implements SwimHost {
   }
 
   private void updateClock() {
-    local.getClock().updateOffsets(local.getLoop().getMonotonicNanos(), peerCount);
+    local.getClock().updateOffsets(local.getLoop().getMonotonicNanos(), peerCount, this::isRunning);
+  }
+
+  private boolean isRunning(int brokerId) {
+    SwimMember member = node.getMember(brokerId);
+    return member == null || member.state() != MemberState.DEAD;
   }
 
   private BrokerGossip createGossip(BrokerLoad load, List<GroupLeader> ledGroups) {

@@ -1,5 +1,8 @@
 package io.rangelog.broker.cluster.link;
 
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.runtime.EventLoop;
@@ -17,6 +20,7 @@ class ClusterClockTest {
   private final SimulatedProcess correctProcess = scheduler.createProcess("reference");
   private final EventLoop loop = process.createLoop("control");
   private final ClusterClock clock = new ClusterClock();
+  private final Set<Integer> downIds = new HashSet<>();
 
   @Test
   void correctLocalClockIsUsedUnchangedBesideOneWrongPeer() {
@@ -43,6 +47,30 @@ class ClusterClockTest {
       addSample(1, offsetNanos, ROUND_TRIP_NANOS);
       assertThat(getErrorNanos()).isZero();
     }
+  }
+
+  @Test
+  void peersThatAreDownDoNotOutvoteClocksThatAgree() {
+    downIds.addAll(List.of(1, 2, 3));
+    downIds.forEach(brokerId -> addSample(brokerId, -HOUR_NANOS, ROUND_TRIP_NANOS));
+
+    for (int brokerId : List.of(4, 5)) {
+      addSample(brokerId, 0, ROUND_TRIP_NANOS);
+      assertThat(getErrorNanos()).isZero();
+    }
+  }
+
+  @Test
+  void peerThatIsDownBreaksATieUntilItIsRemoved() {
+    downIds.add(1);
+    addSample(1, 0, ROUND_TRIP_NANOS);
+    process.setWallClockOffsetNanos(HOUR_NANOS);
+    addSample(2, 0, ROUND_TRIP_NANOS);
+    assertThat(getErrorNanos()).isBetween(-ROUND_TRIP_NANOS, ROUND_TRIP_NANOS);
+
+    clock.removeSample(1);
+    addSample(2, 0, ROUND_TRIP_NANOS);
+    assertThat(getErrorNanos()).isEqualTo(HOUR_NANOS);
   }
 
   @Test
@@ -85,7 +113,7 @@ class ClusterClockTest {
         /* medianClockNanos= */ 0,
         requestNanos,
         loop.getMonotonicNanos());
-    clock.updateOffsets(loop.getMonotonicNanos(), /* peerCount= */ 2);
+    clock.updateOffsets(loop.getMonotonicNanos(), /* peerCount= */ 2, id -> !downIds.contains(id));
   }
 
   private long getErrorNanos() {
