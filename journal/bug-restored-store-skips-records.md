@@ -23,8 +23,6 @@ stayed in force forever, so each later claim replaced older rows with the *advan
 Keeping the reset in force, with its own cursor, passes `groups/01`, but only because that reset skips nothing. If records are billed
 between the backup and the reset, the restored tables would lose those. Exactly-once output needs the restored cursor.
 
-Two histories cannot be told apart, because a reset does not touch the store: "backup, reset, run, restore" and "reset, backup, run,
-restore". Both resume at the restored cursor, as the documents promise, and `docs/sql.md` says to repeat the reset in the second.
 A database failover that loses the first claim *can* be told apart: the worker is still running, and applies the reset again.
 
 ## A regression of the first fix
@@ -33,14 +31,27 @@ The first fix also started keys without a row at `startLine`. An independent mod
 store's tables, and billing counted 2,100 of 1,100 charges. Such keys are promised to start at the cluster's cursor, and do so again
 (`GroupRestoreTest.storeWithoutRowsStartsAtTheClustersCursor`).
 
-A backup from before the first claim looks exactly like a new store, so its keys start there too, and the output between is not
-written again unless the group is reset. The worker logs a warning in both cases. Failing the claim would be wrong in neither, but
-would break the promise, and programs that rely on it.
+## Two restores that still skipped output
+
+Both were first left to a warning and a sentence in the documents. They now fail the claim with `INVALID_ARGUMENT` until the group is reset.
+
+**A backup from before the group's first claim** has no rows, like a new store. The evidence is a random ID that `createTables()` stores, and that heartbeats
+report: a store with the ID that the group has used, and without its rows, has lost them. Replaying from `startLine` would be right for a restore, but would repeat
+output after rows were deleted by hand, hence the error. When the ID changes, `startLine` becomes the present cursor, or the second worker to claim keys in a new store would fail too.
+
+**A backup from between a reset and its claim** has the same rows as one from just before the reset, and the cluster is the same too. If the output was deleted for
+a replay, resuming skips it. If not, repeating the reset duplicates it. Only resets that move a key back have this ambiguity, and only for exactly the rows that the claim replaced.
+The group therefore keeps the hash of that cursor for its last 16 such resets, and every other backup resumes as before. The reset's marker row keeps the
+replaced cursor, so that a successor can report it if the claiming worker dies first.
+
+**What cannot be fixed.** A backup from before the tables' creation, or before their ID, leaves the store and the cluster exactly as a move of the output to a new database does. That is
+promised to continue at the cluster's cursor, so the worker only logs a warning.
 
 ## Tests
 
-`GroupRestoreTest` (`storeThatIsRestored…`, `lagFollowsARestoredStore`) and `GroupShardTest.storeCursorMovesBackButNotByADelayedHeartbeat`.
+`GroupRestoreTest` (`storeThatIsRestored…`, `rewindIsReported…`, `workersThatClaimANewStore…`, `lagFollowsARestoredStore`), `JdbcCheckpointStoreIT.backupOfNewTablesIncludesTheStoreId` and `GroupShardTest.storeCursorMovesBackButNotByADelayedHeartbeat`.
 
 ## Cost
 
 A group with a store keeps two cursors, and the larger counts against the limits. Group data has format version 2.
+Each claim takes one more transaction, for the ID. Undoing a rewinding reset with a backup from just before it now takes a second reset, to the cursor that the error names.

@@ -1,9 +1,8 @@
 package io.rangelog.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.security.SecureRandom;
 import static io.rangelog.client.JdbcTransactionRunner.bindParameters;
 
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,6 +11,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import javax.sql.DataSource;

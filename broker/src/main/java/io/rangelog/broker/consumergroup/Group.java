@@ -1,6 +1,5 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.proto.StoreRewind;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.HashInterval;
@@ -11,6 +10,7 @@ import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,10 +1,10 @@
 package io.rangelog.client.group;
 
-import java.util.List;
-import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.proto.WorkerAssignment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +26,11 @@ record Assignment(
     IntervalSet revokedKeys,
     IntervalMap<Long> startLine,
     @Nullable Reset reset,
- long storeId, List<StoreRewind> rewinds) {
+    long storeId,
+    List<StoreRewind> rewinds) {
   static final Assignment NONE =
-      new Assignment(0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of());
+      new Assignment(
+          0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of());
 
   /**
    * A reset of the group.
@@ -46,7 +48,9 @@ record Assignment(
         GroupId.decodeLine(assignment.getStartCursor()),
         assignment.getResetGeneration() == 0
             ? null
-            : new Reset(assignment.getResetId(), assignment.getResetGeneration()), assignment.getStoreId(), assignment.getRewindsList());
+            : new Reset(assignment.getResetId(), assignment.getResetGeneration()),
+        assignment.getStoreId(),
+        assignment.getRewindsList());
   }
 
   boolean isJoined() {

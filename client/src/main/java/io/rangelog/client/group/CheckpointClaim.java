@@ -1,16 +1,16 @@
 package io.rangelog.client.group;
 
-import io.rangelog.protocol.proto.StoreRewind;
-import io.rangelog.protocol.Hashes;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.StoreRewind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first claim after a reset applies it to all keys, and adds a <em>reset marker</em>: a row
  * whose generation is the negated reset ID. The store thus applies each reset once, even if a
- * restored cluster presents it again or has generations that are below the stored ones. The marker keeps the cursor that the reset replaced, if the reset moved any key back.
+ * restored cluster presents it again or has generations that are below the stored ones. The marker
+ * keeps the cursor that the reset replaced, if the reset moved any key back.
  *
  * <p>A claim fails if the store was restored to a state from which its output cannot be told.
  */
@@ -93,7 +94,8 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     IntervalMap<Long> replacedLine = mergeStoredLines(checkpoints);
     replacedCursorHash = hashRewoundLine(replacedLine);
     updated.add(
-        new Checkpoint(-reset.id(), replacedCursorHash == 0 ? cursor : group.toCursor(replacedLine)));
+        new Checkpoint(
+            -reset.id(), replacedCursorHash == 0 ? cursor : group.toCursor(replacedLine)));
     updated.add(new Checkpoint(reset.generation(), cursor));
     return claimKeys(updated);
   }

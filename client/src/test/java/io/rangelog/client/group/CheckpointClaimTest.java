@@ -122,7 +122,15 @@ class CheckpointClaimTest {
     return new CheckpointClaim(
         GROUP,
         new Assignment(
-            1, generation, createLine(keys, COPIED_POSITION), IntervalSet.EMPTY, startLine, reset, /* storeId= */ 0, List.of()), /* storeId= */ 0);
+            1,
+            generation,
+            createLine(keys, COPIED_POSITION),
+            IntervalSet.EMPTY,
+            startLine,
+            reset,
+            /* storeId= */ 0,
+            List.of()),
+        /* storeId= */ 0);
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {

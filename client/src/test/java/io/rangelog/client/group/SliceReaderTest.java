@@ -23,7 +23,8 @@ class SliceReaderTest {
     IntervalMap<Long> line = new IntervalMap<>();
     line.put(HashInterval.ALL, 10L);
     SliceReader reader = new SliceReader(this::createRefusedConsumer, /* usesStore= */ false);
-    reader.setAssignment(new Assignment(1, 1, line, IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of()));
+    reader.setAssignment(
+        new Assignment(1, 1, line, IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of()));
 
     assertThat(reader.readBatch(1).isEmpty()).isTrue();
 

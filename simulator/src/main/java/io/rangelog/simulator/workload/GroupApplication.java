@@ -1,7 +1,7 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.Checkpoint;
+import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.DataLostException;
@@ -167,21 +167,22 @@ final class GroupApplication {
   }
 
   private final class FailingStore implements CheckpointStore {
-  @Override
-  public long readStoreId() {
-    return store.readStoreId();
-  }
+    @Override
+    public long readStoreId() {
+      return store.readStoreId();
+    }
 
-  @Override
-  public void updateCheckpoints(String topic, String name, UnaryOperator<List<Checkpoint>> update) {
-    boolean fails = drawIrregularity();
-    if (!fails || random.nextBoolean()) {
-      store.updateCheckpoints(topic, name, update);
+    @Override
+    public void updateCheckpoints(
+        String topic, String name, UnaryOperator<List<Checkpoint>> update) {
+      boolean fails = drawIrregularity();
+      if (!fails || random.nextBoolean()) {
+        store.updateCheckpoints(topic, name, update);
+      }
+      if (fails) {
+        throw new GroupWorker.StoreException();
+      }
     }
-    if (fails) {
-      throw new GroupWorker.StoreException();
-    }
-  }
   }
 
   /** A listing commits barriers, which would wake a stalled consumer while the run drains. */

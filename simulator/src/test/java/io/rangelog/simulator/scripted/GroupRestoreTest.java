@@ -1,12 +1,12 @@
 package io.rangelog.simulator.scripted;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.rangelog.client.Cursor;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Checkpoint;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;

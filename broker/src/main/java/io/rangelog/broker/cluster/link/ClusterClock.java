@@ -1,11 +1,11 @@
 package io.rangelog.broker.cluster.link;
 
-import java.util.function.IntPredicate;
-import java.util.List;
-import java.util.ArrayList;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer's clock is known as a range of offsets from the local monotonic clock, and the local
  * wall clock is used unchanged while it lies within the median of those ranges. Of two middle
- * values, the earlier counts, but a single peer never outvotes the local clock. While fewer than two
- * peers run, the missing votes are the last samples of peers that are down, or else a peer's median.
- * The control loop updates the clock, and any loop may read it.
+ * values, the earlier counts, but a single peer never outvotes the local clock. While fewer than
+ * two peers run, the missing votes are the last samples of peers that are down, or else a peer's
+ * median. The control loop updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
   private static final int MAX_PEER_COUNT = 8;
@@ -31,7 +31,8 @@ public final class ClusterClock {
   /** Clocks drift apart by at most one part in this many, which is twice NTP's fastest slew. */
   private static final long DRIFT_DIVISOR = 1_000;
 
-  private static final OffsetRange UNBOUNDED_OFFSETS = new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private static final OffsetRange UNBOUNDED_OFFSETS =
+      new OffsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /** A peer's wall clock had {@code wallClockNanos} between the two monotonic times. */
   private record Sample(long wallClockNanos, long requestNanos, long responseNanos) {
@@ -133,9 +134,15 @@ public final class ClusterClock {
     List<Sample> votes = selectVotes(isRunning);
     if (votes.size() >= MIN_PEER_COUNT) {
       long[] minOffsets =
-          votes.stream().mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos)).sorted().toArray();
+          votes.stream()
+              .mapToLong(sample -> sample.computeMinOffsetNanos(nowNanos))
+              .sorted()
+              .toArray();
       long[] maxOffsets =
-          votes.stream().mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos)).sorted().toArray();
+          votes.stream()
+              .mapToLong(sample -> sample.computeMaxOffsetNanos(nowNanos))
+              .sorted()
+              .toArray();
       majorityMaxOffsetNanos = maxOffsets[(votes.size() + 1) / 2];
       int middleIndex = votes.size() / 2;
       offsets = new OffsetRange(minOffsets[middleIndex - 1], maxOffsets[middleIndex]);
@@ -156,7 +163,8 @@ public final class ClusterClock {
     List<Sample> tieBreakers = new ArrayList<>();
     samplesByBrokerId
         .reversed()
-        .forEach((brokerId, sample) -> (isRunning.test(brokerId) ? votes : tieBreakers).add(sample));
+        .forEach(
+            (brokerId, sample) -> (isRunning.test(brokerId) ? votes : tieBreakers).add(sample));
     if (medianSample != null) {
       tieBreakers.add(medianSample);
     }

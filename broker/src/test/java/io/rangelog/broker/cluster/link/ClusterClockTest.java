@@ -1,13 +1,13 @@
 package io.rangelog.broker.cluster.link;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
