@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.util.List;
@@ -9,6 +12,13 @@ enum Rollback {
   RESTORE,
   TRUNCATED_LOG,
   FLIPPED_LAST_GROUP;
+
+  /** Returns the action that rolls the state directory back, so that it reveals no later loss. */
+  static Runnable prepareStateDirectoryLoss(BrokerHost broker) {
+    MachineMemory memory = Objects.requireNonNull(broker.getRunningBroker()).storage().getPersistentMemory();
+    long[] values = IntStream.range(0, MachineMemory.SLOT_COUNT).mapToLong(memory::getValue).toArray();
+    return () -> IntStream.range(0, values.length).forEach(index -> memory.setValue(index, values[index]));
+  }
 
   /** Marks the current state of the disk, and returns the action that destroys later writes. */
   Runnable prepareLoss(ScriptedRun run, BrokerHost broker) {

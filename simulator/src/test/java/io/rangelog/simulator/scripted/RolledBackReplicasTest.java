@@ -105,32 +105,13 @@ class RolledBackReplicasTest {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
     List<BrokerHost> replicas = handOffToNonMembers(run);
     Runnable restore = takeSnapshots(replicas);
-    List<MachineMemory> memories =
-        replicas.stream()
-            .map(
-                broker ->
-                    Objects.requireNonNull(broker.getRunningBroker())
-                        .storage()
-                        .getPersistentMemory())
-            .toList();
-    List<long[]> savedValues =
-        memories.stream()
-            .map(
-                memory ->
-                    IntStream.range(0, MachineMemory.SLOT_COUNT)
-                        .mapToLong(memory::getValue)
-                        .toArray())
-            .toList();
+    List<Runnable> stateLosses = replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
     run.startProducer("producer").sendAndWait(Keys.UPPER);
     run.forceOperation(ForceOperations.Kind.SPLIT);
 
     restore.run();
     replicas.forEach(BrokerHost::losePower);
-    for (int index = 0; index < memories.size(); index++) {
-      for (int slotIndex = 0; slotIndex < MachineMemory.SLOT_COUNT; slotIndex++) {
-        memories.get(index).setValue(slotIndex, savedValues.get(index)[slotIndex]);
-      }
-    }
+    stateLosses.forEach(Runnable::run);
 
     assertWaitUntilAcceptance(run, replicas);
   }

@@ -73,6 +73,7 @@ class StalledRecoveryTest {
     run.runFor(Duration.ofSeconds(1));
     Runnable restoreLeader = Rollback.RESTORE.prepareLoss(run, leader);
     Runnable restoreFollower = Rollback.RESTORE.prepareLoss(run, follower);
+    Runnable hideFollowerRestore = Rollback.prepareStateDirectoryLoss(follower);
     FrameRules rules = run.getFrameRules();
     FrameRules.Rule appends =
         rules.hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isTo(fetcher.getBrokerId())));
@@ -84,6 +85,7 @@ class StalledRecoveryTest {
     leader.crash();
     follower.losePower();
     restoreFollower.run();
+    hideFollowerRestore.run();
     leader.start();
     follower.start();
     run.waitUntil("the copy", () -> stream.getDurablePosition(fetcher.getBrokerId()) >= position);
