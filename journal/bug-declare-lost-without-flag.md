@@ -24,6 +24,12 @@ with earlier disks, the command retires only those, and a second one retires the
 While two of three brokers are down, neither can be retired without the flag. Retiring one ended no wait anyway. A broker whose disk was once
 replaced needs the command twice.
 
+## The answer came before a second copy
+
+The command answered once its own broker had stored the declaration. If that broker then failed, the retired disk could serve again
+(P12). It now waits until another broker shows the same declarations, unless none is reachable
+(`OldDiskTest#answeredDeclarationOutlastsTheBrokerThatAnsweredIt`). That costs about 100 ms.
+
 ## What remains
 
 The check cannot see the streams of a shard without a leader, or a shard of which no member runs. Their recoveries still demand the acceptance.

@@ -24,5 +24,18 @@ A container with a read-only home needs `XDG_STATE_HOME`. Two copies of one data
 
 ## What remains
 
-Backups on new machines are by definition a copy of the cluster (P16), so founders that lose their state directories behind a
-partition still fork. If both sides have been restored at some time, a healthy leader can still stop.
+**Founders that are restored on new machines behind a partition still fork**
+(`OldDiskTest#backupsFromBeforeTheClusterGrewDoNotLeadAloneOnNewMachines`, expected to fail). No fix is possible within P16. Take a cluster
+of three that is backed up and destroyed, and one that is backed up, grows, and is cut off from the new machines. The restored brokers have the same
+disks, state directories, settings and messages in both. P16 demands that they serve by themselves in the first case, so they do in the second.
+Only a command for every restore on new machines would separate the two.
+
+The healing is repaired. If both sides had been restored at some time, a healthy leader could stop. That tie now goes against the log with the
+later restore of the whole cluster, which is how a fork starts (`RaftDivergenceTest#followerWithTheLaterClusterRestoreStopsIfBothWereRestored`).
+The wrong side can still stop if the original was restored after the backup was taken.
+
+## A replaced disk that returns
+
+A disk that was replaced but not declared lost retakes its broker ID once the replacement is stopped. By reading `RegistryLeader.mayReplaceDisk`,
+that is no bug: it may hold the only copy, so P4 needs it to return. Members and replicas name their disk, so it never answers for the
+replacement (`OldDiskTest#replacedDiskThatReturnsRejoins`). A disk that was declared lost is refused.

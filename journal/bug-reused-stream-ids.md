@@ -31,5 +31,5 @@ Forgotten streams occupy their disks until the directories are emptied. A shard'
 
 ## What remains
 
-A disk from an abandoned history is noticed only by a Raft group of which it is a member. A cursor carries no epoch, so one from an
+A disk from an abandoned history has [its own file](bug-abandoned-backup-halts-healthy-brokers.md). A cursor carries no epoch, so one from an
 abandoned history skips new records if the clocks have also gone back.

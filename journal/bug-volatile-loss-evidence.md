@@ -43,8 +43,7 @@ a new machine, an election without a verified majority waits for every registere
 
 ## What remains
 
-- A loss of the writes since the last checkpoint is not detected if the machine also reboots (the rest of L4). Storing every sync counter
-  in the state directory would put a second disk on the path of each commit.
+- The loss of the last writes together with a reboot has [its own file](bug-final-writes-lost-with-a-reboot.md).
 - A broker stores an announced term within a tick. A partial restore is missed if every unrestored broker was down or cut off since the backup.
   The streams that the shard has forgotten are then kept.
 - L22 is the wait for a registered broker that was gone before the backup. It is by design (I8), and the runbook now has the step.

@@ -176,8 +176,10 @@ inline run_unanimous_election() {
     required_disks = required_disks | (required_disks & informed_disks & ~lost_disks ->
         learners[bit_index] & ~MEMBERS(parent[bit_index]) : 0)
   }
-  /* After an accepted loss, every running broker is asked. */
-  required_disks = (IS_MAJORITY(lost_disks, voters[LAST]) -> ALL_DISKS : required_disks);
+  /* Once a voter's loss is accepted, as a lost majority demands, every running broker is asked. */
+  required_disks = ((lost_disks & voters[LAST]) != 0 &&
+      (IS_MAJORITY(lost_disks, voters[LAST]) || IS_MAJORITY(lost_disks, PREVIOUS_VOTERS)) ->
+      ALL_DISKS : required_disks);
   required_disks = (required_disks & rolled_back_disks & ~lost_disks -> ALL_DISKS : required_disks);
 #endif
   grantors = required_disks & ~lost_disks;

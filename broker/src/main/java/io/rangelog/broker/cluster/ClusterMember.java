@@ -121,6 +121,10 @@ final class ClusterMember implements ControlPlane {
         draining);
   }
 
+  boolean hasRootLeader() {
+    return leaders.findLeader(ClusterView.ROOT_GROUP) != null;
+  }
+
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (request.hasDeclareBrokerLost()) {
       declareLostGate.onRequest(request, responder);
@@ -137,6 +141,7 @@ final class ClusterMember implements ControlPlane {
         leaders.sendHint(sender, frame.getLeaderRequest().getGroup());
         groups.sendWait(sender, frame.getLeaderRequest().getGroup());
       }
+      case HISTORY_RESPONSE -> groups.onHistoryResponse(frame.getHistoryResponse());
       case GROUP_WAIT -> leaders.offerWait(frame.getGroupWait());
       case GROUP_LEADER -> onGroupLeader(sender, frame.getGroupLeader(), frame.getStateVersion());
       case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());

@@ -111,7 +111,10 @@ final class ControlLoopState implements PeerLinks.Listener {
       if (isLost(sender)) {
         return;
       }
-      stateSync.observeVersion(sender, frame.getStateVersion());
+      // The registry of an abandoned history may have a higher version than the present one.
+      if (!sender.getHistoryUnconfirmed() || !local.isHistoryConfirmed()) {
+        stateSync.observeVersion(sender, frame.getStateVersion());
+      }
       if (store.hasCluster() && !copyGuard.admitSender(sender, store.getView())) {
         return;
       }
@@ -148,7 +151,10 @@ final class ControlLoopState implements PeerLinks.Listener {
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
       case LOSS_DECLARATIONS -> {
-        if (store.hasCluster()) {
+        // Without a root leader, no history can be confirmed, and a declaration may end that wait.
+        boolean awaitsConfirmation =
+            sender.getHistoryUnconfirmed() && member != null && member.hasRootLeader();
+        if (store.hasCluster() && !awaitsConfirmation) {
           lossTable.onDeclarations(frame.getLossDeclarations());
         }
       }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Invariant I8 for metadata. */
 class OldDiskTest {
@@ -214,6 +215,17 @@ class OldDiskTest {
     for (TestBroker broker : cluster.brokers) {
       assertThat(cluster.readNames(broker)).containsExactly("acknowledged");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-metadata-fork.md", withExceptions = AssertionError.class)
+  void backupsFromBeforeTheClusterGrewDoNotLeadAloneOnNewMachines() {
+    List<TestBroker> founders = restoreFoundersAfterGrowth(true);
+    founders.forEach(TestBroker::crash);
+    founders.forEach(founder -> founder.disk.moveToNewMachine());
+    founders.forEach(TestBroker::startProcess);
+
+    assertNoCoordinatorStarts();
   }
 
   @Test
@@ -450,6 +462,23 @@ class OldDiskTest {
     cluster.waitUntilHealthy(3_000);
     bystander.startProcess();
     assertThatThrownBy(() -> cluster.runFor(1_000)).hasStackTraceContaining("was declared lost");
+  }
+
+  @Test
+  void answeredDeclarationOutlastsTheBrokerThatAnsweredIt() {
+    subject.crash();
+    cluster.runFor(3_000);
+    bystander.disk.setSyncDelayNanos(TestCluster.toNanos(200));
+
+    assertThat(cluster.declareLost(holder, subject.getBrokerId(), false).hasBrokerLost()).isTrue();
+    holder.losePower();
+    bystander.disk.setHung(true);
+    bystander.losePower();
+    bystander.disk.setHung(false);
+    bystander.startProcess();
+    subject.startProcess();
+
+    assertThatThrownBy(() -> cluster.runFor(3_000)).hasMessageContaining("was declared lost");
   }
 
   @Test

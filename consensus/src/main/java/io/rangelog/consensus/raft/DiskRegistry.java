@@ -31,10 +31,11 @@ public interface DiskRegistry {
    */
   boolean isExcludedFromRestore();
 
-  /**
-   * Returns whether the local disk has ever lost writes, or moved to a machine that cannot tell.
-   */
-  boolean mayHaveBeenRestored();
+  /** Like {@link #isRolledBackSince}, and also true after a move to a machine that cannot tell. */
+  boolean mayHaveBeenRestoredSince(long lineageId);
+
+  /** Returns false while the local disk may be a backup of an abandoned history. */
+  boolean isHistoryConfirmed();
 
   /** Returns the highest term of which the local disk knows that a leader committed in it. */
   long getAnnouncedTerm();

@@ -144,6 +144,7 @@ final class Follower {
         .setAcceptedIndex(acceptedIndex)
         .setDurableIndex(reportedDurableIndex)
         .setReadRound(readRound)
+        .setRestoreTerm(log.getRestoreTerm())
         .setRestoreEvidence(context.getRestoreEvidence());
     context.send(leader, RaftMessage.newBuilder().setAppendResponse(response));
   }

@@ -31,10 +31,11 @@ record MemberContext(
   }
 
   RestoreEvidence getRestoreEvidence() {
-    if (!host.mayHaveBeenRestored()) {
+    if (!host.mayHaveBeenRestoredSince(0)) {
       return RestoreEvidence.NEVER_RESTORED;
     }
-    return getCommittedLineageId() != 0 && host.isRolledBackSince(getCommittedLineageId())
+    long lineageId = getCommittedLineageId();
+    return (lineageId == 0 ? !host.isHistoryConfirmed() : host.mayHaveBeenRestoredSince(lineageId))
         ? RestoreEvidence.JUST_RESTORED
         : RestoreEvidence.POSSIBLY_RESTORED;
   }

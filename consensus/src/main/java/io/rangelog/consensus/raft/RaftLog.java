@@ -4,8 +4,10 @@ import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.SnapshotHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The entries after a compacted prefix, the memberships that they define, and how far they are
@@ -133,8 +135,25 @@ final class RaftLog {
   /** Returns whether the snapshot's history differs from the committed entries of this log. */
   boolean isDivergent(SnapshotHeader snapshot) {
     long index = Math.min(commitIndex, snapshot.getIndex());
-    return !listJumpsThrough(termJumps, index)
-        .equals(listJumpsThrough(snapshot.getTermJumpsList(), index));
+    return !mapJumpTerms(termJumps, index).equals(mapJumpTerms(snapshot.getTermJumpsList(), index));
+  }
+
+  /** Returns whether a jump has passed {@code term} without an accepted loss of its entries. */
+  boolean isTermSkipped(long term) {
+    return termJumps.stream()
+        .anyMatch(
+            jump ->
+                jump.hasPreviousTerm() && jump.getPreviousTerm() < term && term < jump.getTerm());
+  }
+
+  /** Returns the term that the last committed restore of the whole cluster started, or 0. */
+  long getRestoreTerm() {
+    for (SnapshotHeader.TermJump jump : termJumps.reversed()) {
+      if (jump.getClusterRestored() && jump.getIndex() <= commitIndex) {
+        return jump.getTerm();
+      }
+    }
+    return 0;
   }
 
   SnapshotHeader createSnapshotHeader(long index) {
@@ -149,11 +168,15 @@ final class RaftLog {
   /** Returns the index of the new entry. */
   long append(LogEntry entry) {
     if (entry.getTerm() >> Election.TERM_JUMP_SHIFT != getLastTerm() >> Election.TERM_JUMP_SHIFT) {
-      termJumps.add(
+      SnapshotHeader.TermJump.Builder jump =
           SnapshotHeader.TermJump.newBuilder()
               .setIndex(getLastIndex() + 1)
               .setTerm(entry.getTerm())
-              .build());
+              .setClusterRestored(entry.getClusterRestored());
+      if (!entry.getEntriesLost()) {
+        jump.setPreviousTerm(getLastTerm());
+      }
+      termJumps.add(jump.build());
     }
     long sizeBytes = (long) entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
     entries.add(new SizedEntry(entry, getCumulativeBytes(getLastIndex()) + sizeBytes));
@@ -220,6 +243,13 @@ final class RaftLog {
   private static List<SnapshotHeader.TermJump> listJumpsThrough(
       List<SnapshotHeader.TermJump> jumps, long index) {
     return jumps.stream().filter(jump -> jump.getIndex() <= index).toList();
+  }
+
+  /** Maps indexes to terms. The other fields of a jump depend on the release that recorded it. */
+  private static Map<Long, Long> mapJumpTerms(List<SnapshotHeader.TermJump> jumps, long index) {
+    return listJumpsThrough(jumps, index).stream()
+        .collect(
+            Collectors.toMap(SnapshotHeader.TermJump::getIndex, SnapshotHeader.TermJump::getTerm));
   }
 
   private long getCumulativeBytes(long index) {

@@ -235,6 +235,14 @@ public final class RaftNode<R> {
     return election.getLastWait();
   }
 
+  /**
+   * Returns whether the entries that a leader committed in {@code term} belong to a history that a
+   * restore has abandoned. The answer is valid only in a callback of {@link #confirmLeadership}.
+   */
+  public boolean isTermAbandoned(long term) {
+    return term > log.getLastTerm() || log.isTermSkipped(term);
+  }
+
   /** Returns how many elections a group has held on the way to {@code term}. */
   public static long countElections(long term) {
     return term % (1L << Election.TERM_JUMP_SHIFT);
@@ -291,7 +299,7 @@ public final class RaftNode<R> {
       }
       case DIVERGENCE_NOTICE -> {
         // Its broker would otherwise serve the streams and producer state of another history.
-        if (host.mayHaveBeenRestored()) {
+        if (host.mayHaveBeenRestoredSince(0)) {
           throw context.createDivergenceError(sender);
         }
       }

@@ -5,7 +5,6 @@ import io.rangelog.consensus.proto.AppendResponse;
 import io.rangelog.consensus.proto.DivergenceNotice;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
-import io.rangelog.consensus.proto.RestoreEvidence;
 import io.rangelog.consensus.proto.SnapshotProgress;
 import java.util.List;
 import java.util.function.Supplier;
@@ -87,7 +86,7 @@ final class Replicator {
     boolean rejectsCommittedIndex =
         response.getRejectedIndex() > 0 && response.getRetryIndex() >= response.getRejectedIndex();
     if (!diverged && (rejectsCommittedIndex || response.getAcceptedIndex() > log.getLastIndex())) {
-      onDivergence(response.getRestoreEvidence());
+      onDivergence(response);
     }
     if (diverged) {
       context.send(
@@ -149,13 +148,17 @@ final class Replicator {
 
   /**
    * Of two diverged members, the one with the stronger evidence of a restore has forked. If that is
-   * equal: restored brokers continue alone only if they know none of the others, so a leader that
-   * knew the follower's earlier lineage is not one of them, and any other leader stops.
+   * equal, it is the one whose log has the later restore of the whole cluster. Restored brokers
+   * continue alone only if they know none of the others, so a leader that knew the follower's
+   * earlier lineage is not one of them either.
    */
-  private void onDivergence(RestoreEvidence followerEvidence) {
-    int evidenceOrder = followerEvidence.compareTo(context.getRestoreEvidence());
+  private void onDivergence(AppendResponse response) {
+    int evidenceOrder = response.getRestoreEvidence().compareTo(context.getRestoreEvidence());
+    boolean winsTie =
+        response.getRestoreTerm() > log.getRestoreTerm()
+            || context.history().hasPredecessor(follower);
     IllegalStateException error = context.createDivergenceError(follower);
-    if (evidenceOrder < 0 || (evidenceOrder == 0 && !context.history().hasPredecessor(follower))) {
+    if (evidenceOrder < 0 || (evidenceOrder == 0 && !winsTie)) {
       throw error;
     }
     diverged = true;

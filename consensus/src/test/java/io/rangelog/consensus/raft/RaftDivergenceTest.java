@@ -16,6 +16,7 @@ class RaftDivergenceTest {
   private final RaftCluster cluster = RaftCluster.createWithLeader(3);
   private final SimulatedMember leader = cluster.getMember(0);
   private final SimulatedMember follower = cluster.startMember(new MemberId(3, 1, 1));
+  private long followerRestoreTerm;
 
   @BeforeEach
   void addFollower() {
@@ -47,6 +48,19 @@ class RaftDivergenceTest {
   @Test
   void restoredFollowerStopsInsteadOfALeaderThatNeverKnewItsPredecessor() {
     follower.restored = true;
+
+    reportDivergence();
+
+    assertThatThrownBy(() -> cluster.runForMillis(1000))
+        .hasMessageContaining("brokers 3 and 0 have committed different metadata");
+    assertThat(leader.leading).isTrue();
+  }
+
+  @Test
+  void followerWithTheLaterClusterRestoreStopsIfBothWereRestored() {
+    leader.restored = true;
+    follower.restored = true;
+    followerRestoreTerm = 5L << Election.TERM_JUMP_SHIFT;
 
     reportDivergence();
 
@@ -88,6 +102,7 @@ class RaftDivergenceTest {
             .setAppendResponse(
                 AppendResponse.newBuilder()
                     .setAcceptedIndex(status.lastIndex() + 1)
+                    .setRestoreTerm(followerRestoreTerm)
                     .setRestoreEvidence(
                         follower.restored
                             ? RestoreEvidence.POSSIBLY_RESTORED

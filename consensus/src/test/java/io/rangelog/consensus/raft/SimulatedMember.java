@@ -164,8 +164,13 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public boolean mayHaveBeenRestored() {
-    return restored;
+  public boolean mayHaveBeenRestoredSince(long lineageId) {
+    return restored && lineageId == 0;
+  }
+
+  @Override
+  public boolean isHistoryConfirmed() {
+    return true;
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The ways in which a stopped broker's disk can lose its latest writes and still look intact. */
 enum Rollback {
@@ -15,9 +15,12 @@ enum Rollback {
 
   /** Returns the action that rolls the state directory back, so that it reveals no later loss. */
   static Runnable prepareStateDirectoryLoss(BrokerHost broker) {
-    MachineMemory memory = Objects.requireNonNull(broker.getRunningBroker()).storage().getPersistentMemory();
-    long[] values = IntStream.range(0, MachineMemory.SLOT_COUNT).mapToLong(memory::getValue).toArray();
-    return () -> IntStream.range(0, values.length).forEach(index -> memory.setValue(index, values[index]));
+    MachineMemory memory =
+        Objects.requireNonNull(broker.getRunningBroker()).storage().getPersistentMemory();
+    long[] values =
+        IntStream.range(0, MachineMemory.SLOT_COUNT).mapToLong(memory::getValue).toArray();
+    return () ->
+        IntStream.range(0, values.length).forEach(index -> memory.setValue(index, values[index]));
   }
 
   /** Marks the current state of the disk, and returns the action that destroys later writes. */

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
-import io.rangelog.runtime.MachineMemory;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -105,7 +103,8 @@ class RolledBackReplicasTest {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
     List<BrokerHost> replicas = handOffToNonMembers(run);
     Runnable restore = takeSnapshots(replicas);
-    List<Runnable> stateLosses = replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
+    List<Runnable> stateLosses =
+        replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
     run.startProducer("producer").sendAndWait(Keys.UPPER);
     run.forceOperation(ForceOperations.Kind.SPLIT);
 

@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster.group;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
+import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -122,7 +123,11 @@ final class RaftGroup<R> implements RaftHost {
     if (leadership == null) {
       return false;
     }
-    leadership.role().onMessage(sender, message);
+    if (message.hasCheckedTerm()) {
+      node.confirmLeadership(() -> sendHistoryResponse(sender, message.getCheckedTerm()));
+    } else {
+      leadership.role().onMessage(sender, message);
+    }
     return true;
   }
 
@@ -208,8 +213,13 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
-  public boolean mayHaveBeenRestored() {
-    return getLossSince(0) != WriteLoss.NO_KNOWN_LOSS;
+  public boolean mayHaveBeenRestoredSince(long lineageId) {
+    return getLossSince(lineageId) != WriteLoss.NO_KNOWN_LOSS;
+  }
+
+  @Override
+  public boolean isHistoryConfirmed() {
+    return environment.local().isHistoryConfirmed();
   }
 
   @Override
@@ -261,6 +271,14 @@ final class RaftGroup<R> implements RaftHost {
       announcedVoterIds = voterIds;
       leaders.setOwnHint(group, leadership.term(), false, voterIds);
     }
+  }
+
+  private void sendHistoryResponse(Sender recipient, long term) {
+    HistoryResponse.Builder response =
+        HistoryResponse.newBuilder().setTerm(term).setAbandoned(node.isTermAbandoned(term));
+    environment
+        .directory()
+        .sendResponse(recipient, PeerFrame.newBuilder().setHistoryResponse(response));
   }
 
   private WriteLoss getLossSince(long lineageId) {

@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.GroupWait;
+import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -42,6 +43,7 @@ public final class RaftGroups {
   private final LocalBroker local;
   private final LeaderTable leaders;
   private final AnnouncedTerms announcedTerms;
+  private final HistoryCheck historyCheck;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final Map<Integer, RaftGroup<?>> groups = new TreeMap<>();
 
@@ -54,6 +56,7 @@ public final class RaftGroups {
     this.config = local.getConfig().raft();
     this.leaders = leaders;
     this.announcedTerms = new AnnouncedTerms(local);
+    this.historyCheck = new HistoryCheck(local, leaders, announcedTerms);
     this.shardFactory = shardFactory;
   }
 
@@ -125,6 +128,10 @@ public final class RaftGroups {
           .links()
           .send(sender.getAddress(), PeerFrame.newBuilder().setControlResponse(response));
     }
+  }
+
+  public void onHistoryResponse(HistoryResponse response) {
+    historyCheck.onResponse(response);
   }
 
   public void onPeerDown(int brokerId) {
@@ -223,9 +230,13 @@ public final class RaftGroups {
   }
 
   private void tickGroups() {
+    historyCheck.sendDueRequest();
     ClusterView view = environment.store().getView();
     for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
-      announcedTerms.raiseTerm(group, leaders.getTerm(group));
+      // The next process must be able to repeat an unfinished or failed check.
+      if (group != ClusterView.ROOT_GROUP || local.isHistoryConfirmed()) {
+        announcedTerms.raiseTerm(group, leaders.getTerm(group));
+      }
     }
     announcedTerms.writeChanges();
     groups.values().forEach(RaftGroup::tickNode);

@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
+import io.rangelog.storage.proto.WriteLoss;
 
 /** This process as its peers see it, and the resources that the control plane shares. */
 public final class LocalBroker {
@@ -50,6 +51,7 @@ public final class LocalBroker {
     this.sender =
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
+            .setHistoryUnconfirmed(storage.getLineage().getLossSince(0) != WriteLoss.NO_KNOWN_LOSS)
             .setIdentity(
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())
@@ -159,6 +161,15 @@ public final class LocalBroker {
 
   public void setDiskId(long diskId) {
     sender = sender.toBuilder().setIdentity(getIdentity().toBuilder().setDiskId(diskId)).build();
+  }
+
+  /** Returns false while the disk may be a backup of a history that the cluster has abandoned. */
+  public boolean isHistoryConfirmed() {
+    return !sender.getHistoryUnconfirmed();
+  }
+
+  public void confirmHistory() {
+    sender = sender.toBuilder().clearHistoryUnconfirmed().build();
   }
 
   public void setServing(boolean serving) {

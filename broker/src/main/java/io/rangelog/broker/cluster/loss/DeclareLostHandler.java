@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -110,8 +111,33 @@ public final class DeclareLostHandler {
             getView()
                 .getBrokers()
                 .forEach(broker -> table.sendDeclarations(broker.getEndpoint().getAddress()));
-            responder.accept(ControlResponse.newBuilder().setBrokerLost(result).build());
+            awaitSecondCopy(
+                () -> responder.accept(ControlResponse.newBuilder().setBrokerLost(result).build()));
           });
+    }
+  }
+
+  /**
+   * Runs {@code onStored} once another broker has the declarations, or none is reachable. The
+   * failure of this broker would otherwise let a retired disk serve again.
+   */
+  private void awaitSecondCopy(Runnable onStored) {
+    List<BrokerEndpoint> peers =
+        getView().getBrokers().stream()
+            .map(Registration::getEndpoint)
+            .filter(peer -> peer.getBrokerId() != environment.local().getBrokerId())
+            .filter(peer -> environment.directory().isAlive(peer.getBrokerId()))
+            .filter(peer -> !environment.links().isDown(peer.getAddress()))
+            .toList();
+    if (peers.isEmpty()
+        || peers.stream().anyMatch(peer -> table.isSharedWith(peer.getBrokerId()))) {
+      onStored.run();
+    } else {
+      peers.forEach(peer -> environment.links().probe(peer.getAddress()));
+      environment
+          .local()
+          .getLoop()
+          .schedule(LocalBroker.TICK_NANOS, () -> awaitSecondCopy(onStored));
     }
   }
 

@@ -9,8 +9,10 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.protocol.Messages;
 import io.rangelog.storage.StateLog;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,8 @@ public final class LossTable {
   private final Runnable onChange;
   private final StateLog log;
   private final Set<String> recentRecipientAddresses = new HashSet<>();
+
+  private final Map<Integer, Long> hashesByBrokerId = new HashMap<>();
 
   /** Includes the declarations that are not durable yet, and therefore not in effect. */
   private DeclaredLosses writtenLosses = DeclaredLosses.NONE;
@@ -49,6 +53,7 @@ public final class LossTable {
 
   /** Notes the sender of any frame of this cluster. */
   public void observeSender(Sender sender) {
+    hashesByBrokerId.put(sender.getIdentity().getBrokerId(), sender.getLossDeclarationsHash());
     long ownHash = local.getSender().getLossDeclarationsHash();
     if (ownHash != 0
         && sender.getLossDeclarationsHash() != ownHash
@@ -79,6 +84,12 @@ public final class LossTable {
           onChange.run();
           onApplied.run();
         });
+  }
+
+  /** Returns whether the broker's last frame showed that it has stored the same declarations. */
+  boolean isSharedWith(int brokerId) {
+    return hashesByBrokerId.getOrDefault(brokerId, 0L)
+        == local.getSender().getLossDeclarationsHash();
   }
 
   void sendDeclarations(String address) {

@@ -1,0 +1,96 @@
+package io.rangelog.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.SetBrokerMode;
+import io.rangelog.simulated.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster has returned to an older backup, and one broker then starts on a newer one. */
+class AbandonedHistoryTest {
+  private final TestCluster cluster =
+      new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+  private List<SimulatedDisk.Snapshot> restoredBackups;
+  private List<SimulatedDisk.Snapshot> abandonedBackups;
+
+  @BeforeEach
+  void abandonHistory() {
+    cluster.writeName(cluster.getBroker(0), "saved");
+    restoredBackups = takeBackups();
+    // Raises the registry's version above that of the present history.
+    for (int count = 0; count < 10; count++) {
+      setMode(BrokerMode.ACTIVE);
+      setMode(BrokerMode.DRAINED);
+    }
+    abandonedBackups = takeBackups();
+    cluster.brokers.forEach(TestBroker::crash);
+    cluster.brokers.forEach(
+        broker -> broker.disk.restoreSnapshot(restoredBackups.get(broker.getBrokerId())));
+    cluster.startAll().writeName(cluster.getBroker(0), "present");
+    cluster.runFor(2_000);
+  }
+
+  /** One of the four brokers is a member of neither group. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void onlyTheBrokerWithTheAbandonedBackupStops(int brokerId) {
+    TestBroker subject = cluster.getBroker(brokerId);
+    moveBackupToNewMachine(subject, abandonedBackups);
+    List<TestBroker> healthy = cluster.brokers.stream().filter(TestBroker::isRunning).toList();
+    healthy.forEach(TestBroker::restartProcess);
+    cluster.waitUntilHealthy(10_000);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      subject.startProcess();
+      assertThatThrownBy(() -> cluster.runFor(2_000))
+          .hasMessageMatching(
+              "(brokers|the data directory of broker) " + brokerId + " .*abandoned.*");
+      subject.crash();
+      cluster.runFor(5_000);
+    }
+
+    assertThat(cluster.readNames(healthy.getFirst())).containsExactly("saved", "present");
+    assertThat(healthy)
+        .allMatch(broker -> broker.node.getMemberStatus().mode() == BrokerMode.ACTIVE);
+  }
+
+  @Test
+  void brokerWithTheRestoredBackupRejoins() {
+    for (TestBroker subject : cluster.brokers) {
+      moveBackupToNewMachine(subject, restoredBackups);
+
+      cluster.startAll().runFor(3_000);
+
+      assertThat(cluster.readNames(subject)).containsExactly("saved", "present");
+    }
+  }
+
+  private void moveBackupToNewMachine(TestBroker broker, List<SimulatedDisk.Snapshot> backups) {
+    broker.crash();
+    broker.disk.restoreSnapshot(backups.get(broker.getBrokerId()));
+    broker.disk.moveToNewMachine();
+  }
+
+  private List<SimulatedDisk.Snapshot> takeBackups() {
+    cluster.runFor(1_000);
+    cluster.brokers.forEach(TestBroker::crash);
+    List<SimulatedDisk.Snapshot> backups =
+        cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    cluster.startAll();
+    return backups;
+  }
+
+  private void setMode(BrokerMode mode) {
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder()
+            .setSetBrokerMode(SetBrokerMode.newBuilder().setBrokerId(1).setMode(mode));
+    assertThat(cluster.callBroker(cluster.getBroker(0), request).getBrokerMode()).isEqualTo(mode);
+  }
+}
