@@ -140,12 +140,13 @@ final class LineDispatcher implements AutoCloseable {
     long keyHash = line.keyHash();
     long lineNumber = line.lineNumber();
     int sizeBytes = line.getMemoryBytes();
-    outstanding.addBytes(keyHash, sizeBytes);
+    outstanding.addSend(keyHash, sizeBytes);
     var _ =
         send.whenComplete(
             (result, failure) -> {
-              outstanding.addBytes(keyHash, -sizeBytes);
-              if (failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT) {
+              boolean isTimeout = failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT;
+              outstanding.removeSend(keyHash, sizeBytes, isTimeout);
+              if (isTimeout) {
                 expiryNanos = System.nanoTime() - timeout.toNanos();
               }
               progress.recordOutcome(lineNumber, result, failure);

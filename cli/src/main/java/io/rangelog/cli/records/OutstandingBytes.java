@@ -12,15 +12,20 @@ final class OutstandingBytes {
   /** Bounds the memory when further keys become unavailable, or share a bucket with such keys. */
   private static final int MAX_TOTAL_FACTOR = 8;
 
-  private final long limitBytes;
+  private final ReadAheadLimit limit;
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicLongArray bytesByBucket = new AtomicLongArray(1 << BUCKET_BIT_COUNT);
 
-  OutstandingBytes(long limitBytes) {
-    this.limitBytes = limitBytes;
+  OutstandingBytes(ReadAheadLimit limit) {
+    this.limit = limit;
   }
 
-  void addBytes(long keyHash, long sizeBytes) {
+  void removeSend(long keyHash, long sizeBytes, boolean isTimeout) {
+    limit.recordOutcome(sizeBytes, isTimeout);
+    addSend(keyHash, -sizeBytes);
+  }
+
+  void addSend(long keyHash, long sizeBytes) {
     totalBytes.addAndGet(sizeBytes);
     bytesByBucket.addAndGet(getBucketIndex(keyHash), sizeBytes);
   }
@@ -28,9 +33,10 @@ final class OutstandingBytes {
   /** Returns whether the sends of all keys but {@code excludedKeys} are below the limit. */
   boolean hasSpace(IntervalSet excludedKeys) {
     long sizeBytes = totalBytes.get();
-    if (sizeBytes >= MAX_TOTAL_FACTOR * limitBytes) {
+    if (sizeBytes >= MAX_TOTAL_FACTOR * limit.getMaxBytes()) {
       return false;
     }
+    long limitBytes = limit.getLimitBytes();
     int index = 0;
     for (HashInterval interval : excludedKeys) {
       index = Math.max(index, getBucketIndex(interval.first()));

@@ -40,6 +40,7 @@ public final class ProduceCommand implements Callable<Integer> {
   /** A JSON escape takes up to six bytes for each byte of a record. */
   private static final int MAX_LINE_BYTES = 8 * Limits.MAX_RECORD_BYTES;
 
+  private static final long MIN_OUTSTANDING_BYTES = 256 << 10;
   private static final long MAX_OUTSTANDING_BYTES = 32 << 20;
   private static final long MAX_SPILLED_BYTES = 2L << 30;
 
@@ -133,7 +134,7 @@ public final class ProduceCommand implements Callable<Integer> {
         sender,
         availability,
         progress,
-        new OutstandingBytes(MAX_OUTSTANDING_BYTES),
+        new OutstandingBytes(new ReadAheadLimit(MIN_OUTSTANDING_BYTES, MAX_OUTSTANDING_BYTES, timeout, System::nanoTime)),
         spilled,
         timeout);
   }
