@@ -11,6 +11,9 @@ to the second, and so did a flush that preceded the failed send.
 its latest wait ended by an interrupt or a timeout, the next flush throws the failure. Checking only whether the future is
 done was not enough, because `get(timeout)` leaves it incomplete.
 
-**Test.** The first six tests of `FlushTest`.
+**A gap of that fix.** Another independent model tester sent a refused record right after `flushAsync()`. The earlier flush took the failure in 55 of 200 rounds,
+because its boundary was set when the I/O thread ran it. Each call of `flush` now ends an epoch on the calling thread, and a failure belongs to the epoch of its send.
 
-**Cost.** None.
+**Test.** The first seven tests of `FlushTest`.
+
+**Cost.** Each unresolved record takes 8 more bytes.

@@ -1,5 +1,7 @@
 package io.rangelog.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
 import static io.rangelog.client.ClientSimulation.TOPIC;
@@ -75,6 +77,15 @@ class FlushTest {
     assertThat(simulation.awaitResult(flush)).isNull();
     assertThat(simulation.awaitFailure(producer.flushAsync()).getCode())
         .isEqualTo(ErrorCode.RECORD_TOO_LARGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void flushThatHasNotStartedDoesNotTakeTheFailureOfALaterSend(boolean isRefusedAtOnce) {
+    CompletableFuture<Void> flush = producer.flushAsync();
+    var send = isRefusedAtOnce ? producer.trySend(new byte[2000], new byte[0]) : sendStalledRecord();
+    assertThat(simulation.awaitResult(flush)).isNull();
+    assertOnlyNextFlushFails(send);
   }
 
   @Test

@@ -160,6 +160,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   void enqueueRecord(PendingRecord record) {
+    // The broker drops every request without a send time, and only then tells the time.
+    if (!hasAcknowledgement
+        && record.producer.automatic
+        && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
+      congestionWindow.restart();
+    }
     unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
     unsentBytes += record.encodedLength;
     path.addOfferedBytes(record.encodedLength);

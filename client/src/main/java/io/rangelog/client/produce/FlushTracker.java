@@ -1,5 +1,8 @@
 package io.rangelog.client.produce;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.TreeMap;
+import java.util.Collection;
 import io.rangelog.client.SendException;
 import io.rangelog.client.common.GuardedFuture;
 import java.util.ArrayDeque;
@@ -7,18 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pending flushes of one producer, and the send failure that each of them throws. A failure
- * goes to every flush that waits for its send. If none does, or if the last one has lost its
- * caller, it goes to the next flush. Only {@link #recordRefusal} is thread-safe.
+ * goes to every pending flush that was called after its send. If there is none, or if the last one
+ * has lost its caller, it goes to the next flush. Calls are ordered by an epoch, which each call of
+ * flush ends. The methods that run on application threads are thread-safe.
  */
 final class FlushTracker {
   private static final class Flush {
+    final long epoch;
     final long endSendIndex;
     final GuardedFuture<Void> future;
     @Nullable SendException failure;
     @Nullable SendException concurrentFailure;
     boolean cancelled;
 
-    Flush(long endSendIndex, GuardedFuture<Void> future) {
+    Flush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
+      this.epoch = epoch;
       this.endSendIndex = endSendIndex;
       this.future = future;
     }
@@ -26,12 +32,22 @@ final class FlushTracker {
 
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>(0);
   private @Nullable Flush lastFailedFlush;
-  private @Nullable SendException unreportedFailure;
+  private final AtomicLong currentEpoch = new AtomicLong();
+  private final TreeMap<Long, SendException> unreportedFailuresByEpoch = new TreeMap<>();
 
-  /** Adds a flush of the records below {@code endSendIndex}. */
-  void addFlush(long endSendIndex, GuardedFuture<Void> future) {
-    Flush flush = new Flush(endSendIndex, future);
-    flush.failure = takeUnreportedFailure();
+  long getEpoch() {
+    return currentEpoch.get();
+  }
+
+  /** Returns the epoch of the sends since the previous call. */
+  long endEpoch() {
+    return currentEpoch.getAndIncrement();
+  }
+
+  /** Adds the flush that ended {@code epoch}. It waits for the records below {@code endSendIndex}. */
+  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
+    Flush flush = new Flush(epoch, endSendIndex, future);
+    flush.failure = takeUnreportedFailure(epoch);
     Flush previous = lastFailedFlush;
     lastFailedFlush = null;
     if (previous != null && (previous.cancelled || previous.future.isWaitAbandoned())) {
@@ -63,28 +79,30 @@ final class FlushTracker {
     }
   }
 
-  void recordFailure(long sendIndex, SendException failure) {
+  void recordFailure(long epoch, SendException failure) {
     for (Flush flush : flushes) {
-      if (sendIndex < flush.endSendIndex) {
+      if (epoch <= flush.epoch) {
         if (flush.failure == null) {
           flush.failure = failure;
         }
         return;
       }
     }
-    recordRefusal(failure);
+    addUnreportedFailure(epoch, failure);
   }
 
-  /** Keeps a failure that no pending flush covers, unless the next flush has an earlier one. */
-  synchronized void recordRefusal(SendException failure) {
-    if (unreportedFailure == null) {
-      unreportedFailure = failure;
-    }
+  void recordRefusal(SendException failure) {
+    addUnreportedFailure(getEpoch(), failure);
   }
 
-  private synchronized @Nullable SendException takeUnreportedFailure() {
-    SendException failure = unreportedFailure;
-    unreportedFailure = null;
-    return failure;
+  private synchronized void addUnreportedFailure(long epoch, SendException failure) {
+    unreportedFailuresByEpoch.putIfAbsent(epoch, failure);
+  }
+
+  private synchronized @Nullable SendException takeUnreportedFailure(long lastEpoch) {
+    Collection<SendException> failures = unreportedFailuresByEpoch.headMap(lastEpoch, true).values();
+    SendException first = failures.stream().findFirst().orElse(null);
+    failures.clear();
+    return first;
   }
 }

@@ -20,6 +20,7 @@ final class PendingRecord {
 
   final CompletableFuture<SendResult> future = new GuardedFuture<>();
   final ProducerSendState producer;
+  final long flushEpoch;
   final long keyHash;
   final int encodedLength;
   byte[] encoded;
@@ -63,6 +64,7 @@ final class PendingRecord {
   PendingRecord(
       ProducerSendState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
     this.producer = producer;
+    this.flushEpoch = producer.flushes.getEpoch();
     this.sequence = sequence;
     this.keyHash = keyHash;
     this.encoded = encoded;

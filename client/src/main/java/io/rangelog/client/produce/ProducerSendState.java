@@ -149,8 +149,8 @@ final class ProducerSendState {
   }
 
   /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */
-  void addFlush(long endSendIndex, GuardedFuture<Void> future) {
-    flushes.addFlush(endSendIndex, future);
+  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
+    flushes.addFlush(epoch, endSendIndex, future);
     completeFlushes();
   }
 

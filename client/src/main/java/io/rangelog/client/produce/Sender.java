@@ -164,11 +164,12 @@ public final class Sender implements Ticker.Listener {
 
   CompletableFuture<Void> submitFlush(ProducerSendState producer) {
     GuardedFuture<Void> future = new GuardedFuture<>();
+    long epoch = producer.flushes.endEpoch();
     return calls.submitCall(
         future,
         () -> {
           dispatchBufferedRecords();
-          producer.addFlush(unresolvedRecords.getNextSendIndex(), future);
+          producer.addFlush(epoch, unresolvedRecords.getNextSendIndex(), future);
         });
   }
 

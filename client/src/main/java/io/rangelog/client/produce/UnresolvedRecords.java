@@ -155,7 +155,7 @@ final class UnresolvedRecords {
 
   private void failRecord(PendingRecord record, SendException failure) {
     removeRecord(record, /* result= */ null);
-    record.producer.flushes.recordFailure(record.sendIndex, failure);
+    record.producer.flushes.recordFailure(record.flushEpoch, failure);
     record.future.completeExceptionally(failure);
     record.producer.completeFlushes();
   }

@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.workload.WorkloadSender;
+import io.rangelog.simulator.workload.ClientSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -44,6 +46,25 @@ class SlowLinkTest {
     producer.sendAndWait(KEY);
 
     assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(MAX_TRANSFER_DELAY);
+  }
+
+  /** The link carries the records in 38 s, so this leaves no time for a second transmission. */
+  @SeededTest
+  void newAutomaticProducerSendsItsBacklogOnce(long seed) {
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    ClientSession session = createSlowClient(run).getSession();
+    WorkloadSender sender =
+        WorkloadSender.createAutomatic(
+            session, run.await(session.client().createProducerAsync(run.getTopic().name())));
+    List<SentRecord> records =
+        IntStream.range(0, 300)
+            .mapToObj(_ -> run.getModel().getHistory().createRecord(run.getTopic(), "new", KEY, 4000))
+            .toList();
+
+    records.forEach(sender::sendRecord);
+    run.runFor(Duration.ofSeconds(45));
+
+    assertThat(records).allMatch(SentRecord::isAcknowledged);
   }
 
   @SeededTest
