@@ -102,6 +102,22 @@ class KeyAvailabilityTest {
         .isEqualTo(IntervalSet.of(LOWER_HALF));
   }
 
+  /** A caller that withholds the records of unavailable keys must send them to see them fail. */
+  @Test
+  void deletedTopicHasNoUnavailableKeys() {
+    Producer producer = simulation.createProducer();
+    KeyAvailability availability = (KeyAvailability) producer;
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    CompletableFuture<SendResult> send = producer.trySend(toBytes(LOWER_KEY), VALUE);
+    simulation.runUntil(() -> !availability.getUnavailableKeys().isEmpty());
+
+    simulation.cluster.topics.remove(ClientSimulation.TOPIC);
+
+    assertThat(simulation.awaitFailure(send).getCode()).isEqualTo(ErrorCode.TOPIC_NOT_FOUND);
+    simulation.runForMillis(1000);
+    assertThat(availability.getUnavailableKeys()).isEqualTo(IntervalSet.EMPTY);
+  }
+
   /** The simulation runs the client's loop on this thread. */
   @Test
   void sendOnTheIoThreadDoesNotBlockBeforeTheFirstDispatch() {

@@ -203,13 +203,13 @@ class ProducerTest {
 
   @Test
   void limitsUnacknowledgedBytesAndRequestSize() {
-    Producer producer = simulation.createProducer();
+    SequencedProducer producer =
+        simulation.awaitResult(simulation.client.createProducerAsync(ClientSimulation.TOPIC, "depot"));
     simulation.network.setInterceptor(
         frame -> frame.type() == FrameType.PRODUCE_ACKNOWLEDGEMENT ? Action.HOLD : Action.DELIVER);
     for (int i = 0; i < 12; i++) {
-      var unused =
-          send(
-              producer, LOWER_KEY, "x".repeat(i % 2 == 0 ? 200_000 : Limits.MAX_RECORD_BYTES - 20));
+      byte[] value = new byte[i % 2 == 0 ? 200_000 : Limits.MAX_RECORD_BYTES - 20];
+      var unused = producer.trySend(i, toBytes(LOWER_KEY), value);
     }
     simulation.runForMillis(500);
     assertThat(simulation.topic.log).hasSize(8);

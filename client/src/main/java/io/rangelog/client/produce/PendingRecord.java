@@ -20,7 +20,6 @@ final class PendingRecord {
 
   final CompletableFuture<SendResult> future = new GuardedFuture<>();
   final ProducerSendState producer;
-  final long flushEpoch;
   final long keyHash;
   final int encodedLength;
   byte[] encoded;
@@ -30,6 +29,9 @@ final class PendingRecord {
 
   /** The send order over all producers of the client. */
   long sendIndex;
+
+  /** {@link FlushTracker#getEpoch} at the call of send. */
+  long flushEpoch;
 
   long sendNanos;
 
@@ -64,7 +66,6 @@ final class PendingRecord {
   PendingRecord(
       ProducerSendState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
     this.producer = producer;
-    this.flushEpoch = producer.flushes.getEpoch();
     this.sequence = sequence;
     this.keyHash = keyHash;
     this.encoded = encoded;

@@ -96,6 +96,7 @@ abstract class ProducerHandle implements KeyAvailability {
     PendingRecord record =
         new PendingRecord(
             state, sequence, Hashes.hashKey(key), writer.getArray(), writer.getSize());
+    record.flushEpoch = state.flushes.getEpoch();
     SendException failure = sender.submitRecord(record, mayBlock);
     if (failure == null) {
       return record.future;

@@ -269,6 +269,7 @@ final class TopicSender {
   /** Fails all present and later records. */
   void terminate(SendFailure failure) {
     terminalFailure = failure;
+    unavailableKeys = IntervalSet.EMPTY;
     unresolvedRecords.failRecords(record -> record.producer.topic == this, failure);
     removeFailedRecords();
     connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
