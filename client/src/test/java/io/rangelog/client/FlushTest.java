@@ -1,7 +1,5 @@
 package io.rangelog.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
 import static io.rangelog.client.ClientSimulation.TOPIC;
@@ -18,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code flush} and {@code close} tell the caller, and what a producer's identity is. */
 @Timeout(60)
@@ -83,7 +83,8 @@ class FlushTest {
   @ValueSource(booleans = {false, true})
   void flushThatHasNotStartedDoesNotTakeTheFailureOfALaterSend(boolean isRefusedAtOnce) {
     CompletableFuture<Void> flush = producer.flushAsync();
-    var send = isRefusedAtOnce ? producer.trySend(new byte[2000], new byte[0]) : sendStalledRecord();
+    var send =
+        isRefusedAtOnce ? producer.trySend(new byte[2000], new byte[0]) : sendStalledRecord();
     assertThat(simulation.awaitResult(flush)).isNull();
     assertOnlyNextFlushFails(send);
   }

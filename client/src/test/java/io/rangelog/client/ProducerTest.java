@@ -204,7 +204,8 @@ class ProducerTest {
   @Test
   void limitsUnacknowledgedBytesAndRequestSize() {
     SequencedProducer producer =
-        simulation.awaitResult(simulation.client.createProducerAsync(ClientSimulation.TOPIC, "depot"));
+        simulation.awaitResult(
+            simulation.client.createProducerAsync(ClientSimulation.TOPIC, "depot"));
     simulation.network.setInterceptor(
         frame -> frame.type() == FrameType.PRODUCE_ACKNOWLEDGEMENT ? Action.HOLD : Action.DELIVER);
     for (int i = 0; i < 12; i++) {

@@ -144,7 +144,8 @@ final class LineDispatcher implements AutoCloseable {
     var _ =
         send.whenComplete(
             (result, failure) -> {
-              boolean isTimeout = failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT;
+              boolean isTimeout =
+                  failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT;
               outstanding.removeSend(keyHash, sizeBytes, isTimeout);
               if (isTimeout) {
                 expiryNanos = System.nanoTime() - timeout.toNanos();

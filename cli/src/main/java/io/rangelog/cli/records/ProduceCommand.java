@@ -134,7 +134,9 @@ public final class ProduceCommand implements Callable<Integer> {
         sender,
         availability,
         progress,
-        new OutstandingBytes(new ReadAheadLimit(MIN_OUTSTANDING_BYTES, MAX_OUTSTANDING_BYTES, timeout, System::nanoTime)),
+        new OutstandingBytes(
+            new ReadAheadLimit(
+                MIN_OUTSTANDING_BYTES, MAX_OUTSTANDING_BYTES, timeout, System::nanoTime)),
         spilled,
         timeout);
   }

@@ -129,7 +129,8 @@ class LineDispatcherTest {
             },
             () -> unavailableKeys,
             new ProduceProgress(streams),
-            new OutstandingBytes(new ReadAheadLimit(LIMIT_BYTES, LIMIT_BYTES, Duration.ZERO, () -> 0)),
+            new OutstandingBytes(
+                new ReadAheadLimit(LIMIT_BYTES, LIMIT_BYTES, Duration.ZERO, () -> 0)),
             new SpilledLines(spillDirectory, Long.MAX_VALUE, maxSpilledLineCount),
             Duration.ZERO);
   }

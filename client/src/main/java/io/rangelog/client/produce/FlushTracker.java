@@ -1,11 +1,11 @@
 package io.rangelog.client.produce;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.TreeMap;
-import java.util.Collection;
 import io.rangelog.client.SendException;
 import io.rangelog.client.common.GuardedFuture;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,9 @@ final class FlushTracker {
     return currentEpoch.getAndIncrement();
   }
 
-  /** Adds the flush that ended {@code epoch}. It waits for the records below {@code endSendIndex}. */
+  /**
+   * Adds the flush that ended {@code epoch}. It waits for the records below {@code endSendIndex}.
+   */
   void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
     Flush flush = new Flush(epoch, endSendIndex, future);
     flush.failure = takeUnreportedFailure(epoch);
@@ -100,7 +102,8 @@ final class FlushTracker {
   }
 
   private synchronized @Nullable SendException takeUnreportedFailure(long lastEpoch) {
-    Collection<SendException> failures = unreportedFailuresByEpoch.headMap(lastEpoch, true).values();
+    Collection<SendException> failures =
+        unreportedFailuresByEpoch.headMap(lastEpoch, true).values();
     SendException first = failures.stream().findFirst().orElse(null);
     failures.clear();
     return first;

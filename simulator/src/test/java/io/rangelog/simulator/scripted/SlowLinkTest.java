@@ -1,7 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.workload.WorkloadSender;
-import io.rangelog.simulator.workload.ClientSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -10,6 +8,8 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,7 +58,8 @@ class SlowLinkTest {
             session, run.await(session.client().createProducerAsync(run.getTopic().name())));
     List<SentRecord> records =
         IntStream.range(0, 300)
-            .mapToObj(_ -> run.getModel().getHistory().createRecord(run.getTopic(), "new", KEY, 4000))
+            .mapToObj(
+                _ -> run.getModel().getHistory().createRecord(run.getTopic(), "new", KEY, 4000))
             .toList();
 
     records.forEach(sender::sendRecord);
