@@ -6,9 +6,9 @@ Only a start read the manifest, the catalog and the state files. `EntryFileScrub
 interval, which writes corrected entries back. `ErrorCorrectionTest#scrubCorrectsStateFilesWhileTheStorageRuns` shows it.
 
 A first version had its own timer and tasks. Those shifted every simulated schedule, and
-`LogStorageTest#reserveKeepsStateLogsWritableAfterAnotherProgramFillsTheDisk` failed. That test fails on 8 of 30 fixture seeds without any
-scrub, because the level after a power loss is not always `EXHAUSTED`. Running inside the checkpoint needs no task, and no check for files
+`LogStorageTest#reserveKeepsStateLogsWritableAfterAnotherProgramFillsTheDisk` failed. That test failed on 8 of 30 fixture seeds without any
+scrub, because [a power loss deleted the reserve](bug-reserve-lost-at-power-loss.md). Running inside the checkpoint needs no task, and no check for files
 that a checkpoint has replaced.
 
 The cost is up to 16 MiB and one file of reads per checkpoint. The reads use the page cache, so they see the device only once a file has
-left it. Uncorrectable damage is only logged, and an unreadable sector still stops the start.
+left it. Uncorrectable damage is only logged, and an unreadable sector is [handled at the next start](bug-unreadable-sector-stops-start.md).

@@ -55,6 +55,7 @@ final class ReserveFiles {
         file.write(zeros.clear(), offset);
       }
       disk.syncFiles(List.of(file));
+      disk.syncDirectory();
     } catch (DiskFullException e) {
       disk.delete(name);
       return false;

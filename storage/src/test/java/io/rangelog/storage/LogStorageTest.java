@@ -206,6 +206,21 @@ final class LogStorageTest {
   }
 
   @Test
+  void reserveSurvivesPowerLoss() {
+    for (long seed = 1; seed <= 10; seed++) {
+      StorageFixture other = new StorageFixture(seed);
+      other.disk.setCapacityBytes(1 << 20);
+      other.restart();
+      other.scheduler.runFor(20 * SECOND_NANOS);
+      List<String> reserveNames = other.listFiles("reserve-.*");
+
+      other.disk.losePower();
+
+      assertThat(other.listFiles("reserve-.*")).isNotEmpty().isEqualTo(reserveNames);
+    }
+  }
+
+  @Test
   void catalogIsCompacted() {
     for (long streamId = 0; streamId < 500; streamId++) {
       fixture.writeStream(streamId, 1, 5000);
