@@ -18,7 +18,14 @@ every read on all replicas by 3 s. Abandoned reads queued beyond the limit, and 
 has no limit, and does not shrink during a read. That alone did not help, because each attempt still queued another read. A loop therefore starts no
 read of a stream while one of its reads is overdue.
 
-**Test.** `HungReadTest`.
+**Two more, found by reading.** Without a limit, a hang of 10 minutes gave the readers of the next hang a timeout of 20 minutes. One read now
+raises the extension to at most 20 s, or to twice its own extension. A series of slow reads thus still reaches any duration.
+
+Hung reads also held all slots of `TransferScheduler`, so peers got neither producer state nor cached blocks from that broker. Only
+reads of the disk take a slot now. Every other request waits just for the connection's queue.
+
+**Test.** `HungReadTest`, which also covers the refusal of reads behind an overdue one.
 
 **Cost.** The first read that takes over 400 ms is wasted, and its consumer changes replicas. A new consumer may still select the hung
 replica, and then loses that long.
+Reads that take a minute on all replicas are wasted three times on each.

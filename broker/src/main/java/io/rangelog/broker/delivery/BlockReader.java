@@ -29,6 +29,9 @@ final class BlockReader {
 
   private static final double TIMEOUT_EXTENSION_DECAY = 0.99;
 
+  /** One read may have met a hang, so a higher extension takes a series of slow reads. */
+  private static final long MAX_INITIAL_EXTENSION_NANOS = 20_000_000_000L;
+
   private static final class PendingRead {
     final long streamId;
     final Consumer<PendingRead> starter;
@@ -199,7 +202,8 @@ final class BlockReader {
 
   private void finishRead(PendingRead read, Runnable callback) {
     activeReads.remove(read);
-    timeoutExtensionNanos = Math.max(2 * read.activeNanos, timeoutExtensionNanos);
+    long maxExtensionNanos = Math.max(MAX_INITIAL_EXTENSION_NANOS, 2 * read.timeoutExtensionNanos);
+    timeoutExtensionNanos = Math.max(Math.min(2 * read.activeNanos, maxExtensionNanos), timeoutExtensionNanos);
     startReads();
     if (!read.timedOut) {
       callback.run();

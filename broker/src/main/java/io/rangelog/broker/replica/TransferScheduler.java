@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * Bounds the memory of a broker's transfer responses. A request waits while too many reads run, or
  * too many responses are unsent. Connections take turns, so one that does not read delays no other.
+ * A request that needs no disk never waits for reads, which may hang.
  */
 public final class TransferScheduler {
   private static final int MAX_RUNNING_COUNT = 16;
@@ -22,7 +23,8 @@ public final class TransferScheduler {
   private static final long DRAIN_CHECK_INTERVAL_NANOS = 1_000_000;
 
   private static final class Peer {
-    final ArrayDeque<Consumer<Runnable>> waitingTasks = new ArrayDeque<>();
+    final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+    final ArrayDeque<Consumer<Runnable>> waitingReads = new ArrayDeque<>();
     int runningCount;
   }
 
@@ -39,9 +41,15 @@ public final class TransferScheduler {
     this.loop = loop;
   }
 
-  /** {@code task} sends one response on {@code connection}, and then runs its argument. */
-  void submitTask(Connection connection, Consumer<Runnable> task) {
+  /** {@code task} sends at most one response on {@code connection}, before it returns. */
+  void submitTask(Connection connection, Runnable task) {
     peersByConnection.computeIfAbsent(connection, _ -> new Peer()).waitingTasks.add(task);
+    startTasks();
+  }
+
+  /** {@code read} sends one response on {@code connection}, and then runs its argument. */
+  void submitRead(Connection connection, Consumer<Runnable> read) {
+    peersByConnection.computeIfAbsent(connection, _ -> new Peer()).waitingReads.add(read);
     startTasks();
   }
 
@@ -56,13 +64,11 @@ public final class TransferScheduler {
     }
     isStartingTasks = true;
     boolean hasStartedTask = true;
-    while (hasStartedTask && runningCount < MAX_RUNNING_COUNT) {
+    while (hasStartedTask) {
       hasStartedTask = startNextTask();
     }
     isStartingTasks = false;
-    if (runningCount < MAX_RUNNING_COUNT
-        && !isDrainCheckScheduled
-        && peersByConnection.values().stream().anyMatch(peer -> !peer.waitingTasks.isEmpty())) {
+    if (!isDrainCheckScheduled && peersByConnection.values().stream().anyMatch(peer -> !peer.waitingTasks.isEmpty() || hasStartableRead(peer))) {
       isDrainCheckScheduled = true;
       loop.schedule(
           DRAIN_CHECK_INTERVAL_NANOS,
@@ -79,26 +85,35 @@ public final class TransferScheduler {
     for (Connection connection : List.copyOf(peersByConnection.keySet())) {
       Peer peer = peersByConnection.computeIfAbsent(connection, _ -> new Peer());
       long queuedBytes = connection.getQueuedBytes();
-      boolean isIdle = peer.runningCount == 0 && queuedBytes == 0;
       boolean hasCapacity =
-          peer.runningCount < MAX_RUNNING_COUNT_PER_CONNECTION
-              && queuedBytes < MAX_QUEUED_BYTES_PER_CONNECTION
-              && totalQueuedBytes < MAX_QUEUED_BYTES;
-      if (!peer.waitingTasks.isEmpty() && (isIdle || hasCapacity)) {
+          queuedBytes < MAX_QUEUED_BYTES_PER_CONNECTION && totalQueuedBytes < MAX_QUEUED_BYTES;
+      boolean isIdle = peer.runningCount == 0 && queuedBytes == 0;
+      // Reads come first, or a steady flow of tasks could take all of a connection's capacity.
+      if (hasStartableRead(peer) && (isIdle || hasCapacity)) {
         peersByConnection.putLast(connection, peer);
-        startTask(peer);
+        startRead(peer);
         return true;
-      } else if (isIdle) {
+      } else if (!peer.waitingTasks.isEmpty() && (queuedBytes == 0 || hasCapacity)) {
+        peersByConnection.putLast(connection, peer);
+        peer.waitingTasks.remove().run();
+        return true;
+      } else if (isIdle && peer.waitingReads.isEmpty()) {
         peersByConnection.remove(connection);
       }
     }
     return false;
   }
 
-  private void startTask(Peer peer) {
+  private boolean hasStartableRead(Peer peer) {
+    return !peer.waitingReads.isEmpty()
+        && peer.runningCount < MAX_RUNNING_COUNT_PER_CONNECTION
+        && runningCount < MAX_RUNNING_COUNT;
+  }
+
+  private void startRead(Peer peer) {
     peer.runningCount++;
     runningCount++;
-    peer.waitingTasks
+    peer.waitingReads
         .remove()
         .accept(
             () -> {

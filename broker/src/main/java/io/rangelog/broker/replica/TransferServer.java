@@ -37,22 +37,11 @@ public final class TransferServer implements ConnectionHandler {
         TransferResponse.newBuilder().setRequestId(request.getRequestId());
     switch (request.getKindCase()) {
       case FETCH_BLOCKS ->
-          scheduler.submitTask(
-              connection, onSent -> sendBlocks(request.getFetchBlocks(), response, onSent));
+          scheduler.submitTask(connection, () -> sendCachedBlocks(request.getFetchBlocks(), response));
       case FETCH_PRODUCER_STATE ->
-          scheduler.submitTask(
-              connection,
-              onSent -> {
-                sendProducerState(request.getFetchProducerState(), response);
-                onSent.run();
-              });
+          scheduler.submitTask(connection, () -> sendProducerState(request.getFetchProducerState(), response));
       case LOOK_UP_PRODUCERS ->
-          scheduler.submitTask(
-              connection,
-              onSent -> {
-                lookUpProducers(request.getLookUpProducers(), response);
-                onSent.run();
-              });
+          scheduler.submitTask(connection, () -> lookUpProducers(request.getLookUpProducers(), response));
       case AWAIT_COMMIT -> awaitCommit(request.getAwaitCommit(), response);
       case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
     }
@@ -63,15 +52,30 @@ public final class TransferServer implements ConnectionHandler {
     scheduler.removeConnection(connection);
   }
 
-  private void sendBlocks(
-      TransferRequest.FetchBlocks request, TransferResponse.Builder response, Runnable onSent) {
+  /** Submits a read if the tail cache lacks the blocks. */
+  private void sendCachedBlocks(TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
     StreamReplica replica = store.find(request.getStreamId());
     if (replica == null || replica.getLastPosition() <= request.getAfterPosition()) {
       sendResponse(response);
-      onSent.run();
       return;
     }
     replica.fence();
+    DataContext context = store.getServices().context();
+    List<Block> blocks =
+        context.storage().readCached(
+            request.getStreamId(),
+            request.getAfterPosition(),
+            request.getThroughPosition(),
+            context.config().maxReadBytes());
+    if (blocks == null) {
+      scheduler.submitRead(connection, onSent -> readBlocks(request, response, onSent));
+    } else {
+      sendResponse(response.setBlocks(concatenate(blocks)));
+    }
+  }
+
+  private void readBlocks(
+      TransferRequest.FetchBlocks request, TransferResponse.Builder response, Runnable onSent) {
     DataContext context = store.getServices().context();
     context
         .storage()
