@@ -164,11 +164,12 @@ class OverloadTest {
     Duration period = Duration.ofSeconds(OVERLOAD_RECORD_COUNT).dividedBy(capacityRecordsPerSecond);
     run.runFor(period);
     long earlierCount = countAcknowledged(busy);
-    run.runFor(period);
+    // One block is 1.6% of a period's records, and each leader's may fall outside the interval.
+    run.runFor(period.multipliedBy(2));
 
     long acknowledgedCount = countAcknowledged(busy) - earlierCount;
     assertThat(computeP99(run, quiet)).isLessThan(Duration.ofMillis(100));
-    assertThat(acknowledgedCount).isGreaterThan(OVERLOAD_RECORD_COUNT * 9 / 10);
+    assertThat(acknowledgedCount).isGreaterThan(2 * OVERLOAD_RECORD_COUNT * 9 / 10);
     assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).isEqualTo(fenceCount);
     assertThat(countElections(run)).isEqualTo(electionCount);
   }
