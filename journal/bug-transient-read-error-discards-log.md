@@ -17,6 +17,6 @@ rebuilds, so their writes are unchanged.
 **Tests.** `TransientReadErrorTest` has one test per path. It replaces `UnreadableSectorTest#unreadableSectorOfTheLogIsRecoveredAsDamage`,
 which required the wrong behavior.
 
-**Cost.** As in 0.1.0, a permanently unreadable sector on one of these paths stops the broker at every start, until its disk is replaced.
+**Cost.** As in 0.1.0, a permanently unreadable sector on one of these paths stopped the broker at every start, until [a later fix](bug-unreadable-sector-stops-start.md).
 
 The block repair had [the same mistake](bug-repair-overwrites-neighbor.md).

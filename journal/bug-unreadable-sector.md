@@ -22,5 +22,4 @@ unreadable sectors that also fail partial writes.
 
 **Cost.** None without errors.
 
-**Left as it was.** A read error in the manifest, a catalog or a state file still stops the start. The manifest is the first file that
-a broker reads, so its failure cannot be told from that of the whole device, and taking a device for zeros would discard its identity.
+A sector that start-up has to read needs [another rule](bug-unreadable-sector-stops-start.md).

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damaged data files of streams. */
 class BlockRepairTest extends DataPlaneFixture {
@@ -156,6 +157,51 @@ class BlockRepairTest extends DataPlaneFixture {
     c.start();
     waitUntil(() -> getLastState(b) == State.COMPLETE);
     assertServesAllRecords(b);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-gap-counts-as-complete.md",
+      withExceptions = AssertionError.class)
+  void copyWithAGapIsIncompleteAlsoAfterAKillDuringItsStart() {
+    sendRecords(RECORD_COUNT - 1);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    producer.sendAndWait(LOWER_KEY, RECORD_COUNT - 1);
+    closeStream();
+    stream.replicas.forEach(TestDataNode::losePower);
+    // The log restores the last block behind the missing ones.
+    b.disk.truncateFile(findFile(b, ".*\\.data"), 5000);
+    b.start();
+    b.restart();
+    b.replicaStatuses.clear();
+
+    runForMillis(3000);
+    assertThat(b.replicaStatuses)
+        .extracting(ReplicaStatus::getState)
+        .containsOnly(State.INCOMPLETE);
+    assertThat(b.disk.listFiles()).noneMatch(name -> name.endsWith(".gap"));
+
+    c.start();
+    waitUntil(() -> getLastState(b) == State.COMPLETE);
+    assertServesAllRecords(b);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-gap-counts-as-complete.md",
+      withExceptions = AssertionError.class)
+  void adoptedCopyIsIncompleteUntilItIsVerified() {
+    writeClosedStream();
+    stream.replicas.forEach(TestDataNode::losePower);
+    b.disk.truncateFile(findFile(b, "catalog-.*"), 0);
+    b.start();
+    flipDataBit(b, 5000);
+
+    stream.close(List.of(b), endPosition, createRun(ALL, 0, endPosition));
+
+    runForMillis(3000);
+    assertThat(stream.getStatuses(b, State.COMPLETE)).isEmpty();
+    assertThat(getLastState(b)).isEqualTo(State.INCOMPLETE);
   }
 
   @Test

@@ -1,18 +1,18 @@
 package io.rangelog.broker;
 
-import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.protocol.proto.Failure;
-import io.rangelog.protocol.proto.ConnectionKind;
-import io.rangelog.protocol.proto.Hello;
-import io.rangelog.protocol.Messages;
-import io.rangelog.broker.proto.TransferResponse;
-import io.rangelog.broker.proto.TransferRequest;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.runtime.ConnectionHandler;
-import io.rangelog.runtime.Connection;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.simulated.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

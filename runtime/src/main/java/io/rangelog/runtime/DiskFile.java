@@ -6,7 +6,11 @@ import java.nio.ByteBuffer;
 
 /** An open file of a {@link Disk}. All methods block. */
 public interface DiskFile extends Closeable {
-  /** Reads from {@code offset} until {@code target} is full or the file ends. */
+  /**
+   * Reads from {@code offset} until {@code target} is full or the file ends.
+   *
+   * @throws UnreadableFileException if the device fails
+   */
   void read(ByteBuffer target, long offset) throws IOException;
 
   /**

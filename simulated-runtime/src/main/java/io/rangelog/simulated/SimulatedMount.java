@@ -6,6 +6,7 @@ import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MachineMemory;
+import io.rangelog.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -316,7 +317,11 @@ final class SimulatedMount implements Disk {
     @Override
     public void read(ByteBuffer target, long offset) throws IOException {
       checkAlignment(target, offset);
-      file.checkSectors(offset, target.remaining(), /* isWrite= */ false);
+      try {
+        file.checkSectors(offset, target.remaining(), /* isWrite= */ false);
+      } catch (IOException e) {
+        throw new UnreadableFileException(name, offset, target.remaining(), e);
+      }
       workLatencyNanos += drawOperationNanos();
       file.read(target, offset);
     }

@@ -26,6 +26,7 @@ import java.util.TreeMap;
  * it is never served, and other replicas repair it.
  */
 final class LogReplay {
+  private final Disk disk;
   private final StreamTable streams;
   private final DurableState state;
   private final Mutations mutations;
@@ -38,10 +39,12 @@ final class LogReplay {
   private final Set<StoredStream> truncatedStreams = new HashSet<>();
 
   private final Set<StoredStream> streamsWithoutFile = new HashSet<>();
+  private final Set<StoredStream> markedStreams = new HashSet<>();
   private final Map<Long, BlockBoundary> firstGapsByStreamId = new TreeMap<>();
   private boolean diskFull;
 
   LogReplay(StorageConfig config, Disk disk, StreamTable streams, DurableState state) {
+    this.disk = disk;
     this.streams = streams;
     this.state = state;
     this.mutations = new Mutations(streams, state);
@@ -72,6 +75,14 @@ final class LogReplay {
     truncatedStreams.add(stream);
     if (!fileExists) {
       streamsWithoutFile.add(stream);
+    }
+  }
+
+  /** Records, after the replay, that an earlier process left a gap at an unknown offset. */
+  void addMarkedGap(StoredStream stream) {
+    firstGapsByStreamId.put(stream.getStreamId(), BlockBoundary.START);
+    if (!stream.createCatalogEntry().getDamaged()) {
+      markIncomplete(stream);
     }
   }
 
@@ -151,6 +162,9 @@ final class LogReplay {
         && end.position() > start.position()
         && !streamsWithoutFile.contains(stream)) {
       firstGapsByStreamId.putIfAbsent(stream.getStreamId(), start);
+      if (markedStreams.add(stream)) {
+        GapMarkers.createMarker(disk, stream.getDataFileName());
+      }
       streams.appendGap(stream, end, lastRecordPosition);
       markIncomplete(stream);
     }

@@ -42,6 +42,7 @@ public final class LogStorage implements Storage {
   private final LogBatch batch;
   private final StateLogs stateLogs;
   private final StreamScrubber scrubber;
+  private final Disk disk;
   private final SpaceMonitor spaceMonitor;
   private final List<String> recoveredStateLogNames;
   private final Map<Long, BlockBoundary> firstGapsByStreamId;
@@ -54,6 +55,7 @@ public final class LogStorage implements Storage {
       ReserveFiles reserve,
       Recovery.Result result)
       throws IOException {
+    this.disk = disk;
     this.dataLoop = dataLoop;
     this.diskId = result.manifest().getDiskId();
     this.streams = result.streams();
@@ -256,12 +258,20 @@ public final class LogStorage implements Storage {
   }
 
   @Override
+  public boolean hasGap(long streamId) {
+    return firstGapsByStreamId.containsKey(streamId);
+  }
+
+  @Override
   public void setDamageListener(DamageListener listener) {
     DamageListener dataLoopListener =
         (streamId, boundary) ->
             dataLoop.execute(() -> listener.onDamageSuspected(streamId, boundary));
     streams.setDamageListener(dataLoopListener);
     firstGapsByStreamId.forEach(dataLoopListener::onDamageSuspected);
+    if (!firstGapsByStreamId.isEmpty()) {
+      dataLoop.execute(() -> sync(() -> GapMarkers.submitDeletion(disk)));
+    }
   }
 
   @Override

@@ -122,13 +122,17 @@ final class Recovery {
       problems.add(log.countLostGroups() + " groups of the write-ahead log are damaged");
     }
     log.replay(replay::replayRecord, state.getStateFiles()::onWritesLost);
+    readGapMarkers();
+    state.getFlusher().checkPartialSectors();
     replay
         .listIncompleteStreams()
         .forEach(
             stream ->
                 LOGGER.error("{} is missing, too short or damaged", stream.getDataFileName()));
     readStateLogs();
-    return new Result(manifest, firstGapsByStreamId, log, streams, state, stateLogsByName);
+    Map<Long, BlockBoundary> gapsByStreamId = new TreeMap<>(replay.getFirstGapsByStreamId());
+    gapsByStreamId.putAll(firstGapsByStreamId);
+    return new Result(manifest, gapsByStreamId, log, streams, state, stateLogsByName);
   }
 
   private Manifest readManifest() throws IOException {
@@ -172,6 +176,16 @@ final class Recovery {
       if (fileSizes[i] < stream.getSizeBytes()) {
         boolean fileExists = Collections.binarySearch(existingNames, names.get(i)) >= 0;
         replay.salvageTruncatedStream(stream.createCatalogEntry(), fileExists);
+      }
+    }
+  }
+
+  private void readGapMarkers() {
+    for (String name : existingNames) {
+      Matcher matcher = FileNames.STREAM_GAP.matcher(name);
+      if (matcher.matches() && isStreamFile(name)) {
+        long streamId = HexFormat.fromHexDigitsToLong(matcher.group(1));
+        replay.addMarkedGap(Objects.requireNonNull(streams.getStream(streamId)));
       }
     }
   }

@@ -80,7 +80,7 @@ public final class Sectors {
     return tryRead(file, ByteBuffer.allocate(1), offset);
   }
 
-  private static boolean tryRead(DiskFile file, ByteBuffer target, long offset) {
+  static boolean tryRead(DiskFile file, ByteBuffer target, long offset) {
     try {
       file.read(target, offset);
       return true;

@@ -139,7 +139,16 @@ public interface Storage {
       EventLoop loop,
       Consumer<T> callback);
 
-  /** Sets the one listener for damaged data files. Called on the data loop. */
+  /**
+   * Returns whether start-up found that the stream's data file lacks some of its blocks. Each start
+   * finds that again until {@link #setDamageListener} has been called.
+   */
+  boolean hasGap(long streamId);
+
+  /**
+   * Sets the one listener for damaged data files, which first receives the gaps. Called on the data
+   * loop, in a task that also records each gap in the metadata of its stream.
+   */
   void setDamageListener(DamageListener listener);
 
   /**

@@ -72,6 +72,16 @@ final class TransientReadErrorTest {
   }
 
   @Test
+  void startFailsIfTheNextFlushWouldChangeAnUnreadableSector() {
+    commitBlock(100);
+
+    assertStartFailsDuringReadError(dataFileName, checkpointedBytes - 1);
+
+    fixture.restart();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
   void overwriteKeepsBlocksThatShareAnUnreadableSector() {
     BlockBoundary start = BlockBoundary.START.skipBlocks(blocks.subList(0, 1), Long.MAX_VALUE);
     List<Block> replacements = blocks.subList(1, 2);

@@ -1,16 +1,47 @@
 package io.rangelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.runtime.UnreadableFileException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A sector of a data file that fails reads after start-up is damage like any other. */
+/** A sector of a data file that fails reads is damage like any other. */
 final class UnreadableSectorTest {
   private final StorageFixture fixture = new StorageFixture(1);
+
+  @Test
+  void erasedSectorAtTheEndOfAStreamIsAGapAtEachStart() throws IOException {
+    fixture.restart();
+    List<Block> blocks = fixture.writeStream(1, 3, 100);
+    fixture.waitForCheckpoint();
+    String fileName = fixture.listFiles(".*data").getFirst();
+    long checkpointedBytes = fixture.disk.getFileSizeBytes(fileName);
+    fixture.appendBlock(1, blocks, 1);
+    fixture.syncWrites();
+    fixture.disk.makeSectorUnreadable(fileName, checkpointedBytes - 1);
+    Throwable failure = catchThrowable(fixture::restart).getCause();
+
+    new UnreadableRange(
+            fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add),
+            (UnreadableFileException) failure)
+        .eraseSectors();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      Storage storage = fixture.restartAfterPowerLoss();
+      assertThat(storage.hasGap(1)).isTrue();
+      assertThat(storage.getRecoveredStreams()).singleElement().matches(RecoveredStream::damaged);
+    }
+    fixture.repairFirstGap(1, blocks);
+    fixture.waitForCheckpoint();
+    assertThat(fixture.restart().hasGap(1)).isFalse();
+    fixture.assertStreamEquals(1, blocks);
+  }
 
   @Test
   void sectorThatHeldOnlyZerosIsReportedToo() {

@@ -203,7 +203,8 @@ final class BlockReader {
   private void finishRead(PendingRead read, Runnable callback) {
     activeReads.remove(read);
     long maxExtensionNanos = Math.max(MAX_INITIAL_EXTENSION_NANOS, 2 * read.timeoutExtensionNanos);
-    timeoutExtensionNanos = Math.max(Math.min(2 * read.activeNanos, maxExtensionNanos), timeoutExtensionNanos);
+    timeoutExtensionNanos =
+        Math.max(Math.min(2 * read.activeNanos, maxExtensionNanos), timeoutExtensionNanos);
     startReads();
     if (!read.timedOut) {
       callback.run();

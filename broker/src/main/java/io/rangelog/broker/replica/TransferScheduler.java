@@ -68,7 +68,9 @@ public final class TransferScheduler {
       hasStartedTask = startNextTask();
     }
     isStartingTasks = false;
-    if (!isDrainCheckScheduled && peersByConnection.values().stream().anyMatch(peer -> !peer.waitingTasks.isEmpty() || hasStartableRead(peer))) {
+    if (!isDrainCheckScheduled
+        && peersByConnection.values().stream()
+            .anyMatch(peer -> !peer.waitingTasks.isEmpty() || hasStartableRead(peer))) {
       isDrainCheckScheduled = true;
       loop.schedule(
           DRAIN_CHECK_INTERVAL_NANOS,

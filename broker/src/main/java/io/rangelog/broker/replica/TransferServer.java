@@ -37,11 +37,14 @@ public final class TransferServer implements ConnectionHandler {
         TransferResponse.newBuilder().setRequestId(request.getRequestId());
     switch (request.getKindCase()) {
       case FETCH_BLOCKS ->
-          scheduler.submitTask(connection, () -> sendCachedBlocks(request.getFetchBlocks(), response));
+          scheduler.submitTask(
+              connection, () -> sendCachedBlocks(request.getFetchBlocks(), response));
       case FETCH_PRODUCER_STATE ->
-          scheduler.submitTask(connection, () -> sendProducerState(request.getFetchProducerState(), response));
+          scheduler.submitTask(
+              connection, () -> sendProducerState(request.getFetchProducerState(), response));
       case LOOK_UP_PRODUCERS ->
-          scheduler.submitTask(connection, () -> lookUpProducers(request.getLookUpProducers(), response));
+          scheduler.submitTask(
+              connection, () -> lookUpProducers(request.getLookUpProducers(), response));
       case AWAIT_COMMIT -> awaitCommit(request.getAwaitCommit(), response);
       case KIND_NOT_SET -> throw new MalformedDataException("transfer request has no kind");
     }
@@ -53,7 +56,8 @@ public final class TransferServer implements ConnectionHandler {
   }
 
   /** Submits a read if the tail cache lacks the blocks. */
-  private void sendCachedBlocks(TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
+  private void sendCachedBlocks(
+      TransferRequest.FetchBlocks request, TransferResponse.Builder response) {
     StreamReplica replica = store.find(request.getStreamId());
     if (replica == null || replica.getLastPosition() <= request.getAfterPosition()) {
       sendResponse(response);
@@ -62,11 +66,13 @@ public final class TransferServer implements ConnectionHandler {
     replica.fence();
     DataContext context = store.getServices().context();
     List<Block> blocks =
-        context.storage().readCached(
-            request.getStreamId(),
-            request.getAfterPosition(),
-            request.getThroughPosition(),
-            context.config().maxReadBytes());
+        context
+            .storage()
+            .readCached(
+                request.getStreamId(),
+                request.getAfterPosition(),
+                request.getThroughPosition(),
+                context.config().maxReadBytes());
     if (blocks == null) {
       scheduler.submitRead(connection, onSent -> readBlocks(request, response, onSent));
     } else {

@@ -4,11 +4,13 @@ import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.cluster.UnreadableRangeResolver;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.LoggingConfigurator;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
@@ -16,6 +18,7 @@ import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.storage.LogStorage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -72,7 +75,7 @@ final class RunCommand implements Callable<Integer> {
                   .toList(),
               runtime.getNetwork(),
               disk);
-      LogStorage storage = LogStorage.open(config.storage(), disk, brokerRuntime.dataLoop());
+      LogStorage storage = openStorage(config, brokerRuntime);
       warmUp.join();
       Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, tokens);
       HeapHeadroom.applySoftLimit();
@@ -114,6 +117,25 @@ final class RunCommand implements Callable<Integer> {
       LoggingConfigurator.stopLogging();
     }
     return 0;
+  }
+
+  /** Blocks while a range that recovery needs is unreadable. */
+  private static LogStorage openStorage(BrokerConfig config, BrokerRuntime runtime)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
+      } catch (UncheckedIOException e) {
+        if (!(e.getCause() instanceof UnreadableFileException failure)) {
+          throw e;
+        }
+        CountDownLatch readable = new CountDownLatch(1);
+        new UnreadableRangeResolver(
+                config.cluster(), runtime.controlLoop(), runtime.network(), runtime.disk(), failure)
+            .start(readable::countDown);
+        readable.await();
+      }
+    }
   }
 
   private void runWarmUp() {

@@ -2,6 +2,7 @@ package io.rangelog.runtime.file;
 
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -81,9 +82,14 @@ final class ChannelFile implements DiskFile {
   }
 
   private int readOnce(ByteBuffer target, long offset) throws IOException {
-    return readLimiter == null
-        ? channel.read(target, offset)
-        : readLimiter.runRead(target.remaining(), () -> channel.read(target, offset));
+    try {
+      return readLimiter == null
+          ? channel.read(target, offset)
+          : readLimiter.runRead(target.remaining(), () -> channel.read(target, offset));
+    } catch (IOException e) {
+      throw new UnreadableFileException(
+          path.getFileName().toString(), offset, target.remaining(), e);
+    }
   }
 
   void truncate(long sizeBytes) throws IOException {

@@ -154,6 +154,11 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
+  public boolean hasGap(long streamId) {
+    return delegate.hasGap(streamId);
+  }
+
+  @Override
   public void setDamageListener(DamageListener listener) {
     delegate.setDamageListener(listener);
   }

@@ -12,6 +12,7 @@ import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -95,10 +96,25 @@ public final class StreamFileWriter {
     }
   }
 
+  /** Reads the sectors that a buffered write of a range of the data file changes in part. */
+  void checkPartialSectors(StoredStream stream, long startOffset, long endOffset)
+      throws IOException {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING)) {
+      for (long offset : new long[] {startOffset, endOffset}) {
+        if (offset % disk.getAlignmentBytes() != 0) {
+          file.read(ByteBuffer.allocate(1), offset - offset % disk.getAlignmentBytes());
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // The first flush creates it.
+    }
+  }
+
   /** Gives the data file at least the stream's written size. */
   void extendFile(StoredStream stream) throws IOException {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE)) {
       if (file.getSizeBytes() < stream.writtenBytes) {
+        checkPartialSectors(stream, file.getSizeBytes(), stream.writtenBytes);
         file.write(ByteBuffer.allocate(1), stream.writtenBytes - 1);
       }
     }

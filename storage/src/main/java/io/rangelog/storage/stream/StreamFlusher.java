@@ -100,9 +100,22 @@ public final class StreamFlusher {
 
   /** Writes all durable blocks on the calling thread, during recovery. */
   public synchronized void flushNow() throws IOException {
+    checkPartialSectors();
     Batch batch = createBatch();
     writeBatch(batch);
     finishBatch(batch);
+  }
+
+  /**
+   * Reads, during recovery, the sectors that the next flush changes in part. It cannot write an
+   * unreadable one, and would halt every process.
+   */
+  public synchronized void checkPartialSectors() throws IOException {
+    for (StoredStream stream : unwrittenStreams) {
+      if (!stream.discarded) {
+        writer.checkPartialSectors(stream, stream.writtenBytes, stream.appendedBytes);
+      }
+    }
   }
 
   /** Deletes the stream's files in the background. */
