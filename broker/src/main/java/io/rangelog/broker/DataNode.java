@@ -173,6 +173,9 @@ final class DataNode {
 
   void onCommand(StreamCommand command) {
     StreamDescriptor stream = command.getStream();
+    if (command.hasDeletedTopicId()) {
+      replicas.recordTopicDeletion(command.getDeletedTopicId());
+    }
     if (command.hasDelete()) {
       replicas.delete(stream.getStreamId(), command.getDelete());
       return;
@@ -183,6 +186,10 @@ final class DataNode {
     }
     if (command.hasFenceShard()) {
       replicas.fenceShard(stream.getStreamId());
+      return;
+    }
+    if (command.hasListCopies()) {
+      replicas.listCopies(stream.getStreamId(), command.getListCopies());
       return;
     }
     if (command.getClose().getOnlyIfPresent()
@@ -204,6 +211,9 @@ final class DataNode {
     switch (command.getKindCase()) {
       case ASSIGN -> {
         if (replica.getRole() instanceof StreamLeader leader) {
+          if (replica.updateTopic(stream.getTopic())) {
+            leader.resendStart();
+          }
           leader.onAssign(command.getAssign());
         }
       }
@@ -215,7 +225,7 @@ final class DataNode {
           replica.verifyBeforeDeletion(command.getClose().getSurplusBrokerId());
         }
       }
-      case DELETE, FENCE_SHARD, KIND_NOT_SET -> {}
+      case DELETE, FENCE_SHARD, LIST_COPIES, KIND_NOT_SET -> {}
     }
     replica.reportStatus();
   }

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -19,15 +20,18 @@ import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Builds stream commands from the metadata, and sends one batch per broker and loop pass. */
 public final class CommandSender {
@@ -91,16 +95,26 @@ public final class CommandSender {
         StreamDescriptor.newBuilder().setStreamId(stream.getStreamId()).setTopicId(deletedTopicId),
         ReplicaId.fromProtos(stream.getMembers().getReplicasList()),
         _ -> 0,
-        StreamCommand.newBuilder().setFence(StreamCommand.Fence.getDefaultInstance()));
+        StreamCommand.newBuilder()
+            .setFence(StreamCommand.Fence.getDefaultInstance())
+            .setDeletedTopicId(deletedTopicId));
   }
 
   void sendShardFence(int brokerId) {
-    send(
+    sendById(
         brokerId,
-        StreamDescriptor.newBuilder().setStreamId(metadata.getLossFloorId()),
-        List.of(),
-        _ -> 0,
+        metadata.getLossFloorId(),
         StreamCommand.newBuilder().setFenceShard(StreamCommand.FenceShard.getDefaultInstance()));
+  }
+
+  /** Asks for the copies of the forgotten streams and of {@code openStreamIds}. */
+  public void sendListCopies(int brokerId, long afterStreamId, List<Long> openStreamIds) {
+    StreamCommand.ListCopies.Builder list =
+        StreamCommand.ListCopies.newBuilder()
+            .setAfterStreamId(afterStreamId)
+            .setFirstForgottenStreamId(metadata.getFirstForgottenStreamId())
+            .addAllOpenStreamIds(openStreamIds);
+    sendById(brokerId, metadata.getLossFloorId(), StreamCommand.newBuilder().setListCopies(list));
   }
 
   public void sendCopy(int brokerId, OpenStream stream, long throughPosition) {
@@ -139,7 +153,7 @@ public final class CommandSender {
     }
     send(
         brokerId,
-        createDescriptor(stream.streamId(), stream.topicId())
+        createDescriptor(stream.streamId(), stream.topicId(), listStarts(stream.runs()))
             .setLeaderIncarnation(stream.leaderIncarnation())
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
@@ -148,30 +162,40 @@ public final class CommandSender {
   }
 
   public void sendDelete(int brokerId, long streamId) {
-    sendDelete(brokerId, streamId, StreamCommand.Delete.newBuilder());
+    sendById(brokerId, streamId, createDelete());
+  }
+
+  public void sendDelete(int brokerId, Effects.DeletedStream stream) {
+    StreamCommand.Builder command = createDelete();
+    if (metadata.findTopic(stream.topicId()) == null) {
+      command.setDeletedTopicId(stream.topicId());
+    }
+    sendById(brokerId, stream.streamId(), command);
   }
 
   /** Deletes the copy of a broker that {@code stream} does not list. */
   public void sendRedundantCopyDelete(int brokerId, ClosedStream stream) {
-    sendDelete(
-        brokerId,
-        stream.streamId(),
-        StreamCommand.Delete.newBuilder().setReplicaListVersion(stream.replicaListVersion()));
+    StreamCommand.Builder command = createDelete();
+    command.getDeleteBuilder().setReplicaListVersion(stream.replicaListVersion());
+    sendById(brokerId, stream.streamId(), command);
   }
 
-  private void sendDelete(int brokerId, long streamId, StreamCommand.Delete.Builder delete) {
-    send(
-        brokerId,
-        StreamDescriptor.newBuilder().setStreamId(streamId),
-        List.of(),
-        _ -> 0,
-        StreamCommand.newBuilder().setDelete(delete));
+  private static StreamCommand.Builder createDelete() {
+    return StreamCommand.newBuilder().setDelete(StreamCommand.Delete.getDefaultInstance());
+  }
+
+  private void sendById(int brokerId, long streamId, StreamCommand.Builder command) {
+    send(brokerId, StreamDescriptor.newBuilder().setStreamId(streamId), List.of(), _ -> 0, command);
   }
 
   private void send(int brokerId, OpenStream stream, StreamCommand.Builder command) {
     send(
         brokerId,
-        createDescriptor(stream.getStreamId(), stream.getTopic().getTopicId())
+        createDescriptor(
+                stream.getStreamId(),
+                stream.getTopic().getTopicId(),
+                Stream.concat(
+                    listStarts(stream.getSealedRuns()), stream.getOwnershipStarts().stream()))
             .setLeaderIncarnation(stream.getLeaderIncarnation()),
         stream.getReplicas(),
         stream::getIncarnation,
@@ -202,11 +226,30 @@ public final class CommandSender {
     flushTask.request();
   }
 
-  private StreamDescriptor.Builder createDescriptor(long streamId, long topicId) {
-    return StreamDescriptor.newBuilder()
-        .setStreamId(streamId)
-        .setTopicId(topicId)
-        .setLossEpoch(Objects.requireNonNull(metadata.findTopic(topicId)).getLossEpoch());
+  private StreamDescriptor.Builder createDescriptor(
+      long streamId, long topicId, Stream<IntervalMap.Entry<Long>> runStarts) {
+    Topic topic = Objects.requireNonNull(metadata.findTopic(topicId));
+    StreamDescriptor.Builder descriptor =
+        StreamDescriptor.newBuilder()
+            .setStreamId(streamId)
+            .setTopicId(topicId)
+            .setLossEpoch(topic.getLossEpoch())
+            .setTopic(topic.createRecord());
+    runStarts
+        .min(Comparator.comparingLong(IntervalMap.Entry::value))
+        .filter(start -> start.value() > 0)
+        .map(start -> topic.findClosedOwner(start.interval().first(), start.value()))
+        .ifPresent(
+            predecessor ->
+                descriptor
+                    .getPredecessorBuilder()
+                    .setStreamId(predecessor.streamId())
+                    .setEndPosition(predecessor.endPosition()));
+    return descriptor;
+  }
+
+  private static Stream<IntervalMap.Entry<Long>> listStarts(List<Run> runs) {
+    return runs.stream().map(run -> new IntervalMap.Entry<>(run.interval(), run.startPosition()));
   }
 
   /**

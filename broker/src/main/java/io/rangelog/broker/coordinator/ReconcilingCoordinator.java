@@ -2,6 +2,8 @@ package io.rangelog.broker.coordinator;
 
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.coordinator.rebuild.CopyInventory;
+import io.rangelog.broker.coordinator.rebuild.RebuildPlanner;
 import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
@@ -9,6 +11,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.Findings;
@@ -19,13 +22,11 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,10 +39,10 @@ import org.slf4j.LoggerFactory;
  * again. Brokers may run streams, operations and closures that the shard has forgotten, so nothing
  * is assigned and no request is served meanwhile.
  *
- * <p>Every broker fences all of the shard's streams. Each stream that is open in the metadata is
- * then closed at its longest surviving copy, once a majority holds that, with a possible loss that
- * reaches above every position that any broker holds. The ordinary coordinator takes over, and
- * deletes the forgotten streams.
+ * <p>Every broker fences all of the shard's streams, and those that are open in the metadata are
+ * copied to a majority. The brokers then list their copies, from which the topics are rebuilt, with
+ * a possible loss that reaches above every position that any broker holds. The ordinary coordinator
+ * then takes over.
  */
 final class ReconcilingCoordinator implements ShardCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(ReconcilingCoordinator.class);
@@ -53,6 +54,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   private final Supplier<ShardCoordinator> successorFactory;
   private final Map<OpenStream, SurvivingCopies> copiesByStream = new LinkedHashMap<>();
   private final Set<Integer> fencedBrokerIds = new HashSet<>();
+  private final CopyInventory inventory;
   private long forgottenPosition;
   private boolean proposed;
   private @Nullable ShardCoordinator successor;
@@ -67,9 +69,6 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     this.loop = new TermLoop(context.getLoop());
     this.services = Services.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
     this.successorFactory = successorFactory;
-  }
-
-  void start() {
     for (Topic topic : services.metadata().getTopics()) {
       for (OpenStream stream : topic.getOpenStreams()) {
         if (stream.getStreamId() < services.metadata().getLossFloorId()) {
@@ -77,6 +76,12 @@ final class ReconcilingCoordinator implements ShardCoordinator {
         }
       }
     }
+    this.inventory =
+        new CopyInventory(
+            services, copiesByStream.keySet().stream().map(OpenStream::getStreamId).toList());
+  }
+
+  void start() {
     onBrokersChanged();
     loop.scheduleRepeating(
         services.config().seal().responseTimeoutNanos(), this::advanceReconciliation);
@@ -128,6 +133,12 @@ final class ReconcilingCoordinator implements ShardCoordinator {
         copies.putStatus(ReplicaId.fromIdentity(sender), status);
       }
     }
+    for (CopyList page : reports.getCopyListsList()) {
+      if (areStreamsStopped() && inventory.addPage(sender.getBrokerId(), page)) {
+        inventory.requestPage(sender.getBrokerId());
+        proposeIfListed();
+      }
+    }
   }
 
   @Override
@@ -150,13 +161,20 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   private void advanceReconciliation() {
     listUnfencedBrokerIds().forEach(services.sender()::sendShardFence);
     copiesByStream.forEach(this::sendCommands);
-    if (!proposed
-        && !fencedBrokerIds.isEmpty()
-        && getAwaitedBrokerIds().isEmpty()
-        && copiesByStream.values().stream()
-            .allMatch(copies -> copies.getLaggingBrokerIds().isEmpty())) {
-      proposeRecoveries();
+    if (areStreamsStopped()) {
+      listRemainingBrokerIds().forEach(inventory::requestPage);
+      proposeIfListed();
     }
+  }
+
+  /** Returns whether every stream is fenced, and a majority holds each that the metadata knows. */
+  private boolean areStreamsStopped() {
+    return listUnfencedBrokerIds().isEmpty()
+        && copiesByStream.values().stream()
+            .allMatch(
+                copies ->
+                    copies.getAwaitedBrokerIds().isEmpty()
+                        && copies.getLaggingBrokerIds().isEmpty());
   }
 
   private void sendCommands(OpenStream stream, SurvivingCopies copies) {
@@ -168,28 +186,14 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     }
   }
 
-  private void proposeRecoveries() {
-    List<Change.RecoverStream.Builder> recoveries = new ArrayList<>();
-    copiesByStream.forEach(
-        (stream, copies) ->
-            copies
-                .selectMembers(loop.getRandom())
-                .ifPresent(
-                    members ->
-                        recoveries.add(
-                            Change.RecoverStream.newBuilder()
-                                .setStreamId(stream.getStreamId())
-                                .setEndPosition(copies.getEndPosition())
-                                .setLastRecordPosition(copies.getLastRecordPosition())
-                                .setSuccessor(members)
-                                .setPossibleLoss(true)
-                                .setForgottenPosition(forgottenPosition))));
-    if (recoveries.size() < copiesByStream.size()) {
+  private void proposeIfListed() {
+    List<Integer> brokerIds = listRemainingBrokerIds();
+    if (proposed || brokerIds.isEmpty() || !brokerIds.stream().allMatch(inventory::isComplete)) {
       return;
     }
     proposed = true;
-    recoveries.forEach(
-        recovery -> services.proposer().propose(Change.newBuilder().setRecoverStream(recovery)));
+    RebuildPlanner.planChanges(services, inventory, brokerIds, forgottenPosition)
+        .forEach(services.proposer()::propose);
     services
         .proposer()
         .propose(
@@ -202,19 +206,25 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   }
 
   /** A forgotten stream may be on any broker that has not been decommissioned. */
-  private List<Integer> listUnfencedBrokerIds() {
+  private List<Integer> listRemainingBrokerIds() {
     BrokerTracker brokers = services.brokers();
     return brokers.getView().getBrokerIds().stream()
         .filter(
             id ->
-                !fencedBrokerIds.contains(id)
-                    && brokers.getView().getMode(id) != BrokerMode.DECOMMISSIONED
+                brokers.getView().getMode(id) != BrokerMode.DECOMMISSIONED
                     && !brokers.isDeclaredLost(brokers.getReplicaId(id)))
         .toList();
   }
 
-  private SortedSet<Integer> getAwaitedBrokerIds() {
-    SortedSet<Integer> brokerIds = new TreeSet<>(listUnfencedBrokerIds());
+  private List<Integer> listUnfencedBrokerIds() {
+    return listRemainingBrokerIds().stream().filter(id -> !fencedBrokerIds.contains(id)).toList();
+  }
+
+  private Set<Integer> getAwaitedBrokerIds() {
+    Set<Integer> brokerIds = new TreeSet<>(listUnfencedBrokerIds());
+    listRemainingBrokerIds().stream()
+        .filter(id -> !inventory.isComplete(id) && !services.brokers().getView().isAlive(id))
+        .forEach(brokerIds::add);
     for (SurvivingCopies copies : copiesByStream.values()) {
       brokerIds.addAll(copies.getAwaitedBrokerIds());
       if (!copies.getLaggingBrokerIds().isEmpty()) {

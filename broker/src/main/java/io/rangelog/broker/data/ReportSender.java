@@ -1,5 +1,6 @@
 package io.rangelog.broker.data;
 
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
@@ -25,6 +26,10 @@ public final class ReportSender {
 
   public void send(ReplicaStatus status) {
     getReports(status.getStreamId()).addReplicaStatuses(status);
+  }
+
+  public void send(CopyList list) {
+    getReports(list.getFloorId()).addCopyLists(list);
   }
 
   private StreamReports.Builder getReports(long streamId) {

@@ -125,6 +125,13 @@ public final class StreamLeader implements ReplicaRole {
     requestReport();
   }
 
+  /** Passes a changed descriptor to the followers. */
+  public void resendStart() {
+    if (attached) {
+      followers.forEach(FollowerProgress::sendStart);
+    }
+  }
+
   public IntervalSet getOpenIntervals() {
     return operations.getOpenIntervals();
   }

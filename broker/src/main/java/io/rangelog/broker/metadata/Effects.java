@@ -18,7 +18,8 @@ public record Effects(
     Set<Long> closedStreamIds,
     List<DeletedStream> deletedStreams) {
   /** A stream that was removed from the metadata. */
-  public record DeletedStream(long streamId, List<ReplicaId> replicas, boolean wasOpen) {}
+  public record DeletedStream(
+      long streamId, long topicId, List<ReplicaId> replicas, boolean wasOpen) {}
 
   public static Effects createEmpty() {
     return new Effects(

@@ -60,6 +60,11 @@ final class HistoryChanges {
     } else if (!change.hasNewerSizeBytes() || !Retention.isDisposable(topic, stream)) {
       return;
     }
+    removeStream(topic, stream);
+  }
+
+  /** Deletes an expired stream, and raises the floors above its records. */
+  void removeStream(Topic topic, ClosedStream stream) {
     for (Run run : stream.runs()) {
       topic.runIndex.remove(run);
       // Positions above the last record are empty, so a caught-up cursor does not expire (I2).

@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class LossChanges {
   /** Covers the drift of a lost leader's clock since its latest marker. */
-  private static final long CLOCK_MARGIN_NANOS = 1_000_000_000;
+  static final long CLOCK_MARGIN_NANOS = 1_000_000_000;
 
   /** No term uses as many IDs, versions or epochs as these low bits can count. */
   private static final int TERM_SHIFT = 32;
@@ -57,8 +57,13 @@ final class LossChanges {
 
   /** Ends the stream at {@code endPosition}, and marks what its runs own above that as lost. */
   void markLostAbove(ClosedStream stream, long endPosition) {
+    replaceRuns(stream, divideRuns(stream.runs(), endPosition), endPosition);
+  }
+
+  /** Returns the runs of a stream that ends at {@code endPosition}, with their lost parts. */
+  static List<Run> divideRuns(List<Run> sealedRuns, long endPosition) {
     List<Run> runs = new ArrayList<>();
-    for (Run run : stream.runs()) {
+    for (Run run : sealedRuns) {
       long lossStart = Math.max(run.startPosition(), endPosition);
       if (lossStart >= Math.min(run.endPosition(), run.lastRecordPosition())) {
         runs.add(run);
@@ -77,7 +82,7 @@ final class LossChanges {
               /* lastRecordPosition= */ run.endPosition(),
               /* lost= */ true));
     }
-    replaceRuns(stream, runs, endPosition);
+    return runs;
   }
 
   /** Marks all that the runs own between the positions as lost, so a filler may replace it. */

@@ -60,6 +60,40 @@ public final class ProducerScopes {
             .build());
   }
 
+  /** Returns the changes that are in force, without the progress of their rebuilds. */
+  List<ScopeChange> listAppliedChanges() {
+    return changes.stream()
+        .filter(change -> change.getState() != ScopeChange.State.PENDING)
+        .map(change -> change.toBuilder().setState(ScopeChange.State.REBUILT).build())
+        .toList();
+  }
+
+  /**
+   * Takes a result of {@link #listAppliedChanges} if it is later than this state, and drops the
+   * pending changes. {@link #startRebuildOfAllKeys} must follow.
+   */
+  void restoreChanges(List<ScopeChange> appliedChanges) {
+    changes.removeIf(change -> change.getState() == ScopeChange.State.PENDING);
+    if (appliedChanges.size() > changes.size()) {
+      changes.clear();
+      changes.addAll(appliedChanges);
+    }
+  }
+
+  /** All keys open at {@code startPosition}, in one scope whose loss starts with the earliest. */
+  void startRebuildOfAllKeys(Run earliestLoss, long lossEpoch, long startPosition) {
+    addLostRun(
+        new Run(
+            earliestLoss.streamId(),
+            HashInterval.ALL,
+            earliestLoss.startPosition(),
+            startPosition,
+            startPosition,
+            /* lost= */ true),
+        lossEpoch);
+    startRebuilds(HashInterval.ALL, startPosition);
+  }
+
   /** A recovery has opened {@code interval} at {@code startPosition}. */
   void startRebuilds(HashInterval interval, long startPosition) {
     updateChanges(

@@ -66,6 +66,7 @@ public final class ShardMetadata {
     SealChanges seals = new SealChanges(this, editor, command.getFormatVersion());
     HistoryChanges history = new HistoryChanges(this, editor, command.getWallClockNanos());
     LossChanges losses = new LossChanges(this, editor);
+    RebuildChanges rebuilds = new RebuildChanges(this, editor);
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case CREATE_TOPIC -> topics.createTopic(change.getCreateTopic());
@@ -84,6 +85,9 @@ public final class ShardMetadata {
         case EXPIRE_STREAM -> history.expireStream(change.getExpireStream());
         case FINISH_DELETION -> topics.finishDeletion(change.getFinishDeletion());
         case TRUNCATE_STREAM -> losses.truncateStream(change.getTruncateStream());
+        case RESTORE_TOPIC -> rebuilds.restoreTopic(change.getRestoreTopic());
+        case ADOPT_STREAM -> rebuilds.adoptStream(change.getAdoptStream());
+        case REOPEN_TOPIC -> rebuilds.reopenTopic(change.getReopenTopic());
         case FINISH_RECONCILIATION -> reconciling = false;
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ADVANCE_CLOCK -> {}
@@ -135,6 +139,14 @@ public final class ShardMetadata {
   /** Returns an unused stream ID. Lost commands may have affected any stream with a lower one. */
   public long getLossFloorId() {
     return ShardIds.createId(shard, lossFloor);
+  }
+
+  /** Returns the lowest stream ID that the latest loss of log entries can have erased. */
+  public long getFirstForgottenStreamId() {
+    Map.Entry<Long, Long> skipped = skippedStreamNumbers.floorEntry(lossFloor);
+    boolean containsFloor = skipped != null && skipped.getValue() >= lossFloor;
+    return ShardIds.createId(
+        shard, skipped != null && containsFloor ? skipped.getKey() : lossFloor);
   }
 
   /** Returns the deleted topics whose streams may still commit, in name order. */

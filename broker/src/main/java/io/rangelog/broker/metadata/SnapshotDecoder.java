@@ -101,6 +101,7 @@ public final class SnapshotDecoder {
             encoded.getSettings(),
             encoded.getCreatedRangeCount(),
             new SealLog(encoded.getSealLog()));
+    topic.settingsVersion = encoded.getSettingsVersion();
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {

@@ -67,6 +67,7 @@ public final class SnapshotEncoder {
             .addAllFloors(encodePositions(topic.floors))
             .addAllForcedRequests(topic.getForcedRequests())
             .setSealLog(topic.getSealLog().toProto())
+            .setSettingsVersion(topic.settingsVersion)
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)
             .build());

@@ -185,7 +185,9 @@ final class StreamEditor {
   void deleteStream(Topic topic, long streamId, List<ReplicaId> replicas) {
     metadata.topicsByStreamId.remove(streamId);
     boolean wasOpen = topic.openStreams.containsKey(streamId);
-    effects.deletedStreams().add(new Effects.DeletedStream(streamId, replicas, wasOpen));
+    effects
+        .deletedStreams()
+        .add(new Effects.DeletedStream(streamId, topic.getTopicId(), replicas, wasOpen));
   }
 
   void raiseVersion(OpenStream stream) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.metadata.proto.ScopeChange;
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The ranges, streams and sealed history of one topic. */
 public final class Topic {
+  /** Every stream command repeats the scope changes of a {@link TopicRecord}. */
+  private static final int MAX_RECORDED_SCOPE_CHANGE_COUNT = 64;
+
   private final String name;
   private final long topicId;
   private final long createKey;
@@ -28,6 +33,7 @@ public final class Topic {
   private final SealLog sealLog;
 
   TopicSettings settings;
+  long settingsVersion;
   long lossEpoch;
   final ProducerScopes producerScopes = new ProducerScopes();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
@@ -75,6 +81,22 @@ public final class Topic {
 
   public TopicSettings getSettings() {
     return settings;
+  }
+
+  /** Returns what the copies of the topic's streams store about it. */
+  public TopicRecord createRecord() {
+    List<ScopeChange> scopeChanges = producerScopes.listAppliedChanges();
+    return TopicRecord.newBuilder()
+        .setName(name)
+        .setCreateKey(createKey)
+        .setCreatedRangeCount(createdRangeCount)
+        .setCreationWallClockNanos(sealLog.getStartWallClockNanos())
+        .setSettings(settings)
+        .setSettingsVersion(settingsVersion)
+        .setAppliedScopeChangeCount(scopeChanges.size())
+        .addAllScopeChanges(
+            scopeChanges.size() <= MAX_RECORDED_SCOPE_CHANGE_COUNT ? scopeChanges : List.of())
+        .build();
   }
 
   public long getRetentionNanos() {
@@ -186,6 +208,22 @@ public final class Topic {
     closedStreams.values().forEach(stream -> runs.addAll(stream.runs()));
     openStreams.values().forEach(stream -> runs.addAll(stream.sealedRuns));
     return runs;
+  }
+
+  /** Returns, for the whole hash space, the position at which the active run starts, or 0. */
+  public IntervalMap<Long> getSealedHistoryEnds() {
+    IntervalMap<Long> ends = new IntervalMap<>();
+    ends.put(HashInterval.ALL, 0L);
+    for (OpenStream stream : openStreams.values()) {
+      stream.getOwnershipStarts().forEach(start -> ends.put(start.interval(), start.value()));
+    }
+    return ends;
+  }
+
+  /** Returns the retained, closed stream that owns {@code hash} at {@code position}. */
+  public @Nullable ClosedStream findClosedOwner(long hash, long position) {
+    Location location = locate(new HashInterval(hash, hash), position - 1).getFirst().value();
+    return location.position() == position - 1 ? closedStreams.get(location.streamId()) : null;
   }
 
   /** Returns the retained runs whose records may be lost. */

@@ -5,6 +5,7 @@ import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,20 +35,16 @@ final class TopicChanges {
       return;
     }
     Topic topic =
-        new Topic(
-            change.getName(),
+        addTopic(
             change.getTopicId(),
-            key,
-            change.getSettings(),
-            change.getRangeCount(),
-            new SealLog(
-                Snapshot.SealLog.newBuilder()
-                    .setStartWallClockNanos(change.getWallClockNanos())
-                    .build()));
-    metadata.addTopic(topic);
-    List<HashInterval> intervals = new ArrayList<>();
-    divideInterval(HashInterval.ALL, change.getRangeCount(), intervals);
-    intervals.forEach(interval -> topic.putRange(new Range(interval, List.of(), 0)));
+            TopicRecord.newBuilder()
+                .setName(change.getName())
+                .setCreateKey(key)
+                .setCreatedRangeCount(change.getRangeCount())
+                .setCreationWallClockNanos(change.getWallClockNanos())
+                .setSettings(change.getSettings())
+                .build());
+    List<HashInterval> intervals = topic.getRanges().stream().map(Range::interval).toList();
     int streamCount = change.getStreamsCount();
     for (int i = 0; i < streamCount; i++) {
       int firstIndex = (int) ((long) intervals.size() * i / streamCount);
@@ -58,11 +55,33 @@ final class TopicChanges {
     }
   }
 
+  /** Adds a topic with its initial ranges. The caller must open their segments (I1). */
+  Topic addTopic(long topicId, TopicRecord record) {
+    Topic topic =
+        new Topic(
+            record.getName(),
+            topicId,
+            record.getCreateKey(),
+            record.getSettings(),
+            record.getCreatedRangeCount(),
+            new SealLog(
+                Snapshot.SealLog.newBuilder()
+                    .setStartWallClockNanos(record.getCreationWallClockNanos())
+                    .build()));
+    metadata.addTopic(topic);
+    List<HashInterval> intervals = new ArrayList<>();
+    divideInterval(HashInterval.ALL, record.getCreatedRangeCount(), intervals);
+    intervals.forEach(interval -> topic.putRange(new Range(interval, List.of(), 0)));
+    return topic;
+  }
+
   void alterTopic(Change.AlterTopic change) {
     Topic topic = metadata.findTopic(change.getTopicId());
     if (topic != null) {
       recordAppliedCall(change.getIdempotencyKey());
       topic.settings = topic.settings.toBuilder().mergeFrom(change.getSettings()).build();
+      // A member with a snapshot of an earlier release has not counted the earlier changes.
+      topic.settingsVersion = Math.max(topic.settingsVersion + 1, metadata.elapsedNanos);
       // An assignment carries the retention.
       topic.openStreams.values().forEach(editor::raiseVersion);
     }

@@ -120,6 +120,7 @@ public final class LeaderConnection implements ConnectionHandler {
             start.getStream(), created -> new StreamFollower(created, store.getServices(), this));
     if (replica.getRole() instanceof StreamFollower follower) {
       followersByStreamId.put(replica.getStreamId(), follower);
+      replica.updateTopic(start.getStream().getTopic());
       follower.onStart(this, start.getRetentionMillis());
     } else {
       refuseStream(replica.getStreamId());

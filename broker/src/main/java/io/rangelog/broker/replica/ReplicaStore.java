@@ -8,6 +8,7 @@ import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.delivery.DeliveryService;
 import io.rangelog.broker.producerstate.ProducerStates;
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
@@ -17,10 +18,12 @@ import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
@@ -35,6 +38,7 @@ public final class ReplicaStore {
   private static final long INVENTORY_INTERVAL_NANOS = 10_000_000_000L;
 
   private static final int INVENTORY_BATCH_SIZE = 512;
+  private static final int TARGET_COPY_LIST_BYTES = 256 << 10;
   private static final int COVERAGE_UPDATES_PER_TASK = 16;
 
   private final DataContext context;
@@ -43,6 +47,7 @@ public final class ReplicaStore {
   private final ReplicaServices services;
   private final ReportSender reportSender;
   private final DeletionFloors deletionFloors;
+  private final Tombstones tombstones;
   private final Map<Long, StreamReplica> loadedReplicasById = new LinkedHashMap<>();
 
   /** Damaged streams whose metadata was lost. The next command about one supplies it again. */
@@ -71,6 +76,8 @@ public final class ReplicaStore {
     this.reportSender = reportSender;
     this.deletionFloors =
         new DeletionFloors(context.storage().openStateLog(DeletionFloors.LOG_NAME, context.loop()));
+    this.tombstones =
+        new Tombstones(context.storage().openStateLog(Tombstones.LOG_NAME, context.loop()));
     this.services =
         new ReplicaServices(
             context,
@@ -162,6 +169,9 @@ public final class ReplicaStore {
 
   /** Deletes a copy, unless its broker has been listed again since {@code command} was sent. */
   public void delete(long streamId, StreamCommand.Delete command) {
+    if (!command.hasReplicaListVersion()) {
+      tombstones.addStream(streamId);
+    }
     StreamReplica existing = find(streamId);
     if (existing == null
         || !command.hasReplicaListVersion()
@@ -197,6 +207,37 @@ public final class ReplicaStore {
             .setLastPosition(lastPosition)
             .build();
     context.storage().sync(() -> reportSender.send(status));
+  }
+
+  public void recordTopicDeletion(long topicId) {
+    tombstones.addTopic(topicId);
+  }
+
+  /** Reports one page of the copies that {@link #fenceShard} has fenced for {@code floorId}. */
+  public void listCopies(long floorId, StreamCommand.ListCopies request) {
+    Set<Long> openStreamIds = new HashSet<>(request.getOpenStreamIdsList());
+    Set<Long> streamIds = new TreeSet<>(loadedReplicasById.keySet());
+    inventoryIds.forEach(streamIds::add);
+    streamIds.removeIf(
+        id ->
+            Long.compareUnsigned(id, request.getAfterStreamId()) <= 0
+                || id >= floorId
+                || (id < request.getFirstForgottenStreamId() && !openStreamIds.contains(id)));
+    CopyList.Builder page =
+        CopyList.newBuilder().setFloorId(floorId).setAfterStreamId(request.getAfterStreamId());
+    Iterator<Long> remainingIds = streamIds.iterator();
+    for (int sizeBytes = 0; remainingIds.hasNext() && sizeBytes < TARGET_COPY_LIST_BYTES; ) {
+      StreamReplica replica = find(remainingIds.next());
+      if (replica != null) {
+        CopyList.Copy copy = ReplicaMetadata.describeCopy(replica);
+        page.addCopies(copy);
+        sizeBytes += copy.getSerializedSize();
+      }
+    }
+    if (!remainingIds.hasNext()) {
+      tombstones.describeShard(ShardIds.getShard(floorId), page.setIsLast(true));
+    }
+    context.storage().sync(() -> reportSender.send(page.build()));
   }
 
   private void delete(long streamId) {

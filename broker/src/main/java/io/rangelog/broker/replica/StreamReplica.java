@@ -4,6 +4,7 @@ import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
 import io.rangelog.broker.delivery.StreamView;
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StoredStream;
@@ -19,6 +20,7 @@ import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -137,6 +139,17 @@ public final class StreamReplica {
     return metadata.getStream();
   }
 
+  StoredStream getMetadata() {
+    return metadata;
+  }
+
+  /** Stores {@code topic} if it is later than the descriptor's, and returns whether it is. */
+  public boolean updateTopic(TopicRecord topic) {
+    Optional<StoredStream> updated = ReplicaMetadata.updateTopic(metadata, topic);
+    updated.ifPresent(this::storeMetadata);
+    return updated.isPresent();
+  }
+
   public ProducerState getProducerState() {
     return producerState;
   }
@@ -169,6 +182,10 @@ public final class StreamReplica {
 
   /** Appends the next block. It becomes durable with the other writes of this loop pass. */
   public void append(Block block) {
+    if (block.getRecordCount() == 0) {
+      // Written first, so that no durable block lacks its entries.
+      ReplicaMetadata.addMarkers(metadata, block).ifPresent(this::storeMetadata);
+    }
     context.storage().append(block);
     lastPosition = block.getLastPosition();
     lastRecordPosition = block.getLastRecordPosition();
@@ -258,7 +275,8 @@ public final class StreamReplica {
     boolean isOutdated =
         descriptor.getReplicaListVersion() < getDescriptor().getReplicaListVersion();
     if (!wasClosed || (!isOutdated && !descriptor.equals(getDescriptor()))) {
-      storeMetadata(metadata.toBuilder().setStream(descriptor).setClosure(closure).build());
+      storeMetadata(
+          metadata.toBuilder().setStream(descriptor).setClosure(closure).clearMarkers().build());
     }
     if (!wasClosed) {
       setState(new Closed(closure));

@@ -10,6 +10,7 @@ import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.Replica;
@@ -175,6 +176,10 @@ final class FakeBroker {
                   older.stream().mapToLong(copy -> copy.lastPosition).max().orElse(0)));
       return;
     }
+    if (command.hasListCopies()) {
+      sendCopyList(streamId, command.getListCopies());
+      return;
+    }
     if (command.getClose().getOnlyIfPresent() && !copies.containsKey(streamId)) {
       sendStatus(
           ReplicaStatus.newBuilder().setStreamId(streamId).setState(ReplicaStatus.State.ABSENT));
@@ -203,6 +208,26 @@ final class FakeBroker {
           createStatus(copy, ReplicaStatus.State.COMPLETE)
               .addSurplusBrokerIds(command.getClose().getSurplusBrokerId()));
     }
+  }
+
+  /** The copies have no markers, like those of an earlier release. */
+  private void sendCopyList(long floorId, StreamCommand.ListCopies request) {
+    CopyList.Builder list = CopyList.newBuilder().setFloorId(floorId).setIsLast(true);
+    copies.forEach(
+        (streamId, copy) -> {
+          if (request.getOpenStreamIdsList().contains(streamId)
+              || (streamId >= request.getFirstForgottenStreamId() && streamId < floorId)) {
+            CopyList.Copy.Builder entry =
+                list.addCopiesBuilder()
+                    .setStream(copy.descriptor.toBuilder().clearTopic().clearPredecessor())
+                    .setLastPosition(copy.lastPosition)
+                    .setLastRecordPosition(copy.lastRecordPosition);
+            if (copy.closure != null) {
+              entry.setClosure(copy.closure);
+            }
+          }
+        });
+    cluster.sendReports(createReports().addCopyLists(list).build());
   }
 
   private void onTick() {

@@ -34,6 +34,7 @@ public final class SimulatedCluster {
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
   private long clusterId;
+  private boolean observed = true;
 
   public SimulatedCluster(
       Scheduler scheduler,
@@ -46,6 +47,14 @@ public final class SimulatedCluster {
     this.scenario = scenario;
     this.shardObserver = new ShardObserver(model);
     this.random = scheduler.splitRandom();
+  }
+
+  /**
+   * Keeps the model empty, for a test that loses committed log entries, which the model forbids.
+   * Must precede {@link #addBroker}.
+   */
+  public void disableObservation() {
+    observed = false;
   }
 
   /** Starts a broker with the next ID on an empty disk. */
@@ -120,18 +129,21 @@ public final class SimulatedCluster {
         Broker.start(
             config,
             runtime,
-            new ObservedStorage(storage, brokerId, model),
-            shard ->
-                shardObserver.observeShard(
-                    brokerId,
-                    shard,
-                    new TopicShard(
-                        shard,
-                        config.coordinator(),
-                        RangeBudget.createDefault(),
-                        runtime.controlLoop())));
+            observed ? new ObservedStorage(storage, brokerId, model) : storage,
+            shard -> {
+              TopicShard topicShard =
+                  new TopicShard(
+                      shard,
+                      config.coordinator(),
+                      RangeBudget.createDefault(),
+                      runtime.controlLoop());
+              return observed
+                  ? shardObserver.observeShard(brokerId, shard, topicShard)
+                  : topicShard;
+            });
     // A restart forgets the request, so an operator repeats it until the cluster exists.
-    if (brokerId < scenario.founderCount() && model.getTopics().isEmpty()) {
+    if (brokerId < scenario.founderCount()
+        && (observed ? model.getTopics().isEmpty() : findClusterId() == 0)) {
       broker.requestFormation();
     }
     return new RunningBroker(broker, storage, runtime.dataLoop());

@@ -228,7 +228,7 @@ public final class ClosureDriver {
       Deletion deletion = deletions.removeFirst();
       DeletedStream stream = deletion.stream;
       for (ReplicaId replica : stream.replicas()) {
-        services.sender().sendDelete(replica.brokerId(), stream.streamId());
+        services.sender().sendDelete(replica.brokerId(), stream);
       }
       if (deletion.remainingSendCount > 1) {
         repeats.add(new Deletion(stream, deletion.remainingSendCount - 1));

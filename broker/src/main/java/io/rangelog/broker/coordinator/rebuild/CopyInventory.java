@@ -1,0 +1,57 @@
+package io.rangelog.broker.coordinator.rebuild;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.proto.CopyList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects, page by page, what each broker's present disk holds of a shard's fenced streams. */
+public final class CopyInventory {
+  private final Services services;
+  private final List<Long> openStreamIds;
+  private final Map<ReplicaId, List<CopyList>> pagesByDisk = new HashMap<>();
+
+  /** Lists the streams that the shard has forgotten, and those in {@code openStreamIds}. */
+  public CopyInventory(Services services, List<Long> openStreamIds) {
+    this.services = services;
+    this.openStreamIds = openStreamIds;
+  }
+
+  public boolean isComplete(int brokerId) {
+    List<CopyList> pages = getPages(brokerId);
+    return !pages.isEmpty() && pages.getLast().getIsLast();
+  }
+
+  /** Requests the broker's next page, if it has one. */
+  public void requestPage(int brokerId) {
+    if (!isComplete(brokerId)) {
+      services.sender().sendListCopies(brokerId, getListedStreamId(brokerId), openStreamIds);
+    }
+  }
+
+  /** Takes a page unless it is repeated or late, and returns whether it did. */
+  public boolean addPage(int brokerId, CopyList page) {
+    if (page.getFloorId() != services.metadata().getLossFloorId()
+        || isComplete(brokerId)
+        || page.getAfterStreamId() != getListedStreamId(brokerId)) {
+      return false;
+    }
+    getPages(brokerId).add(page);
+    return true;
+  }
+
+  List<CopyList> getPages(int brokerId) {
+    return pagesByDisk.computeIfAbsent(
+        services.brokers().getReplicaId(brokerId), _ -> new ArrayList<>());
+  }
+
+  private long getListedStreamId(int brokerId) {
+    List<CopyList> pages = getPages(brokerId);
+    return pages.isEmpty()
+        ? 0
+        : pages.getLast().getCopiesList().getLast().getStream().getStreamId();
+  }
+}

@@ -1,0 +1,192 @@
+package io.rangelog.broker.coordinator.rebuild;
+
+import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.proto.CopyList.Copy;
+import io.rangelog.broker.proto.OwnershipMarkers;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.Marker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the surviving copies say about one stream that the metadata has forgotten or holds open. */
+final class StreamEvidence {
+  /** The end of a span that no marker has ended. */
+  static final long OPEN_END = Long.MAX_VALUE;
+
+  private final long streamId;
+  private final @Nullable OpenStream openStream;
+  private final Map<Integer, Copy> copiesByBrokerId = new LinkedHashMap<>();
+  private long maxEndPosition = Long.MAX_VALUE;
+
+  StreamEvidence(long streamId, @Nullable OpenStream openStream) {
+    this.streamId = streamId;
+    this.openStream = openStream;
+  }
+
+  long getStreamId() {
+    return streamId;
+  }
+
+  boolean isForgotten() {
+    return openStream == null;
+  }
+
+  void addCopy(int brokerId, Copy copy) {
+    copiesByBrokerId.put(brokerId, copy);
+  }
+
+  Stream<StreamDescriptor> listDescriptors() {
+    return copiesByBrokerId.values().stream().map(Copy::getStream);
+  }
+
+  /** Excludes the blocks above {@code position}, which is the end of a block or 0. */
+  void limitEnd(long position) {
+    maxEndPosition = Math.min(maxEndPosition, position);
+  }
+
+  /** Returns whether the end is only that of the longest copy, which may be uncommitted. */
+  boolean hasUndecidedEnd() {
+    return maxEndPosition == Long.MAX_VALUE && findClosure().isEmpty();
+  }
+
+  /** Returns the last position of the last block that counts, or 0. */
+  long getEndPosition() {
+    long closedEnd = findClosure().map(StreamClosure::getEndPosition).orElse(Long.MAX_VALUE);
+    return Math.min(getLongestCopy().getLastPosition(), Math.min(closedEnd, maxEndPosition));
+  }
+
+  /**
+   * Returns the highest position that is known to be committed: by a process that saw the commit,
+   * or because an end marker is at one of the {@code startPositions} of the topic's runs.
+   */
+  long computeCommittedPosition(Set<Long> startPositions) {
+    return LongStream.concat(
+            copiesByBrokerId.values().stream().mapToLong(Copy::getCommittedPosition),
+            listSpans().stream().mapToLong(Run::endPosition).filter(startPositions::contains))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns what the stream has owned, whether or not the blocks survive. */
+  List<Run> listSpans() {
+    Optional<StreamClosure> closure = findClosure();
+    if (closure.isPresent()) {
+      return closure.get().getRunsList().stream().map(this::createSpan).toList();
+    }
+    Optional<Copy> marked =
+        copiesByBrokerId.values().stream()
+            .filter(Copy::hasMarkers)
+            .filter(copy -> copy.getLastPosition() >= getEndPosition())
+            .findFirst();
+    if (marked.isPresent()) {
+      return readSpans(marked.get().getMarkers());
+    }
+    return openStream == null
+        ? List.of()
+        : openStream.getOwnershipStarts().stream()
+            .map(start -> new Run(streamId, start.interval(), start.value(), OPEN_END, 0))
+            .toList();
+  }
+
+  /** Returns the parts of the spans of which a copy holds every record. */
+  List<Run> listRuns() {
+    long endPosition = getEndPosition();
+    // The runs of a closure may end above its last block.
+    boolean isComplete = findClosure().filter(c -> c.getEndPosition() == endPosition).isPresent();
+    long lastRecordPosition = Math.min(endPosition, getLongestCopy().getLastRecordPosition());
+    List<Run> runs = new ArrayList<>();
+    for (Run span : listSpans()) {
+      long runEnd = isComplete ? span.endPosition() : Math.min(span.endPosition(), endPosition);
+      if (runEnd > span.startPosition()) {
+        runs.add(
+            new Run(
+                streamId,
+                span.interval(),
+                span.startPosition(),
+                runEnd,
+                span.lost() ? runEnd : lastRecordPosition,
+                span.lost()));
+      }
+    }
+    return runs;
+  }
+
+  boolean hasRecords() {
+    return getLongestCopy().getLastRecordPosition() > 0;
+  }
+
+  /** Returns the registered brokers that have replicated the stream, also those without a copy. */
+  List<Integer> listBrokerIds(BrokerTracker brokers) {
+    Stream<Integer> listedIds =
+        listDescriptors()
+            .flatMap(descriptor -> descriptor.getReplicasList().stream())
+            .map(replica -> replica.getEndpoint().getBrokerId());
+    return Stream.concat(listHolderIds().stream(), listedIds)
+        .distinct()
+        .filter(id -> brokers.areRegistered(List.of(id)))
+        .toList();
+  }
+
+  /** Returns the brokers with a copy, the longest first. */
+  List<Integer> listHolderIds() {
+    return copiesByBrokerId.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().getLastPosition()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Copy getLongestCopy() {
+    return copiesByBrokerId.values().stream()
+        .max(Comparator.comparingLong(Copy::getLastPosition))
+        .orElse(Copy.getDefaultInstance());
+  }
+
+  private Optional<StreamClosure> findClosure() {
+    return copiesByBrokerId.values().stream()
+        .filter(Copy::hasClosure)
+        .map(Copy::getClosure)
+        .max(Comparator.comparingLong(StreamClosure::getLossEpoch));
+  }
+
+  private Run createSpan(SealedRun run) {
+    HashInterval interval = HashInterval.fromProto(run.getInterval());
+    return new Run(
+        streamId, interval, run.getStartPosition(), run.getEndPosition(), 0, run.getLost());
+  }
+
+  private List<Run> readSpans(OwnershipMarkers markers) {
+    long endPosition = getEndPosition();
+    List<Run> spans = new ArrayList<>();
+    IntervalMap<Long> startPositions = new IntervalMap<>();
+    for (OwnershipMarkers.Entry entry : markers.getEntriesList()) {
+      if (entry.getPosition() > endPosition) {
+        break;
+      }
+      HashInterval interval = HashInterval.fromProto(entry.getMarker().getInterval());
+      addSpans(startPositions.getEntries(interval), entry.getPosition(), spans);
+      boolean isOpen = entry.getMarker().getKind() == Marker.Kind.OPEN;
+      startPositions.put(interval, isOpen ? entry.getMarker().getStartPosition() : null);
+    }
+    addSpans(startPositions.getEntries(), OPEN_END, spans);
+    return spans;
+  }
+
+  private void addSpans(List<IntervalMap.Entry<Long>> starts, long endPosition, List<Run> spans) {
+    starts.forEach(
+        start -> spans.add(new Run(streamId, start.interval(), start.value(), endPosition, 0)));
+  }
+}

@@ -1,0 +1,371 @@
+package io.rangelog.simulator.scripted;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.DataLostException;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.scenario.SimulationScenario;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * The shard loses committed log entries, and rebuilds its topic from the copies of the streams. The
+ * cluster runs without the model, which forbids such a loss.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class MetadataRebuildTest {
+  private static final String TOPIC_NAME = "topic";
+  private static final int BROKER_COUNT = 11;
+  private static final TopicSettings SETTINGS =
+      TopicSettings.newBuilder().setAutoscale(false).build();
+
+  /** Stands for consecutive {@link DataLostException}s among the sequences that were read. */
+  private static final int DATA_LOST = -1;
+
+  private Scheduler scheduler;
+  private SimulatedNetwork network;
+  private SimulationScenario scenario;
+  private SimulatedCluster cluster;
+  private RangelogClient client;
+  private Admin admin;
+  private SequencedProducer producer;
+  private int clientCount;
+  private List<Integer> memberIds;
+
+  // Two replica sets without a member of the shard.
+  private List<Integer> firstIds;
+  private List<Integer> secondIds;
+
+  @SeededTest
+  void shardWithoutASurvivingMemberServesEverySurvivingRecord(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    sendRecord(1, Keys.UPPER);
+    handOff(Keys.UPPER, secondIds);
+    sendRecord(2, Keys.UPPER);
+
+    destroyBrokers(memberIds, secondIds.subList(1, 3));
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 2, DATA_LOST);
+    assertThat(Stream.of(0, 1, 2).map(sequence -> sendRecord(sequence, Keys.UPPER)))
+        .containsExactly(SendResult.DUPLICATE, SendResult.APPENDED, SendResult.DUPLICATE);
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 2, DATA_LOST, 1);
+  }
+
+  @SeededTest
+  void outdatedMetadataLearnsTheHandoffsOfAStreamThatItHoldsOpen(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    crashBroker(memberIds.getLast());
+    awaitResult(admin.forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    sendRecord(1, Keys.UPPER);
+    sendRecord(2, Keys.LOWER);
+    handOff(Keys.UPPER, secondIds);
+    sendRecord(3, Keys.UPPER);
+    sendRecord(4, Keys.LOWER);
+
+    destroyBrokers(memberIds.subList(0, 4), List.of());
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 3, DATA_LOST);
+    assertThat(readSequences(Keys.LOWER)).endsWith(2, 4, DATA_LOST);
+  }
+
+  @SeededTest
+  void deletedTopicIsNotRebuiltFromACopyThatMissedTheDeletion(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    crashBroker(firstIds.getLast());
+    awaitResult(admin.deleteTopicAsync(TOPIC_NAME));
+
+    destroyBrokers(memberIds, List.of());
+
+    assertThat(awaitResult(admin.listTopicsAsync())).isEmpty();
+  }
+
+  @SeededTest
+  void outdatedMetadataGivesTheNameToTheLaterTopic(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    crashBroker(memberIds.getLast());
+    crashBroker(firstIds.getLast());
+    awaitResult(admin.deleteTopicAsync(TOPIC_NAME));
+    createTopic(secondIds);
+    sendRecord(1, Keys.UPPER);
+
+    destroyBrokers(memberIds.subList(0, 4), firstIds.subList(0, 2));
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(1, DATA_LOST).doesNotContain(0);
+  }
+
+  @SeededTest
+  void expiredStreamIsNotRebuiltFromACopyThatMissedTheDeletion(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    handOff(Keys.UPPER, secondIds);
+    runForSeconds(2);
+    crashBroker(firstIds.getLast());
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(2_000));
+    runForSeconds(8);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(3_600_000));
+    sendRecord(1, Keys.UPPER);
+    assertThat(readSequences(Keys.UPPER)).containsExactly(1);
+
+    destroyBrokers(memberIds, List.of());
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(1, DATA_LOST).doesNotContain(0);
+  }
+
+  @SeededTest
+  void followersKnowTheLatestSettings(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionBytes(1L << 40));
+    runForSeconds(1);
+
+    destroyBrokers(memberIds, firstIds.subList(0, 1));
+
+    assertThat(awaitResult(admin.describeTopicAsync(TOPIC_NAME, false)).getSettings())
+        .extracting(TopicSettings::getRetentionBytes, TopicSettings::getAutoscale)
+        .containsExactly(1L << 40, false);
+  }
+
+  @SeededTest
+  void unacknowledgedRecordOfAFailedLeaderIsNotServedBesideItsRetry(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    int leaderId = firstIds.getFirst();
+    new FrameRules(network)
+        .hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isFrom(leaderId)));
+    CompletableFuture<SendResult> send = startSend(1, Keys.UPPER);
+    scheduler.runFor(Duration.ofMillis(100).toNanos());
+    crashBroker(leaderId);
+    awaitResult(send);
+    handOff(Keys.UPPER, secondIds);
+    sendRecord(2, Keys.UPPER);
+    network.setInterceptor(null);
+
+    destroyBrokers(memberIds, firstIds.subList(1, 3));
+
+    // Record 1 survives if its stream has a replica outside the destroyed brokers.
+    List<Integer> sequences = readSequences(Keys.UPPER);
+    assertThat(sequences.stream().filter(sequence -> sequence != DATA_LOST).toList())
+        .isIn(List.of(0, 1, 2), List.of(2));
+    assertThat(sendRecord(1, Keys.UPPER))
+        .isEqualTo(sequences.contains(1) ? SendResult.DUPLICATE : SendResult.APPENDED);
+  }
+
+  @SeededTest
+  void recordsAfterAnEarlierLossAreStillDeduplicated(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    destroyBrokers(firstIds, List.of());
+    handOff(Keys.UPPER, secondIds);
+    sendRecord(0, Keys.UPPER);
+
+    destroyBrokers(memberIds, List.of());
+
+    assertThat(sendRecord(0, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readSequences(Keys.UPPER)).containsExactly(DATA_LOST, 0, DATA_LOST);
+  }
+
+  @SeededTest
+  void everyRecordOfARandomHistoryIsReadInOrderOrLiesInAReportedLoss(long seed) {
+    startCluster(seed);
+    Random random = new Random(seed * 7919);
+    createTopic(firstIds);
+    List<Integer> brokerIds = new ArrayList<>(IntStream.range(0, BROKER_COUNT).boxed().toList());
+    int keyCount = Keys.ALL.size();
+    int outdatedStep = random.nextInt(-3, 10);
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+    for (int step = 0; step < 12; step++) {
+      if (step == outdatedStep) {
+        brokerIds.remove(/* element */ memberIds.getLast());
+        crashBroker(memberIds.getLast());
+      }
+      Keys.ALL.forEach(key -> sends.add(startSend(sends.size(), key)));
+      Collections.shuffle(brokerIds, random);
+      if (step < 3) {
+        awaitResult(admin.forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
+      } else if (random.nextInt(4) == 0) {
+        cluster.getBroker(brokerIds.getFirst()).crash();
+        cluster.getBroker(brokerIds.getFirst()).start();
+        runForSeconds(2);
+      } else {
+        handOff(Keys.ALL.get(random.nextInt(keyCount)), brokerIds.subList(0, 3));
+      }
+    }
+    sends.forEach(this::awaitResult);
+
+    destroyBrokers(memberIds.subList(0, outdatedStep < 0 ? 5 : 4), secondIds.subList(0, 2));
+
+    List<Integer> survivors = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      int expected = keyIndex;
+      boolean followsLoss = false;
+      for (int sequence : readSequences(Keys.ALL.get(keyIndex))) {
+        if (sequence != DATA_LOST) {
+          assertThat(sequence).isBetween(expected, followsLoss ? sends.size() : expected);
+          expected = sequence + keyCount;
+          survivors.add(sequence);
+        }
+        followsLoss = sequence == DATA_LOST;
+      }
+      assertThat(followsLoss).as("the history ends with a possible loss").isTrue();
+    }
+    assertThat(survivors).isNotEmpty();
+    for (int sequence = 0; sequence < sends.size(); sequence++) {
+      assertThat(sendRecord(sequence, Keys.ALL.get(sequence % keyCount)))
+          .as("the retry of sequence %d", sequence)
+          .isEqualTo(survivors.contains(sequence) ? SendResult.DUPLICATE : SendResult.APPENDED);
+    }
+  }
+
+  private void startCluster(long seed) {
+    scenario = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
+    scheduler = new Scheduler(seed);
+    network = new SimulatedNetwork(scheduler, scenario.network());
+    ClusterModel model = new ClusterModel(new History(), scheduler::getNowNanos);
+    cluster = new SimulatedCluster(scheduler, network, model, scenario);
+    cluster.disableObservation();
+    IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
+    runForSeconds(2);
+    startClient();
+    memberIds = awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
+    List<Integer> otherIds =
+        IntStream.range(0, BROKER_COUNT).boxed().filter(id -> !memberIds.contains(id)).toList();
+    firstIds = otherIds.subList(0, 3);
+    secondIds = otherIds.subList(3, 6);
+  }
+
+  private void startClient() {
+    ClientConfig.Builder config = ClientConfig.createBuilder(scenario.getSeedAddresses());
+    client =
+        new ClientHost(scheduler, network, "client" + clientCount++, config).getSession().client();
+    admin = client.getAdmin();
+  }
+
+  private void createTopic(List<Integer> brokerIds) {
+    awaitResult(admin.createTopicAsync(TOPIC_NAME, 1, SETTINGS));
+    handOff(Keys.UPPER, brokerIds);
+    producer = awaitResult(client.createProducerAsync(TOPIC_NAME, "producer"));
+    runForSeconds(1);
+  }
+
+  private void alterTopic(TopicSettings.Builder settings) {
+    awaitResult(admin.alterTopicAsync(TOPIC_NAME, settings.build()));
+  }
+
+  private void handOff(String key, List<Integer> brokerIds) {
+    ForceOperations handoff =
+        ForceOperations.newBuilder()
+            .setKind(ForceOperations.Kind.HANDOFF)
+            .setCount(1)
+            .setKeyHash(Keys.hashKey(key))
+            .addAllTargetBrokerIds(brokerIds)
+            .build();
+    awaitResult(admin.forceOperationsAsync(TOPIC_NAME, handoff));
+  }
+
+  private void crashBroker(int brokerId) {
+    cluster.getBroker(brokerId).crash();
+    runForSeconds(2);
+  }
+
+  /** Destroys both lists at once, restarts the crashed brokers, and accepts the loss. */
+  private void destroyBrokers(List<Integer> brokerIds, List<Integer> otherBrokerIds) {
+    runForSeconds(1);
+    List<Integer> destroyedIds =
+        Stream.concat(brokerIds.stream(), otherBrokerIds.stream()).toList();
+    destroyedIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    cluster.getBrokers().stream()
+        .filter(broker -> broker.getProcess() == null && !broker.isDestroyed())
+        .forEach(broker -> broker.start());
+    runForSeconds(5);
+    destroyedIds.forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
+    runForSeconds(10);
+    if (awaitResult(admin.listTopicsAsync()).contains(TOPIC_NAME)) {
+      startClient();
+      producer = awaitResult(client.createProducerAsync(TOPIC_NAME, "producer"));
+    }
+  }
+
+  private CompletableFuture<SendResult> startSend(int sequence, String key) {
+    byte[] value = Integer.toString(sequence).getBytes(UTF_8);
+    return producer.trySend(sequence, key.getBytes(UTF_8), value);
+  }
+
+  private SendResult sendRecord(int sequence, String key) {
+    return awaitResult(startSend(sequence, key));
+  }
+
+  private List<Integer> readSequences(String key) {
+    ConsumerOptions options =
+        ConsumerOptions.createDefault().withKey(key.getBytes(UTF_8)).withStopAtEnd(true);
+    List<Integer> sequences = new ArrayList<>();
+    Consumer consumer =
+        awaitResult(client.createConsumerAsync(TOPIC_NAME, StartPosition.earliest(), options));
+    for (int pollCount = 0; pollCount < 200 && !consumer.isAtEnd(); pollCount++) {
+      scheduler.runFor(Duration.ofMillis(100).toNanos());
+      try {
+        consumer
+            .pollNow()
+            .forEach(
+                record -> sequences.add(Integer.valueOf(new String(record.getValue(), UTF_8))));
+      } catch (DataLostException e) {
+        if (sequences.isEmpty() || sequences.getLast() != DATA_LOST) {
+          sequences.add(DATA_LOST);
+        }
+        consumer.close();
+        StartPosition start = StartPosition.after(e.getResumeCursor());
+        consumer = awaitResult(client.createConsumerAsync(TOPIC_NAME, start, options));
+      }
+    }
+    assertThat(consumer.isAtEnd()).as("the consumer is at its end after %s", sequences).isTrue();
+    consumer.close();
+    return sequences;
+  }
+
+  private void runForSeconds(int seconds) {
+    scheduler.runFor(Duration.ofSeconds(seconds).toNanos());
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    assertThat(scheduler.runUntil(future::isDone, Duration.ofSeconds(20).toNanos()))
+        .as("the client call completes within 20 s")
+        .isTrue();
+    return future.join();
+  }
+}
