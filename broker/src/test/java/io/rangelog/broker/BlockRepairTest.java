@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damaged data files of streams. */
 class BlockRepairTest extends DataPlaneFixture {
@@ -160,9 +159,6 @@ class BlockRepairTest extends DataPlaneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-gap-counts-as-complete.md",
-      withExceptions = AssertionError.class)
   void copyWithAGapIsIncompleteAlsoAfterAKillDuringItsStart() {
     sendRecords(RECORD_COUNT - 1);
     runForMillis(BACKGROUND_WORK_MILLIS);
@@ -187,9 +183,6 @@ class BlockRepairTest extends DataPlaneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-gap-counts-as-complete.md",
-      withExceptions = AssertionError.class)
   void adoptedCopyIsIncompleteUntilItIsVerified() {
     writeClosedStream();
     stream.replicas.forEach(TestDataNode::losePower);

@@ -90,7 +90,8 @@ public final class StreamReplica {
         services,
         new RecoveredStream(
             stream.streamId(),
-            ReplicaMetadata.createMetadata(descriptor).toByteString(),
+            // Nothing is known of its blocks until they are verified.
+ReplicaMetadata.createMetadata(descriptor).toBuilder().setBlockUnreadable(true).build().toByteString(),
             stream.lastPosition(),
             stream.lastRecordPosition(),
             stream.sizeBytes(),
@@ -107,6 +108,8 @@ public final class StreamReplica {
     }
     if (metadata.getBlockUnreadable()) {
       replica.suspectDamage(BlockBoundary.START);
+    } else if (services.context().storage().hasGap(stream.streamId())) {
+      replica.onBlockUnreadable();
     }
     if (replica.isClosed()) {
       replica.applyClosure();
