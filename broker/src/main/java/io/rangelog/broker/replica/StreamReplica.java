@@ -91,7 +91,10 @@ public final class StreamReplica {
         new RecoveredStream(
             stream.streamId(),
             // Nothing is known of its blocks until they are verified.
-ReplicaMetadata.createMetadata(descriptor).toBuilder().setBlockUnreadable(true).build().toByteString(),
+            ReplicaMetadata.createMetadata(descriptor).toBuilder()
+                .setBlockUnreadable(true)
+                .build()
+                .toByteString(),
             stream.lastPosition(),
             stream.lastRecordPosition(),
             stream.sizeBytes(),

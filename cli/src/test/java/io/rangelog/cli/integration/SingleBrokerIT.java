@@ -83,7 +83,10 @@ class SingleBrokerIT {
           return topic.get("handoffCount").asInt() > 0
               && topic.get("pendingOperationCount").asInt() == 0;
         });
+    // A roll among these records would rightly let the limit delete the first of them too.
+    CLUSTER.runCommand("topic alter sized --retention-bytes 1GiB");
     CLUSTER.tryCommand("produce sized", NumberedRecords.createInput(1000, 2000)).requireSuccess();
+    CLUSTER.runCommand("topic alter sized --retention-bytes 10KB");
     TestCluster.waitUntil(
         "the first stream is deleted",
         () -> CLUSTER.tryCommand("consume sized --until-end", "").getOutputLines().size() == 1000);

@@ -10,6 +10,7 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,10 +66,12 @@ class DiskFailureTest {
     byte[] expected = DiskFiles.readDataFile(damagedBrokers.getFirst(), stream);
 
     for (BrokerHost broker : damagedBrokers) {
+      // Padding may follow the blocks, and nothing reads or repairs it.
+      Storage storage = Objects.requireNonNull(broker.getRunningBroker()).storage();
       DiskFiles.flipBit(
           broker,
           DiskFiles.findDataFile(broker, stream),
-          expected.length,
+          Objects.requireNonNull(storage.findStream(stream.getStreamId())).sizeBytes(),
           3 * seed + broker.getBrokerId());
       assertThat(DiskFiles.readDataFile(broker, stream)).isNotEqualTo(expected);
     }
