@@ -13,7 +13,7 @@ applies to the whole broker.
 512 MiB of heap, below the admission limit, each tick trims the resolved spans of those rows to their shares.
 
 If some keys have no leader that replies, only spans that were added after such a lookup count. Keys without a leader store nothing new, and the followers of one
-unreachable leader answer in its place. If two or more running brokers do not reply, nothing is confirmed.
+unreachable leader answer in its place. If two or more brokers that [may be running](bug-partitioned-brokers-count-as-stopped.md) do not reply, nothing is confirmed.
 
 Two other fixes were dropped on paper. Trimming every row before the admission limit forgets gapless sequences. Relaying the lookup through a third broker
 lets a silent leader time out that broker's connection, which recoveries share.

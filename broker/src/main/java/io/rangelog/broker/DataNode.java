@@ -148,11 +148,7 @@ final class DataNode {
 
   void onBrokers(List<BrokerInfo> brokers) {
     forwarding.setBrokers(brokers);
-    producerStates.setPeerAddresses(
-        brokers.stream()
-            .filter(broker -> broker.alive() && broker.getBrokerId() != context.getBrokerId())
-            .map(broker -> broker.endpoint().getAddress())
-            .toList());
+    producerStates.setBrokers(brokers);
     List<BrokerLoad> loads =
         brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList();
     producerStates

@@ -57,6 +57,17 @@ class GapSamplingTest extends DataPlaneFixture {
   }
 
   @Test
+  void gaplessSequencesAreRememberedWhilePartitionedBrokersAreMarkedDown() {
+    network.partition(List.of(a.host, b.host, c.host), List.of(d.host, e.host, f.host));
+    setRunningBrokers(List.of(a, b, c));
+    setRunningBrokers(List.of(d, e, f));
+
+    sendGaplessSequencesUntilRefused();
+
+    assertThat(sendRecord(0, 0)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
   void gaplessSequencesFromBeforeAnOutageAreRemembered() {
     for (long sequence = 1; sequence < 520; sequence += 2) {
       sendRecord(sequence, 0);
@@ -105,7 +116,7 @@ class GapSamplingTest extends DataPlaneFixture {
       }
     }
     runForMillis(1000);
-    lowerClient.attempt = 1;
+    lowerClient.attempt = lowerClient.rejections.size();
   }
 
   private void crashUpperReplicas() {
@@ -118,7 +129,7 @@ class GapSamplingTest extends DataPlaneFixture {
   }
 
   private void setRunningBrokers(List<TestDataNode> nodes) {
-    nodes.forEach(node -> node.setBrokers(nodes));
+    nodes.forEach(node -> node.setBrokers(List.of(a, b, c, d, e, f), nodes));
   }
 
   /**

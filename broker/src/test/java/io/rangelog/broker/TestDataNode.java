@@ -106,16 +106,23 @@ final class TestDataNode implements ControlPlane {
 
   /** Tells this process that {@code nodes} are the cluster's running brokers. */
   void setBrokers(List<TestDataNode> nodes) {
-    List<BrokerInfo> brokers = nodes.stream().map(TestDataNode::describeBroker).toList();
+    setBrokers(nodes, nodes);
+  }
+
+  void setBrokers(List<TestDataNode> registeredNodes, List<TestDataNode> aliveNodes) {
+    List<BrokerInfo> brokers =
+        registeredNodes.stream()
+            .map(each -> each.describeBroker(aliveNodes.contains(each)))
+            .toList();
     loop.execute(() -> node.onBrokers(brokers));
   }
 
-  private BrokerInfo describeBroker() {
+  private BrokerInfo describeBroker(boolean alive) {
     return new BrokerInfo(
         getEndpoint(),
         identity.getDiskId(),
         identity.getIncarnation(),
-        /* alive= */ true,
+        alive,
         /* downNanos= */ 0,
         node.getLoad(),
         BrokerMode.ACTIVE,

@@ -1,5 +1,8 @@
 package io.rangelog.broker.data;
 
+import java.util.Locale;
+import java.util.HashSet;
+import java.util.Set;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.FrameType;
@@ -29,6 +32,7 @@ public final class TransferClient {
   private final DataContext context;
   private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
   private final Map<WindowKey, TransferWindow> windows = new HashMap<>();
+  private final Set<String> refusingAddresses = new HashSet<>();
   private long nextRequestId = 1;
 
   public TransferClient(DataContext context) {
@@ -62,6 +66,14 @@ public final class TransferClient {
     return link != null && !link.callbacks.isEmpty() && link.silentNanos > SILENCE_THRESHOLD_NANOS;
   }
 
+  /**
+   * Returns whether the host refused the latest connection, so that no broker ran at {@code
+   * address}. A system that words this error differently gives false, like a silent host.
+   */
+  public boolean isRefusing(String address) {
+    return refusingAddresses.contains(address);
+  }
+
   public void onTick() {
     for (Link link : List.copyOf(linksByAddress.values())) {
       link.silentNanos += DataPlaneConfig.TICK_NANOS;
@@ -81,6 +93,7 @@ public final class TransferClient {
 
     Link(String address) {
       this.address = address;
+      refusingAddresses.remove(address);
       this.connection =
           context
               .network()
@@ -104,6 +117,9 @@ public final class TransferClient {
 
     @Override
     public void onClose(Failure failure) {
+      if (failure.getMessage().toLowerCase(Locale.ROOT).contains("connection refused")) {
+        refusingAddresses.add(address);
+      }
       failRequests();
     }
 

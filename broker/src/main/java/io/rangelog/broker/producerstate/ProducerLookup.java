@@ -1,5 +1,10 @@
 package io.rangelog.broker.producerstate;
 
+import org.agrona.collections.MutableInteger;
+import java.util.function.BiConsumer;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.broker.cluster.BrokerInfo;
+import java.util.function.Predicate;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
 import com.google.protobuf.ByteString;
@@ -102,13 +107,14 @@ final class ProducerLookup {
    * The results of one lookup.
    *
    * @param complete whether the intervals of the leaders that replied tile the key space
-   * @param failedRequestCount the brokers that are believed to run, but did not reply
+   * @param failedRequestCount the brokers that were asked and may be running, but did not reply
    */
   record Response(List<Result> results, boolean complete, int failedRequestCount) {}
 
   private final EventLoop loop;
   private final TransferClient transferClient;
   private List<String> peerAddresses = List.of();
+  private List<String> downAddresses = List.of();
   private int runningCount;
 
   ProducerLookup(EventLoop loop, TransferClient transferClient) {
@@ -116,8 +122,20 @@ final class ProducerLookup {
     this.transferClient = transferClient;
   }
 
-  void setPeerAddresses(List<String> addresses) {
-    peerAddresses = addresses;
+  /** {@code peers} are all other registered brokers. */
+  void setPeers(List<BrokerInfo> peers) {
+    peerAddresses = listAddresses(peers, BrokerInfo::alive);
+    downAddresses =
+        listAddresses(
+            peers,
+            peer ->
+                !peer.alive()
+                    && peer.mode() != BrokerMode.DECOMMISSIONED
+                    && !peer.losses().isLost(peer.diskId()));
+  }
+
+  private static List<String> listAddresses(List<BrokerInfo> peers, Predicate<BrokerInfo> filter) {
+    return peers.stream().filter(filter).map(peer -> peer.endpoint().getAddress()).toList();
   }
 
   List<String> getPeerAddresses() {
@@ -163,25 +181,62 @@ final class ProducerLookup {
           .setEndSequence(query.endSequence());
     }
     runningCount++;
-    List<TransferResponse> replies = new ArrayList<>();
-    int replyCount = peerAddresses.size() + 1;
-    Consumer<TransferResponse> onReply =
-        reply -> {
-          replies.add(reply);
-          if (replies.size() == replyCount) {
-            runningCount--;
-            callback.accept(combineReplies(queries, replies));
-          }
-        };
     TransferResponse localReply =
         TransferResponse.newBuilder()
             .setRequestId(1)
             .setProducerLookup(
                 createReply(state, lookup.build(), /* isLocal= */ true, loop.getMonotonicNanos()))
             .build();
-    loop.execute(() -> onReply.accept(localReply));
-    for (String address : peerAddresses) {
-      transferClient.send(address, request, onReply);
+    List<TransferResponse> replies = new ArrayList<>(List.of(localReply));
+    Consumer<Response> onFinished = 
+        response -> {
+          runningCount--;
+          callback.accept(response);
+        };
+    List<String> remainingAddresses = includeFollowers ? downAddresses : List.of();
+    collectReplies(
+        peerAddresses,
+        request,
+        (_, reply) -> replies.add(reply),
+        () -> {
+          Response response = combineReplies(queries, replies);
+          if (response.complete() || remainingAddresses.isEmpty()) {
+            onFinished.accept(response);
+            return;
+          }
+          // A broker that gossip takes for down may be storing records behind a partition.
+          collectReplies(
+              remainingAddresses,
+              request,
+              (address, reply) -> {
+                if (TransferClient.isReply(reply) || !transferClient.isRefusing(address)) {
+                  replies.add(reply);
+                }
+              },
+              () -> onFinished.accept(combineReplies(queries, replies)));
+        });
+  }
+
+  /** Runs {@code onCollected}, never inline, once each request has a reply or has failed. */
+  private void collectReplies(
+      List<String> addresses,
+      TransferRequest.Builder request,
+      BiConsumer<String, TransferResponse> onReply,
+      Runnable onCollected) {
+    if (addresses.isEmpty()) {
+      loop.execute(onCollected);
+    }
+    MutableInteger pendingCount = new MutableInteger(addresses.size());
+    for (String address : addresses) {
+      transferClient.send(
+          address,
+          request,
+          reply -> {
+            onReply.accept(address, reply);
+            if (pendingCount.decrementAndGet() == 0) {
+              onCollected.run();
+            }
+          });
     }
   }
 

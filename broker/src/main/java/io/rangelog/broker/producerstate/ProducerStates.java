@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.TransferClient;
@@ -33,9 +34,9 @@ public final class ProducerStates {
     this.lookup = new ProducerLookup(context.loop(), transferClient);
   }
 
-  /** Sets the addresses of the other brokers that are believed to run. */
-  public void setPeerAddresses(List<String> addresses) {
-    lookup.setPeerAddresses(addresses);
+  public void setBrokers(List<BrokerInfo> brokers) {
+    lookup.setPeers(
+        brokers.stream().filter(broker -> broker.getBrokerId() != context.getBrokerId()).toList());
   }
 
   /** Returns the topic's fetcher, after loading or creating its state if needed. */
