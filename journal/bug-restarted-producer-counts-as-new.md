@@ -14,4 +14,4 @@ leaders (`UnknownProducers`). Later records of that producer wait behind the hel
 **Cost.** At the limit, the refusal of a new named ID takes up to 100 ms longer, and each leader asks all brokers up to ten times a second. Beyond 4,096 unknown IDs per
 topic and lookup, or while the only leaders that know the ID are down, the producer is still refused.
 
-The other half of L27, a consumer on a lagging follower, was not examined here.
+The other half of L27 is [a consumer on a lagging follower](bug-consumer-stays-on-lagging-follower.md).

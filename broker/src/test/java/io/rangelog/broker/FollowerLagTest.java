@@ -1,5 +1,7 @@
 package io.rangelog.broker;
 
+import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.FrameType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,12 +38,32 @@ class FollowerLagTest extends DataPlaneFixture {
   @Test
   void followerWithSlowFsyncsIsNotFailedUnderLoad() {
     c.disk.setSyncDelayNanos(300_000_000);
+    TestClient consumer = TestClient.createConsumer(this, c, stream, ALL, 0);
 
     for (int sequence = 0; sequence < RECORD_COUNT; sequence++) {
       producer.sendAndWait(LOWER_KEY, sequence);
       runForMillis(50);
       assertThat(listFailedFollowerIds()).isEmpty();
     }
+    runForMillis(5000);
+    assertThat(consumer.redirects).isEmpty();
+  }
+
+  @Test
+  void consumerLeavesAFollowerThatFallsBehind() {
+    network.setIncomingBandwidth(c.host, 500_000);
+    network.resetConnections(info -> info.involvesHost(c.host));
+    runForMillis(1000);
+    TestClient consumer = TestClient.createConsumer(this, c, stream, ALL, 0);
+    consumer.connection.send(FrameType.CREDIT, Credit.newBuilder().setSizeBytes(1 << 30).build());
+
+    for (int sequence = 0; sequence < 1500 && consumer.redirects.isEmpty(); sequence++) {
+      producer.waitForOutcome(producer.send(LOWER_KEY, sequence, /* valueBytes= */ 10_000));
+      runForMillis(10);
+    }
+
+    assertThat(consumer.values).isNotEmpty();
+    assertThat(consumer.redirects).isNotEmpty();
   }
 
   private List<Integer> listFailedFollowerIds() {

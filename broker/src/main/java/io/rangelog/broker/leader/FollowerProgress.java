@@ -24,6 +24,7 @@ final class FollowerProgress {
   private boolean reading;
   private boolean detached;
   private boolean diskFull;
+  private boolean reportedLagging;
 
   /** A ring of the stream's last position at each tick of the lag timeout. */
   private final long[] tickPositions;
@@ -94,6 +95,7 @@ final class FollowerProgress {
     sentPosition = acknowledgedPosition;
     sendStart();
     sendCommit();
+    reportedLagging = false;
     leader.getOperations().sendCoverageRequests(this);
   }
 
@@ -180,6 +182,11 @@ final class FollowerProgress {
     }
     tickPositions[oldestTickIndex] = replica.getLastPosition();
     oldestTickIndex = (oldestTickIndex + 1) % tickPositions.length;
+    // The follower cannot tell by itself, because commits queue behind the blocks that it lacks.
+    if (isReachable() && reportedLagging != isFailed()) {
+      reportedLagging = !reportedLagging;
+      sendNotice(StreamNotice.newBuilder().setLagging(reportedLagging));
+    }
   }
 
   private void onRead(List<Block> blocks) {

@@ -162,6 +162,7 @@ public final class LeaderConnection implements ConnectionHandler {
       return;
     }
     switch (notice.getKindCase()) {
+      case LAGGING -> follower.setLagging(notice.getLagging());
       case STOPPED -> follower.onLeaderStopped();
       case COVERAGE_REQUEST -> follower.onCoverageRequest(notice.getCoverageRequest());
       default ->

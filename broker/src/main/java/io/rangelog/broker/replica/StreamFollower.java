@@ -25,6 +25,7 @@ final class StreamFollower implements ReplicaRole {
   private final TickDeadline suspicionDeadline = new TickDeadline(DataPlaneConfig.TICK_NANOS, 0);
   private boolean stopped;
   private boolean reportedDiskFull;
+  private boolean lagging;
 
   /** Set once a block found no disk space. No later block can follow the copy's last one. */
   private boolean droppingBlocks;
@@ -43,6 +44,7 @@ final class StreamFollower implements ReplicaRole {
     // A delayed start may come from a connection that the leader has given up. Closing the other
     // one makes the leader dial and start again, instead of waiting there for replies forever.
     if (!previousConnection.equals(newConnection)) {
+      lagging = false;
       previousConnection.close();
     }
     replica.getProducerState().extendRetention(retentionMillis);
@@ -91,6 +93,11 @@ final class StreamFollower implements ReplicaRole {
             });
   }
 
+  /** While the copy is lagging, its subscribers move to another replica. */
+  void setLagging(boolean value) {
+    lagging = value;
+  }
+
   void onLeaderStopped() {
     replica.fence();
   }
@@ -98,7 +105,7 @@ final class StreamFollower implements ReplicaRole {
   /** Reports a leader that is silent or whose connection was reset. */
   void checkLeader() {
     boolean suspected = connection.isSilent();
-    replica.setAdvancing(!suspected && !droppingBlocks);
+    replica.setAdvancing(!suspected && !droppingBlocks && !lagging);
     if (!suspected) {
       suspicionDeadline.restart(0);
     } else if (suspicionDeadline.hasExpired()) {
