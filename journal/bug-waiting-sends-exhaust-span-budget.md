@@ -18,5 +18,16 @@ the budget was also held by other topics.
 
 **Cost.** Two more references per unresolved record in the client. Small topics may use half of the space that imports had before the hard limit.
 
-**What remains.** A named producer's waiting sends are gaps by its own choice of sequences. Above 2.9 M of them per 512 MiB of heap, a broker must refuse new ones or forget old ones. It refuses,
-in the topics with many spans. Only imports and sequences between existing spans still reach the hard limit, where the oldest become stale.
+Both seeds pass at c0a99cd7 with only this fix. So did 300 further seeds that were all given a budget of 64 to 2,048 spans.
+
+## Waiting sends at the hard limit
+
+Reading showed two ways in which the hard limit made waiting sends stale without need. It trimmed resolved spans only to each row's share, and then dropped unresolved ones from 2.9 M spans on. Now it first drops all resolved spans, and
+keeps up to 3.5 M unresolved ones. And no leader refused a sequence between the spans of a set; from 3.1 M spans on, it now refuses those that add a span. The tests are
+`SpanBudgetTest#waitingSendsThatFitSurviveTheHardLimit` and `#newSpansInsideASetAreRefusedBeforeTheHardLimit`. The cost is that more old retries become stale in favor of waiting sends.
+
+## What remains
+
+A named producer's waiting sends are gaps by its own choice of sequences. Above 2.9 M of them per 512 MiB of heap, a broker must refuse new ones or forget old ones. It refuses, in the topics with many spans. An import, or a follower with more spans than
+its leaders, can still reach the hard limit. Old retries then become stale, also those of a gapless producer whose row was not filled yet, and beyond 3.5 M unresolved spans so do waiting sends. Only a table on disk would avoid that.
+`SpanBudgetTest#waitingSendSurvivesAnImportBeyondTheHardLimit` shows it.

@@ -86,7 +86,11 @@ final class RowSequences {
     return sequences != null
         && budget.isLargeTable(sparseSpanCount)
         && budget.isLargeSet(countRetainedSpans(sequences))
-        && (sequence < sequences.spans.getFirst(0) - 1 || sequence > sequences.spans.getEnd());
+        && (sequence < sequences.spans.getFirst(0) - 1
+            || sequence > sequences.spans.getEnd()
+            || (budget.exceedsInsertionLimit()
+                && !sequences.spans.contains(sequence - 1)
+                && !sequences.spans.contains(sequence + 1)));
   }
 
   /** Returns how many spans {@link #trimRowsWithConfirmedGaps} cannot drop. */
@@ -205,6 +209,15 @@ final class RowSequences {
       } else {
         dropSpans(row, budget.getShareSpanCount(), Long.MAX_VALUE);
       }
+    }
+  }
+
+  /** Drops resolved spans even below the rows' shares, to make room for the unresolved ones. */
+  void dropAllResolvedSpans() {
+    for (int row = getRowCount();
+        row != NO_ROW && sparseProducerCount > 0 && budget.isExhausted();
+        row--) {
+      dropResolvedSpans(row, /* maxResolvedCount= */ 1, Long.MAX_VALUE);
     }
   }
 

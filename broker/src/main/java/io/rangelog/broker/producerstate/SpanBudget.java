@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Bounds the {@link SparseSequences} of all topics of one broker, in five levels:
+ * Bounds the {@link SparseSequences} of all topics of one broker, in six levels:
  *
  * <ol>
  *   <li>Above the <i>target</i>, a row that is trimmed keeps only an equal share of it.
@@ -13,6 +13,7 @@ import java.util.Set;
  *   <li>Above the <i>trim limit</i>, rows with confirmed gaps are trimmed without a full lookup.
  *   <li>Above the <i>admission limit</i>, leaders refuse the records that extend a large set of a
  *       large table, unless the next trim removes its excess.
+ *   <li>Above the <i>insertion limit</i>, they also refuse new spans inside such a set.
  *   <li>Above the <i>hard limit</i>, rows are trimmed at once. Imports, start-up and records that
  *       no leader refuses can reach it.
  * </ol>
@@ -24,7 +25,11 @@ final class SpanBudget {
   private static final double SOFT_LIMIT_FACTOR = 1.125;
   private static final double TRIM_LIMIT_FACTOR = 1.25;
   private static final double ADMISSION_LIMIT_FACTOR = 1.375;
+  private static final double INSERTION_LIMIT_FACTOR = 1.5;
   private static final double HARD_LIMIT_FACTOR = 1.75;
+
+  /** Unresolved spans up to this level survive the hard limit. The rest spaces out its trims. */
+  private static final double UNRESOLVED_LIMIT_FACTOR = 1.6875;
 
   /** What a set's objects count in addition to its spans. */
   private static final int OVERHEAD_SPAN_COUNT = 1;
@@ -107,13 +112,22 @@ final class SpanBudget {
     return spanCount > maxSpanCount * ADMISSION_LIMIT_FACTOR;
   }
 
+  boolean exceedsInsertionLimit() {
+    return spanCount > maxSpanCount * INSERTION_LIMIT_FACTOR;
+  }
+
+  boolean exceedsUnresolvedLimit() {
+    return spanCount > maxSpanCount * UNRESOLVED_LIMIT_FACTOR;
+  }
+
   /**
    * Must follow each union. It drops unresolved spans only if dropping the others is not enough.
    */
   void enforceHardLimit(long nowNanos) {
     if (spanCount > maxSpanCount * HARD_LIMIT_FACTOR) {
       tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ true, nowNanos));
-      if (isExhausted()) {
+      tables.forEach(RowSequences::dropAllResolvedSpans);
+      if (exceedsUnresolvedLimit()) {
         tables.forEach(table -> table.trimAllRows(/* keepUnresolved= */ false, nowNanos));
       }
     }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.data.DataPlaneConfig;
@@ -114,6 +115,39 @@ class SpanBudgetTest {
     table.getSequenceSets().loadSequences(table.findRow(WAITING_ID)).hasConfirmedGaps = true;
 
     assertThat(table.extendsLargeSet(WAITING_ID, 5000 * STEP)).isFalse();
+  }
+
+  @Test
+  void waitingSendsThatFitSurviveTheHardLimit() {
+    table.addSummary(new ProducerSummary(WAITING_ID, 1, createSpans(3000)), 0, 0);
+
+    addResolvedRows(0);
+
+    assertThat(table.getStatus(WAITING_ID, 1)).isEqualTo(SequenceStatus.NOT_STORED);
+    assertThat(budget.getSpanBudget().getSpanCount()).isLessThanOrEqualTo(HARD_LIMIT_SPAN_COUNT);
+  }
+
+  @Test
+  void newSpansInsideASetAreRefusedBeforeTheHardLimit() {
+    table.addSummary(new ProducerSummary(WAITING_ID, 1, createSpans(2900)), 0, 0);
+    assertThat(table.extendsLargeSet(WAITING_ID, STEP / 2)).isFalse();
+
+    table.addSummary(new ProducerSummary(WAITING_ID, 1, createSpans(3100)), 0, 0);
+
+    assertThat(table.extendsLargeSet(WAITING_ID, STEP / 2)).isTrue();
+    assertThat(table.extendsLargeSet(WAITING_ID, STEP + 1)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-waiting-sends-exhaust-span-budget.md",
+      withExceptions = AssertionError.class)
+  void waitingSendSurvivesAnImportBeyondTheHardLimit() {
+    table.addSummary(new ProducerSummary(WAITING_ID, 1, createSpans(2000)), 0, 0);
+
+    table.addSummary(new ProducerSummary(new ProducerId(0, 0), 1, createSpans(2000)), 0, 0);
+
+    assertThat(table.getStatus(WAITING_ID, 1)).isEqualTo(SequenceStatus.NOT_STORED);
   }
 
   private void addResolvedRows(long nowNanos) {
