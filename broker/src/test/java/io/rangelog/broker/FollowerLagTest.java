@@ -1,9 +1,9 @@
 package io.rangelog.broker;
 
-import io.rangelog.protocol.proto.Credit;
-import io.rangelog.protocol.FrameType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Credit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,9 @@
 package io.rangelog.broker.producerstate;
 
-import org.agrona.collections.MutableInteger;
-import java.util.function.BiConsumer;
-import io.rangelog.protocol.proto.BrokerMode;
-import io.rangelog.broker.cluster.BrokerInfo;
-import java.util.function.Predicate;
 import static io.rangelog.broker.producerstate.ProducerRows.NO_ROW;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.broker.proto.ProducerLookupReply.Answer;
@@ -19,14 +15,18 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.agrona.collections.MutableInteger;
 
 /**
  * Asks all other brokers what they know about some producers of a topic. By default, only leaders
@@ -188,7 +188,7 @@ final class ProducerLookup {
                 createReply(state, lookup.build(), /* isLocal= */ true, loop.getMonotonicNanos()))
             .build();
     List<TransferResponse> replies = new ArrayList<>(List.of(localReply));
-    Consumer<Response> onFinished = 
+    Consumer<Response> onFinished =
         response -> {
           runningCount--;
           callback.accept(response);

@@ -130,7 +130,8 @@ public final class ProducerTable {
 
   /**
    * Returns whether {@code sequence} extends a set that exceeds its share of the span budget. A
-   * sequence between the set's spans may be that of a waiting send, so it counts only if it adds a span shortly before the hard limit.
+   * sequence between the set's spans may be that of a waiting send, so it counts only if it adds a
+   * span shortly before the hard limit.
    */
   public boolean extendsLargeSet(ProducerId producerId, long sequence) {
     return sequenceSets.extendsLargeSet(rows.findRow(producerId), sequence);

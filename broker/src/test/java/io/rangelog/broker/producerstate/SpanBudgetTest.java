@@ -1,6 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.data.DataPlaneConfig;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No lookup runs here, so only the hard limit drops spans. */
 class SpanBudgetTest {
