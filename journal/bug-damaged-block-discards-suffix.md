@@ -13,15 +13,25 @@ acceptance, the coordinator marks only the positions between as lost. The copy t
 without markers, of the same size and positions. The chain and the offsets are whole again, so reads, repair and the scrub need no special case.
 The closure's lost runs are the only permission for a filler, so no further state is stored.
 
+An open stream at first still lost its suffix, because a recovery ends a stream only where a majority holds it, and no replica can
+copy past the damage. An open copy now searches for the gap too. If intact blocks follow, the recovery copies the prefix to a majority
+and closes the stream at the end of the whole log, and the closed stream then loses only the gap. The damage ID of an open stream
+names the position of the damage, so that one acceptance covers both steps and no other damage.
+
+A shard that lost the log entry of such a loss kept the filler without its lost run, and so passed the records silently. The rebuild
+([bug-forgotten-topics.md](bug-forgotten-topics.md)) now takes the lost runs from the copies' closures.
+
 ## Test
 
 `DestroyedCopiesTest#closedStreamLosesOnlyABlockThatIsDamagedInItsLastCopy`, which also repairs the copy and reads it without its first holder.
+`DestroyedCopiesTest#openStreamLosesOnlyABlockThatIsDamagedInItsLastCopy` lost 11 of 20 records before the second fix.
+`MetadataRebuildTest#lossOfADamagedBlockIsStillReportedAfterItsLogEntryIsLost` shows the third.
 
 ## Cost
 
 Each damaged place needs its own acceptance. A damaged block of markers is reported as a possible loss, although it held no record.
+The keys of a damaged open stream now wait until every broker has been searched for a copy, as those of a closed one do.
 
 ## What remains
 
-The last copy of an open stream, and a gap of more than 8 MiB, still lose the suffix. If the shard later loses the log entry of this
-loss, the filler remains but its lost run does not.
+A gap of more than 8 MiB still loses the suffix.

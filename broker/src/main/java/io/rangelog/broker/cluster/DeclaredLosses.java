@@ -30,7 +30,15 @@ public record DeclaredLosses(LossDeclarations declarations) {
     return declarations.getAcceptedDamageIdsList().contains(damageId);
   }
 
-  /** {@code closureNumber} is 0 for an open stream, and rises with each loss in a closed one. */
+  /**
+   * Identifies the damage that follows {@code intactPosition} in an open stream. The result stays
+   * valid once the stream is closed.
+   */
+  public static long computeOpenDamageId(long streamId, long intactPosition) {
+    return computeDamageId(streamId, -intactPosition);
+  }
+
+  /** {@code closureNumber} starts at 1, and rises with each loss in the closed stream. */
   public static long computeDamageId(long streamId, long closureNumber) {
     return Hashes.hashKey(
         new WireWriter().writeLong(streamId).writeLong(closureNumber).toByteArray());

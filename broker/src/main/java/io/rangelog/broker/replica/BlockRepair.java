@@ -185,11 +185,7 @@ final class BlockRepair {
       overwriteBlocks(blocks);
       return;
     }
-    if (replica.isClosed()) {
-      new GapFinder(replica, storage, getFetchStart(), this::fillGapIfLost).startSearch();
-    } else {
-      reportMissingSource(0);
-    }
+    new GapFinder(replica, storage, getFetchStart(), this::fillGapIfLost).startSearch();
   }
 
   private void fillGapIfLost(Optional<GapFinder.Gap> found) {

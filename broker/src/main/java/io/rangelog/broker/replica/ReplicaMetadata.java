@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.OwnershipMarkers;
+import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
@@ -14,6 +15,7 @@ import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.Storage;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of what a copy stores beside its blocks. */
 final class ReplicaMetadata {
@@ -66,6 +68,11 @@ final class ReplicaMetadata {
     StoredStream.Builder updated = metadata.toBuilder();
     updated.getStreamBuilder().setTopic(topic);
     return Optional.of(updated.build());
+  }
+
+  static boolean hasLostRuns(@Nullable RecoveredStream stream) {
+    return stream != null
+        && parseMetadata(stream).getClosure().getRunsList().stream().anyMatch(SealedRun::getLost);
   }
 
   static CopyList.Copy describeCopy(StreamReplica replica) {

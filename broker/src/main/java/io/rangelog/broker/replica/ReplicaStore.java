@@ -222,12 +222,17 @@ public final class ReplicaStore {
         id ->
             Long.compareUnsigned(id, request.getAfterStreamId()) <= 0
                 || id >= floorId
-                || (id < request.getFirstForgottenStreamId() && !openStreamIds.contains(id)));
+                || ShardIds.getShard(id) != ShardIds.getShard(floorId));
     CopyList.Builder page =
         CopyList.newBuilder().setFloorId(floorId).setAfterStreamId(request.getAfterStreamId());
     Iterator<Long> remainingIds = streamIds.iterator();
     for (int sizeBytes = 0; remainingIds.hasNext() && sizeBytes < TARGET_COPY_LIST_BYTES; ) {
-      StreamReplica replica = find(remainingIds.next());
+      long streamId = remainingIds.next();
+      boolean isSelected =
+          streamId >= request.getFirstForgottenStreamId()
+              || openStreamIds.contains(streamId)
+              || ReplicaMetadata.hasLostRuns(context.storage().findStream(streamId));
+      StreamReplica replica = isSelected ? find(streamId) : null;
       if (replica != null) {
         CopyList.Copy copy = ReplicaMetadata.describeCopy(replica);
         page.addCopies(copy);

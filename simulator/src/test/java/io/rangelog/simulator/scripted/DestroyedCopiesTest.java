@@ -73,30 +73,54 @@ class DestroyedCopiesTest {
   void closedStreamLosesOnlyABlockThatIsDamagedInItsLastCopy(long seed) {
     startCluster(seed);
     StreamModel stream = handOffTopic(replicaIds);
-    List<Integer> sequences = IntStream.range(0, RECORD_COUNT).boxed().toList();
-    sequences.forEach(this::sendRecord);
+    IntStream.range(0, RECORD_COUNT).forEach(this::sendRecord);
     handOffTopic(survivorIds);
-    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    BrokerHost holder = damageLastCopy(stream);
+    acceptLosses(replicaIds.subList(0, 2));
+    assertThat(readSequences()).doesNotContain(DATA_LOST);
 
-    List<Integer> destroyedIds = replicaIds.subList(0, 2);
-    destroyedIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    acceptLosses(List.of(holder.getBrokerId()));
+
+    assertLossOfOneRecord(stream, holder, List.of());
+  }
+
+  @SeededTest
+  void openStreamLosesOnlyABlockThatIsDamagedInItsLastCopy(long seed) {
+    startCluster(seed);
+    StreamModel stream = handOffTopic(replicaIds);
+    IntStream.range(0, RECORD_COUNT).forEach(this::sendRecord);
+    BrokerHost holder = damageLastCopy(stream);
+
+    acceptLosses(replicaIds.subList(0, 2));
+
+    assertLossOfOneRecord(stream, holder, List.of(DATA_LOST));
+  }
+
+  /** Destroys two replicas, and restarts the third with a flipped bit in a middle block. */
+  private BrokerHost damageLastCopy(StreamModel stream) {
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    replicaIds.subList(0, 2).forEach(brokerId -> cluster.getBroker(brokerId).destroy());
     BrokerHost holder = cluster.getBroker(replicaIds.getLast());
     String fileName = DiskFiles.findDataFile(holder, stream);
     holder.crash();
     holder.getDisk().flipBit(fileName, holder.getDisk().getFileSizeBytes(fileName) / 2 * Byte.SIZE);
     holder.start();
+    // The scrub finds the damage.
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
-    acceptLosses(destroyedIds);
-    assertThat(readSequences()).doesNotContain(DATA_LOST);
+    return holder;
+  }
 
-    acceptLosses(List.of(holder.getBrokerId()));
-
+  /** {@code laterLosses} are expected between the stream's last record and the retry. */
+  private void assertLossOfOneRecord(
+      StreamModel stream, BrokerHost holder, List<Integer> laterLosses) {
+    List<Integer> sequences = IntStream.range(0, RECORD_COUNT).boxed().toList();
     List<SendResult> results = sequences.stream().map(this::sendRecord).toList();
     assertThat(results).containsOnlyOnce(SendResult.APPENDED);
     int lostSequence = results.indexOf(SendResult.APPENDED);
     assertThat(lostSequence).isBetween(1, RECORD_COUNT - 2);
     List<Integer> expected = new ArrayList<>(sequences);
     expected.set(lostSequence, DATA_LOST);
+    expected.addAll(laterLosses);
     expected.add(lostSequence);
     assertThat(readSequences()).isEqualTo(expected);
 

@@ -16,7 +16,9 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -25,6 +27,7 @@ import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -199,6 +202,39 @@ class MetadataRebuildTest {
 
     assertThat(sendRecord(0, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(readSequences(Keys.UPPER)).containsExactly(DATA_LOST, 0, DATA_LOST);
+  }
+
+  @SeededTest
+  void lossOfADamagedBlockIsStillReportedAfterItsLogEntryIsLost(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    IntStream.range(0, 20).forEach(sequence -> sendRecord(sequence, Keys.UPPER));
+    handOff(Keys.UPPER, secondIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    BrokerHost member = cluster.getBroker(memberIds.getLast());
+    member.crash();
+    SimulatedDisk.Snapshot backup = member.getDisk().takeSnapshot();
+    member.start();
+    for (int brokerId : firstIds) {
+      SimulatedDisk disk = cluster.getBroker(brokerId).getDisk();
+      String fileName =
+          disk.listFiles().stream()
+              .filter(name -> name.endsWith(".data"))
+              .max(Comparator.comparingLong(disk::getFileSizeBytes))
+              .orElseThrow();
+      disk.flipBurst(fileName, disk.getFileSizeBytes(fileName) / 2 * Byte.SIZE);
+    }
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    firstIds.forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
+    runForSeconds(20);
+    List<Integer> expected = readSequences(Keys.UPPER);
+    assertThat(expected).startsWith(0).containsOnlyOnce(DATA_LOST).endsWith(19);
+
+    member.restoreDisk(backup);
+    destroyBrokers(memberIds.subList(0, 4), List.of());
+
+    expected.add(DATA_LOST);
+    assertThat(readSequences(Keys.UPPER)).isEqualTo(expected);
   }
 
   @SeededTest

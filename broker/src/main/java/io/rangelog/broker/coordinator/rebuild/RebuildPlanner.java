@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
@@ -11,6 +12,8 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.proto.CopyList;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -38,6 +41,7 @@ public final class RebuildPlanner {
   private final List<Integer> brokerIds;
   private final long forgottenPosition;
   private final Map<Long, NavigableMap<Long, StreamEvidence>> streamsByTopicId = new TreeMap<>();
+  private final Map<Long, StreamClosure> closuresByStreamId = new HashMap<>();
   private final Set<Long> deletedStreamIds = new HashSet<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final List<Change.Builder> changes = new ArrayList<>();
@@ -80,8 +84,14 @@ public final class RebuildPlanner {
     deletedTopicIds.addAll(page.getDeletedTopicIdsList());
     for (CopyList.Copy copy : page.getCopiesList()) {
       StreamDescriptor stream = copy.getStream();
-      // Earlier releases stored no topic record.
-      if (stream.hasTopic() || metadata.findOpenStream(stream.getStreamId()) != null) {
+      boolean isForgotten = stream.getStreamId() >= metadata.getFirstForgottenStreamId();
+      if (!isForgotten && metadata.findOpenStream(stream.getStreamId()) == null) {
+        closuresByStreamId.merge(
+            stream.getStreamId(),
+            copy.getClosure(),
+            (first, second) -> first.getLossEpoch() >= second.getLossEpoch() ? first : second);
+      } else if (!isForgotten || stream.hasTopic()) {
+        // Earlier releases stored no topic record.
         getStreams(stream.getTopicId())
             .computeIfAbsent(stream.getStreamId(), id -> new StreamEvidence(id, null))
             .addCopy(brokerId, copy);
@@ -165,6 +175,7 @@ public final class RebuildPlanner {
     Change.ReopenTopic.Builder reopening =
         Change.ReopenTopic.newBuilder().setTopicId(topicId).setForgottenPosition(forgottenPosition);
     if (topic != null) {
+      topic.getClosedStreams().forEach(this::restoreLostRuns);
       knownEnds = topic.getSealedHistoryEnds();
       topic.getActiveRuns().forEach(run -> lastOwnerIds.put(run.interval(), run.value()));
     }
@@ -172,7 +183,10 @@ public final class RebuildPlanner {
             Stream.ofNullable(topic)
                 .flatMap(known -> known.getClosedStreams().stream())
                 .map(ClosedStream::streamId),
-            streams.keySet().stream())
+            // A stream without records is deleted at any age, so it must raise no floor.
+            streams.values().stream()
+                .filter(StreamEvidence::hasRecords)
+                .map(StreamEvidence::getStreamId))
         .filter(deletedStreamIds::contains)
         .distinct()
         .forEach(reopening::addExpiredStreamIds);
@@ -203,6 +217,34 @@ public final class RebuildPlanner {
     }
     addSuccessors(reopening, streams, lastOwnerIds);
     changes.add(Change.newBuilder().setReopenTopic(reopening));
+  }
+
+  /** A filler block would otherwise hide a loss whose log entry is lost. */
+  private void restoreLostRuns(ClosedStream stream) {
+    StreamClosure closure =
+        closuresByStreamId.getOrDefault(stream.streamId(), StreamClosure.getDefaultInstance());
+    long listVersion = stream.replicaListVersion();
+    for (SealedRun lost : closure.getRunsList()) {
+      if (lost.getLost()
+          && stream.runs().stream()
+              .anyMatch(
+                  run ->
+                      !run.lost()
+                          && run.interval().overlaps(HashInterval.fromProto(lost.getInterval()))
+                          && run.startPosition() <= lost.getStartPosition()
+                          && lost.getEndPosition() <= run.endPosition())
+          && lost.getEndPosition() <= closure.getEndPosition()) {
+        changes.add(
+            Change.newBuilder()
+                .setTruncateStream(
+                    Change.TruncateStream.newBuilder()
+                        .setStreamId(stream.streamId())
+                        .setExpectedReplicaListVersion(listVersion++)
+                        .setEndPosition(lost.getStartPosition())
+                        .setResumePosition(lost.getEndPosition())
+                        .addAllReplicas(ReplicaId.toProtos(stream.replicas()))));
+      }
+    }
   }
 
   private Change.AdoptStream createAdoption(long topicId, StreamEvidence stream, List<Run> runs) {

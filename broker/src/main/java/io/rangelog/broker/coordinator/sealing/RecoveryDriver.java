@@ -222,6 +222,7 @@ public final class RecoveryDriver {
         return;
       }
       recovery.proposed = true;
+      long suffixEnd = possibleLoss ? findIntactSuffixEnd(recovery, endPosition) : 0;
       services
           .proposer()
           .propose(
@@ -230,14 +231,30 @@ public final class RecoveryDriver {
                       change
                           .get()
                           .setStreamId(recovery.stream.getStreamId())
-                          .setEndPosition(endPosition)
-                          .setLastRecordPosition(longest.getLastRecordPosition())
+                          .setEndPosition(Math.max(endPosition, suffixEnd))
+                          .setLastRecordPosition(
+                              Math.max(longest.getLastRecordPosition(), suffixEnd))
                           .setPossibleLoss(possibleLoss)));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
+  }
+
+  /**
+   * Returns the end of the longest log in which intact blocks follow damaged ones after {@code
+   * intactPosition}, or 0. No replica can copy them yet. Once the stream is closed, the {@link
+   * TruncationDriver} gives up only the damaged blocks.
+   */
+  private static long findIntactSuffixEnd(Recovery recovery, long intactPosition) {
+    return recovery.repliesByBrokerId.values().stream()
+        .filter(reply -> reply.getLastPosition() == intactPosition)
+        .map(Reply::status)
+        .filter(status -> status.getResumePosition() > intactPosition)
+        .mapToLong(ReplicaStatus::getUnreadablePosition)
+        .max()
+        .orElse(0);
   }
 
   /**

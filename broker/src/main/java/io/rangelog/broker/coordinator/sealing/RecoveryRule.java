@@ -137,7 +137,8 @@ final class RecoveryRule {
             || lacksCommittedBlock;
     List<Reply> shortened = lacksCommittedBlock ? sortedReplies : rolledBack;
     // A process finds unreadable blocks at any time, also after its acceptance.
-    long damageId = DeclaredLosses.computeDamageId(stream.getStreamId(), 0);
+    long damageId =
+        DeclaredLosses.computeOpenDamageId(stream.getStreamId(), longest.getLastPosition());
     List<ReplicaId> awaited =
         Stream.of(
                 silent.stream(),

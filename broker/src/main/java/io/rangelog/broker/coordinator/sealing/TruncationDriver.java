@@ -119,8 +119,12 @@ public final class TruncationDriver {
   private long getRetainedPosition(
       ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     DeclaredLosses losses = services.brokers().getLosses();
-    return losses.isDamageAccepted(sender.getIncarnation())
-            && losses.isKnownDamage(computeDamageId(stream))
+    boolean isAccepted =
+        (losses.isDamageAccepted(sender.getIncarnation())
+                && losses.isKnownDamage(computeDamageId(stream)))
+            || losses.isKnownDamage(
+                DeclaredLosses.computeOpenDamageId(stream.streamId(), status.getLastPosition()));
+    return isAccepted
         ? status.getLastPosition()
         : Math.max(status.getLastPosition(), status.getUnreadablePosition());
   }
