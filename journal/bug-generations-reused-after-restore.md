@@ -26,7 +26,8 @@ and the counter passes it. A refused claim therefore costs one heartbeat, and no
 raises the counter to the wall clock, and an accepted loss raises the bits above the clock's.
 
 One case needs the clock: a complete restore, after which no worker and no store remains that knows the abandoned generations. Only a
-sink that uses them as fencing tokens can notice, and only if the brokers' clocks have also gone back. The cluster then holds no evidence at all.
+sink that uses them as fencing tokens can notice, and only if the brokers' clocks have also gone back. The [state directories](bug-restore-with-earlier-clocks.md)
+now cover that, unless the machines are new too.
 
 ## Wrong guesses
 

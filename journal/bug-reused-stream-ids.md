@@ -31,5 +31,5 @@ Forgotten streams occupy their disks until the directories are emptied. A shard'
 
 ## What remains
 
-A disk from an abandoned history has [its own file](bug-abandoned-backup-halts-healthy-brokers.md). A cursor carries no epoch, so one from an
-abandoned history skips new records if the clocks have also gone back.
+A disk from an abandoned history has [its own file](bug-abandoned-backup-halts-healthy-brokers.md). So has a cursor that meets
+[earlier clocks](bug-restore-with-earlier-clocks.md).

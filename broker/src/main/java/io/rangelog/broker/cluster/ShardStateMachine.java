@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.consensus.proto.Watermarks;
+
 /**
  * The replicated state of one shard, on each of its Raft members. Used on the control loop.
  *
@@ -28,7 +30,12 @@ public interface ShardStateMachine<R> {
   default void onEpochStarted(long epochId) {}
 
   /** Follows {@link #onEpochStarted} if no disk has contradicted a restore of the whole cluster. */
-  default void onClusterRestored() {}
+  default void onClusterRestored(Watermarks watermarks) {}
+
+  /** Returns the highest generation of a consumer group so far, or 0. */
+  default long getLastGeneration() {
+    return 0;
+  }
 
   byte[] createSnapshot();
 

@@ -8,8 +8,9 @@ import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
  *
  * <ul>
  *   <li>The high bits rise with each accepted loss, which needs no clock.
- *   <li>The low bits rise to the wall clock's milliseconds in each epoch. A complete restore leaves
- *       nothing else in the cluster that is known to be later.
+ *   <li>After a complete restore, the counter passes each generation that a machine remembers.
+ *   <li>The low bits rise to the wall clock's milliseconds in each epoch. A complete restore on new
+ *       machines leaves nothing else in the cluster that is known to be later.
  *   <li>The counter passes each generation that a worker reports, which covers a wrong clock.
  * </ul>
  */
@@ -39,6 +40,10 @@ final class GenerationCounter {
 
   long createGeneration() {
     return ++lastGeneration;
+  }
+
+  long getLastGeneration() {
+    return lastGeneration;
   }
 
   long getEpochId() {

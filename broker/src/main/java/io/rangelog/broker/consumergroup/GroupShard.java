@@ -8,6 +8,7 @@ import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
@@ -79,8 +80,14 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   @Override
-  public void onClusterRestored() {
-    topics.onClusterRestored();
+  public void onClusterRestored(Watermarks watermarks) {
+    table.getGenerations().skipTo(watermarks.getGeneration());
+    topics.onClusterRestored(watermarks);
+  }
+
+  @Override
+  public long getLastGeneration() {
+    return table.getGenerations().getLastGeneration();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotDecoder;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.EventLoop;
@@ -90,8 +91,8 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
-  public void onClusterRestored() {
-    getMetadata().applyClusterRestore();
+  public void onClusterRestored(Watermarks watermarks) {
+    getMetadata().applyClusterRestore(watermarks.getPosition());
   }
 
   @Override

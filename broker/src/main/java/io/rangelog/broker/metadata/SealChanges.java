@@ -126,13 +126,13 @@ final class SealChanges {
       return;
     }
     Topic topic = stream.getTopic();
-    IntervalMap<Reopening> reopenings =
-        computeReopenings(
-            stream,
-            change,
-            change.getPossibleLoss()
-                ? losses.computeLossEnd(stream, change)
-                : change.getEndPosition());
+    long sealPosition =
+        change.getPossibleLoss() ? losses.computeLossEnd(stream, change) : change.getEndPosition();
+    if (metadata.precedesClusterRestore(stream.getStreamId())) {
+      // A cursor of the abandoned history would skip new records below that position.
+      sealPosition = Math.max(sealPosition, metadata.restorePosition);
+    }
+    IntervalMap<Reopening> reopenings = computeReopenings(stream, change, sealPosition);
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
       if (Operations.isSealedEnd(operation)) {
         // A log that reaches the end has all records below it. Commands of format versions 1 and 2

@@ -51,6 +51,9 @@ public final class ShardMetadata {
   /** The last stream number at the latest restore of the whole cluster, or 0. */
   long restoreStreamNumber;
 
+  /** The highest position that any machine remembered at that restore. */
+  long restorePosition;
+
   /** The last number of each range of stream numbers that was skipped, by its first. */
   final TreeMap<Long, Long> skippedStreamNumbers = new TreeMap<>();
 
@@ -116,7 +119,8 @@ public final class ShardMetadata {
   }
 
   /** Records that the streams so far continue from backups, whatever these lack. */
-  public void applyClusterRestore() {
+  public void applyClusterRestore(long highestPosition) {
+    restorePosition = Math.max(restorePosition, highestPosition);
     restoreStreamNumber = lastStreamNumber;
   }
 

@@ -54,6 +54,7 @@ public final class SnapshotDecoder {
         .forEach(deletion -> metadata.pendingDeletionsByName.put(deletion.getName(), deletion));
     metadata.epochId = snapshot.getEpochId();
     metadata.restoreStreamNumber = snapshot.getRestoreStreamNumber();
+    metadata.restorePosition = snapshot.getRestorePosition();
     for (int index = 0; index < snapshot.getSkippedStreamNumbersCount(); index += 2) {
       metadata.skippedStreamNumbers.put(
           snapshot.getSkippedStreamNumbers(index), snapshot.getSkippedStreamNumbers(index + 1));

@@ -44,6 +44,7 @@ public final class SnapshotEncoder {
             .addAllPendingDeletions(metadata.getPendingDeletions())
             .setEpochId(metadata.epochId)
             .setRestoreStreamNumber(metadata.restoreStreamNumber)
+            .setRestorePosition(metadata.restorePosition)
             .addAllSkippedStreamNumbers(
                 metadata.skippedStreamNumbers.entrySet().stream()
                     .flatMap(range -> Stream.of(range.getKey(), range.getValue()))

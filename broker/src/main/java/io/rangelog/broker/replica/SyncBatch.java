@@ -1,5 +1,6 @@
 package io.rangelog.broker.replica;
 
+import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.Storage;
@@ -11,12 +12,14 @@ import java.util.List;
  */
 final class SyncBatch {
   private final Storage storage;
+  private final MachineWatermarks watermarks;
   private final List<StreamReplica> unsyncedReplicas = new ArrayList<>();
   private final CoalescedTask syncTask;
   private long appendedBytes;
 
   SyncBatch(DataContext context) {
     this.storage = context.storage();
+    this.watermarks = new MachineWatermarks(storage);
     this.syncTask = new CoalescedTask(context.loop(), this::syncReplicas);
   }
 
@@ -41,6 +44,7 @@ final class SyncBatch {
   private void syncReplicas() {
     List<Runnable> completions = new ArrayList<>(unsyncedReplicas.size());
     for (StreamReplica replica : unsyncedReplicas) {
+      watermarks.raisePosition(replica.getLastPosition());
       completions.add(replica.prepareSync());
     }
     unsyncedReplicas.clear();

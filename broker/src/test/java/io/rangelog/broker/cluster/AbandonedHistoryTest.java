@@ -8,20 +8,18 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.SetBrokerMode;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has returned to an older backup, and one broker then starts on a newer one. */
 class AbandonedHistoryTest {
-  private final TestCluster cluster =
-      new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+  private TestCluster cluster;
   private List<SimulatedDisk.Snapshot> restoredBackups;
   private List<SimulatedDisk.Snapshot> abandonedBackups;
 
-  @BeforeEach
-  void abandonHistory() {
+  private void abandonHistory(int brokerCount) {
+    cluster = new TestCluster(1, brokerCount, 1, ClusterTimeouts.createDefault()).startAll();
     cluster.writeName(cluster.getBroker(0), "saved");
     restoredBackups = takeBackups();
     // Raises the registry's version above that of the present history.
@@ -37,19 +35,40 @@ class AbandonedHistoryTest {
     cluster.runFor(2_000);
   }
 
-  /** One of the four brokers is a member of neither group. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void onlyTheBrokerWithTheAbandonedBackupStops(int brokerId) {
-    TestBroker subject = cluster.getBroker(brokerId);
+  void memberWithTheAbandonedBackupStopsAlone(int brokerId) {
+    abandonHistory(4);
+
+    assertOnlySubjectStops(cluster.getBroker(brokerId));
+  }
+
+  @Test
+  void brokerInNoGroupStopsWithTheAbandonedBackup() {
+    abandonHistory(12);
+
+    assertOnlySubjectStops(
+        cluster.brokers.stream()
+            .filter(
+                broker ->
+                    broker.node.getMemberStatus().raftStatusesByGroup().values().stream()
+                        .allMatch(status -> status.lastIndex() == 0))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private void assertOnlySubjectStops(TestBroker subject) {
+    int brokerId = subject.getBrokerId();
     moveBackupToNewMachine(subject, abandonedBackups);
+    // The others replace it in each group, and then restart, so that they forget its lineage.
+    cluster.runFor(70_000);
     List<TestBroker> healthy = cluster.brokers.stream().filter(TestBroker::isRunning).toList();
     healthy.forEach(TestBroker::restartProcess);
     cluster.waitUntilHealthy(10_000);
 
     for (int startCount = 0; startCount < 2; startCount++) {
       subject.startProcess();
-      assertThatThrownBy(() -> cluster.runFor(2_000))
+      assertThatThrownBy(() -> cluster.runFor(10_000))
           .hasMessageMatching(
               "(brokers|the data directory of broker) " + brokerId + " .*abandoned.*");
       subject.crash();
@@ -63,6 +82,7 @@ class AbandonedHistoryTest {
 
   @Test
   void brokerWithTheRestoredBackupRejoins() {
+    abandonHistory(4);
     for (TestBroker subject : cluster.brokers) {
       moveBackupToNewMachine(subject, restoredBackups);
 

@@ -111,10 +111,13 @@ final class Ballot {
             .filter(voter -> !disks.isDeclaredLost(voter))
             .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutLineage())))
             .toList();
-    return LogEntry.newBuilder()
+    LogEntry.Builder entry = LogEntry.newBuilder();
+    if (evidence.mayBeClusterRestore()) {
+      entry.setClusterRestored(true).setWatermarks(evidence.computeWatermarks());
+    }
+    return entry
         .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
         .setEpochId(epochIds.getAsLong())
-        .setClusterRestored(evidence.mayBeClusterRestore())
         .setEntriesLost(mayLackEntries(disks::isDeclaredLost));
   }
 

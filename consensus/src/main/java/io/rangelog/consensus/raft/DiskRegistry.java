@@ -1,5 +1,6 @@
 package io.rangelog.consensus.raft;
 
+import io.rangelog.consensus.proto.Watermarks;
 import java.util.List;
 
 /** What the host of a member knows about disks. Only a unanimous {@link Ballot} depends on it. */
@@ -36,6 +37,9 @@ public interface DiskRegistry {
 
   /** Returns false while the local disk may be a backup of an abandoned history. */
   boolean isHistoryConfirmed();
+
+  /** Returns what the local machine remembers, whether or not its disk was restored. */
+  Watermarks getWatermarks();
 
   /** Returns the highest term of which the local disk knows that a leader committed in it. */
   long getAnnouncedTerm();

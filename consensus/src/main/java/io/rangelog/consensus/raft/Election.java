@@ -285,6 +285,7 @@ final class Election {
         .setDamaged(disks.isDamagedSince(lineageId))
         .setPossiblyTruncated(disks.isPossiblyTruncatedSince(lineageId))
         .setExcludedFromRestore(disks.isExcludedFromRestore())
+        .setWatermarks(disks.getWatermarks())
         .setAnnouncedTerm(disks.getAnnouncedTerm())
         .setLastIndex(log.getLastIndex())
         .setLastTerm(log.getLastTerm())

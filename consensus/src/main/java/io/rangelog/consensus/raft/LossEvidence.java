@@ -1,6 +1,7 @@
 package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.VoteResponse;
+import io.rangelog.consensus.proto.Watermarks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,17 @@ final class LossEvidence {
   /** Returns whether every responder may have been restored, or moved to another machine. */
   boolean mayBeClusterRestore() {
     return responsesByMember.values().stream().noneMatch(VoteResponse::getExcludedFromRestore);
+  }
+
+  /** Returns the highest values that any responder's machine remembers. */
+  Watermarks computeWatermarks() {
+    Watermarks.Builder highest = Watermarks.newBuilder();
+    for (VoteResponse response : responsesByMember.values()) {
+      Watermarks watermarks = response.getWatermarks();
+      highest.setPosition(Math.max(highest.getPosition(), watermarks.getPosition()));
+      highest.setGeneration(Math.max(highest.getGeneration(), watermarks.getGeneration()));
+    }
+    return highest.build();
   }
 
   /** Returns whether the voter's successor has reported a loss of the voter's writes. */

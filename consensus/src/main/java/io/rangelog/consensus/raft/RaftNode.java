@@ -391,7 +391,7 @@ public final class RaftNode<R> {
         stateMachine.onEpochStarted(entry.getEpochId());
       }
       if (entry.getClusterRestored()) {
-        stateMachine.onClusterRestored();
+        stateMachine.onClusterRestored(entry.getWatermarks());
       }
       if (entry.getEntriesLost()) {
         LOGGER.warn(

@@ -1,5 +1,7 @@
 package io.rangelog.consensus.raft;
 
+import io.rangelog.consensus.proto.Watermarks;
+
 /**
  * The replicated state of a group. It is empty when it is passed to a {@link RaftNode}.
  *
@@ -26,7 +28,7 @@ public interface RaftStateMachine<R> {
   default void onEpochStarted(long epochId) {}
 
   /** Follows {@link #onEpochStarted} if no disk has contradicted a restore of the whole cluster. */
-  default void onClusterRestored() {}
+  default void onClusterRestored(Watermarks watermarks) {}
 
   /** Serializes the whole state into a new array. */
   byte[] createSnapshot();

@@ -3,6 +3,7 @@ package io.rangelog.consensus.raft;
 import static io.rangelog.consensus.raft.RaftChecker.check;
 
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -171,6 +172,11 @@ final class SimulatedMember implements RaftHost {
   @Override
   public boolean isHistoryConfirmed() {
     return true;
+  }
+
+  @Override
+  public Watermarks getWatermarks() {
+    return Watermarks.getDefaultInstance();
   }
 
   @Override

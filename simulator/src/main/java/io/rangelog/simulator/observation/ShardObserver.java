@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.simulator.history.Property;
@@ -86,8 +87,8 @@ public final class ShardObserver {
     }
 
     @Override
-    public void onClusterRestored() {
-      delegate.onClusterRestored();
+    public void onClusterRestored(Watermarks watermarks) {
+      delegate.onClusterRestored(watermarks);
     }
 
     @Override

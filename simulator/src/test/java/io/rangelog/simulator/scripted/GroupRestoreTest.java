@@ -212,6 +212,7 @@ class GroupRestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, -24})
   void resetOverridesTheStoreAfterAClusterRestore(int clockStepHours) {
+    cluster.replaceMachinesAtEachStop();
     produceAndProcess();
     Runnable restore = cluster.takeBackup();
     for (int count = 0; count < 100; count++) {
@@ -245,7 +246,8 @@ class GroupRestoreTest {
   @Test
   void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
-    // With the clocks behind the counter, both histories issue the same IDs.
+    // On new machines with the clocks behind the counter, both histories issue the same IDs.
+    cluster.replaceMachinesAtEachStop();
     cluster.takeBackup();
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
     cluster.setClockOffset(Duration.ofDays(-1));
@@ -265,6 +267,7 @@ class GroupRestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, -24})
   void generationOfARunningWorkerRisesAcrossAClusterRestore(int clockStepHours) {
+    cluster.replaceMachinesAtEachStop();
     Worker worker = startWorker(DEFAULTS);
     Runnable restore = cluster.takeBackup();
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
@@ -280,6 +283,7 @@ class GroupRestoreTest {
 
   @Test
   void newWorkerAfterAClusterRestoreHasAHigherGeneration() {
+    cluster.replaceMachinesAtEachStop();
     Runnable restore = cluster.takeBackup();
     Worker old = startWorker(DEFAULTS);
     long generation = old.getGeneration();

@@ -37,6 +37,7 @@ final class RestorableCluster {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private Duration clockOffset = Duration.ZERO;
   private int clientCount;
+  private boolean replacesMachines;
 
   RestorableCluster() {
     startBrokers().forEach(Broker::requestFormation);
@@ -53,6 +54,11 @@ final class RestorableCluster {
   /** Sets the error of all brokers' wall clocks from their next start. */
   void setClockOffset(Duration offset) {
     clockOffset = offset;
+  }
+
+  /** From now on, each backup and restore moves the disks to new machines. */
+  void replaceMachinesAtEachStop() {
+    replacesMachines = true;
   }
 
   /** Reboots the brokers around a backup, and returns the action that restores it. */
@@ -82,7 +88,7 @@ final class RestorableCluster {
   private void stopBrokers() {
     processes.forEach(SimulatedProcess::crash);
     processes.clear();
-    disks.forEach(SimulatedDisk::losePower);
+    disks.forEach(replacesMachines ? SimulatedDisk::moveToNewMachine : SimulatedDisk::losePower);
   }
 
   private void restartBrokers() {

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.HistoryResponse;
@@ -9,6 +10,7 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.ElectionWait;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftConfig;
@@ -220,6 +222,11 @@ final class RaftGroup<R> implements RaftHost {
   @Override
   public boolean isHistoryConfirmed() {
     return environment.local().isHistoryConfirmed();
+  }
+
+  @Override
+  public Watermarks getWatermarks() {
+    return new MachineWatermarks(environment.local().getStorage()).getValues();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -10,6 +11,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.routing.CallGate;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Limits;
@@ -30,16 +32,20 @@ final class ShardService<R> implements GroupService<R> {
   private final int shard;
   private final GroupEnvironment environment;
   private final ShardStateMachine<R> stateMachine;
+  private final MachineWatermarks machineWatermarks;
 
   ShardService(int shard, GroupEnvironment environment, ShardStateMachine<R> stateMachine) {
     this.shard = shard;
     this.environment = environment;
     this.stateMachine = stateMachine;
+    this.machineWatermarks = new MachineWatermarks(environment.local().getStorage());
   }
 
   @Override
   public R apply(byte[] command) {
-    return stateMachine.apply(command);
+    R result = stateMachine.apply(command);
+    machineWatermarks.raiseGeneration(stateMachine.getLastGeneration());
+    return result;
   }
 
   @Override
@@ -48,8 +54,8 @@ final class ShardService<R> implements GroupService<R> {
   }
 
   @Override
-  public void onClusterRestored() {
-    stateMachine.onClusterRestored();
+  public void onClusterRestored(Watermarks watermarks) {
+    stateMachine.onClusterRestored(watermarks);
   }
 
   @Override
