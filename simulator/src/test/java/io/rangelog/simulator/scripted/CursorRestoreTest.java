@@ -36,19 +36,7 @@ class CursorRestoreTest {
 
   @Test
   void cursorOfTheAbandonedHistoryYieldsTheNewRecords() {
-    produceRecord("abandoned");
-    Consumer running = createConsumer(StartPosition.earliest());
-    assertThat(pollValues(running)).containsExactly("saved", "abandoned");
-    Cursor cursor = running.getCursor();
-    cluster.setClockOffset(Duration.ofDays(-1));
-
-    restore.run();
-    produceRecord("present");
-
-    assertThat(pollValues(createConsumer(StartPosition.after(cursor)))).containsExactly("present");
-    assertThat(pollValues(running)).containsExactly("present");
-    assertThat(pollValues(createConsumer(StartPosition.earliest())))
-        .containsExactly("saved", "present");
+    assertCursorsYieldNewRecords();
   }
 
   @Test
@@ -58,7 +46,7 @@ class CursorRestoreTest {
   void cursorOfTheAbandonedHistoryYieldsTheNewRecordsOnNewMachines() {
     cluster.replaceMachinesAtEachStop();
 
-    cursorOfTheAbandonedHistoryYieldsTheNewRecords();
+    assertCursorsYieldNewRecords();
   }
 
   @Test
@@ -73,6 +61,22 @@ class CursorRestoreTest {
       assertThat(nextGeneration).isGreaterThan(generation);
       generation = nextGeneration;
     }
+  }
+
+  private void assertCursorsYieldNewRecords() {
+    produceRecord("abandoned");
+    Consumer running = createConsumer(StartPosition.earliest());
+    assertThat(pollValues(running)).containsExactly("saved", "abandoned");
+    Cursor cursor = running.getCursor();
+    cluster.setClockOffset(Duration.ofDays(-1));
+
+    restore.run();
+    produceRecord("present");
+
+    assertThat(pollValues(createConsumer(StartPosition.after(cursor)))).containsExactly("present");
+    assertThat(pollValues(running)).containsExactly("present");
+    assertThat(pollValues(createConsumer(StartPosition.earliest())))
+        .containsExactly("saved", "present");
   }
 
   private RangelogClient createClient() {
