@@ -5,6 +5,7 @@ import static io.rangelog.client.ClientSimulation.TOPIC;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,45 @@ class ProducerCreationTest {
 
     assertThat(simulation.scheduler.getNowNanos() - startNanos)
         .isLessThan(TimeUnit.SECONDS.toNanos(5));
+  }
+
+  @Test
+  void burstOfCreationsWithoutMetadataSharesProbes() {
+    simulation.createProducer();
+    simulation.cluster.metadataAvailable = false;
+
+    for (int count = 0; count < 1000; count++) {
+      simulation.createProducer();
+    }
+
+    assertThat(simulation.cluster.produceConnections).hasSizeLessThan(100);
+  }
+
+  @Test
+  void producerDoesNotFallBackToADeletedTopic() {
+    simulation.createProducer();
+    FakeTopic recreated = simulation.cluster.createTopic(TOPIC);
+    simulation.cluster.metadataAvailable = false;
+
+    CompletableFuture<Producer> creation = simulation.client.createProducerAsync(TOPIC);
+    simulation.runForMillis(5000);
+    assertThat(creation).isNotDone();
+    simulation.cluster.metadataAvailable = true;
+    sendRecord(simulation.awaitResult(creation));
+
+    assertThat(recreated.listValues()).containsExactly("value");
+  }
+
+  @Test
+  void producerFallsBackToATopicWhoseStreamsHaveMoved() {
+    simulation.topic.moveInterval(HashInterval.ALL, 0);
+    simulation.createProducer();
+    simulation.topic.moveInterval(HashInterval.ALL, 1);
+    simulation.cluster.metadataAvailable = false;
+
+    sendRecord(simulation.createProducer());
+
+    assertThat(simulation.topic.listValues()).containsExactly("value");
   }
 
   private void sendRecord(Producer producer) {

@@ -72,7 +72,7 @@ public final class Sender implements Ticker.Listener {
     this.connections = pool;
     this.topics =
         new TopicRegistry(
-            loop,
+            context,
             control,
             (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
     this.availability = new AvailabilityMonitor(context);

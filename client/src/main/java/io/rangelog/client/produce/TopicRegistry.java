@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -36,6 +37,7 @@ final class TopicRegistry {
 
   private record Waiter(Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {}
 
+  private final LoopContext context;
   private final EventLoop loop;
   private final ControlClient control;
   private final BiFunction<String, Routes, TopicSender> topicFactory;
@@ -44,8 +46,11 @@ final class TopicRegistry {
   private final Map<String, Lookup> lookups = new HashMap<>();
 
   TopicRegistry(
-      EventLoop loop, ControlClient control, BiFunction<String, Routes, TopicSender> topicFactory) {
-    this.loop = loop;
+      LoopContext context,
+      ControlClient control,
+      BiFunction<String, Routes, TopicSender> topicFactory) {
+    this.context = context;
+    this.loop = context.loop();
     this.control = control;
     this.topicFactory = topicFactory;
   }
@@ -96,6 +101,13 @@ final class TopicRegistry {
         : null;
   }
 
+  /** {@code sendNanos} is the time of the request whose answer has confirmed the name. */
+  private void storeName(String name, TopicSender topic, long sendNanos) {
+    KnownName previous = findKnownName(name, BURST_PAUSE_NANOS);
+    int lookupCount = previous == null ? 1 : previous.lookupCount() + 1;
+    knownNames.put(name, new KnownName(topic, sendNanos, lookupCount));
+  }
+
   private static List<Waiter> takeWaiters(List<Waiter> waiters) {
     List<Waiter> taken = List.copyOf(waiters);
     waiters.clear();
@@ -109,6 +121,10 @@ final class TopicRegistry {
     /** The answer may be older than these calls, so they share the next request. */
     private final List<Waiter> laterWaiters = new ArrayList<>();
 
+    /** Rises when the probes that were sent so far can no longer complete a waiter. */
+    private int probeGeneration;
+
+    private boolean probing;
     private EventLoop.Timer fallbackTimer = () -> {};
     private long sendNanos;
     private boolean sent;
@@ -136,22 +152,68 @@ final class TopicRegistry {
               });
     }
 
-    /** A deleted topic accepts no record, so a wrong fallback costs only failed sends. */
     void applyFallback() {
-      KnownName known = findKnownName(name, Long.MAX_VALUE);
-      if (overdue && known != null) {
-        waiters.addAll(takeWaiters(laterWaiters));
-        takeWaiters(waiters).forEach(waiter -> waiter.onResolved().accept(known.topic()));
+      if (overdue && !probing && !(waiters.isEmpty() && laterWaiters.isEmpty())) {
+        probing = true;
+        sendProbes(/* isRetry= */ false);
       }
+    }
+
+    /**
+     * A name is reused only after all streams of its topic are fenced. A committed probe thus shows
+     * that the known topic had the name when the present waiters were added.
+     */
+    private void sendProbes(boolean isRetry) {
+      KnownName known = findKnownName(name, Long.MAX_VALUE);
+      if (known == null) {
+        return;
+      }
+      // A retry asks any broker, because the topic's streams may have moved.
+      List<String> addresses =
+          new ArrayList<>(
+              isRetry
+                  ? context.brokers().listAddresses()
+                  : known.topic().listAvailableLeaders(loop.getMonotonicNanos()));
+      int generation = probeGeneration;
+      int laterCount = laterWaiters.size();
+      long probeNanos = loop.getMonotonicNanos();
+      int probeCount = Math.min(addresses.size(), isRetry ? LeaderProbe.MAX_BATCH_COUNT : 1);
+      for (int index = 0; index < probeCount; index++) {
+        LeaderProbe.sendProbe(
+            context,
+            addresses.remove(loop.getRandom().nextInt(addresses.size())),
+            known.topic().getTopicId(),
+            intervals -> {
+              if (generation == probeGeneration) {
+                completeFallback(known.topic(), laterCount, probeNanos);
+              }
+            });
+      }
+      fallbackTimer = loop.schedule(FALLBACK_DELAY_NANOS, () -> sendProbes(/* isRetry= */ true));
+    }
+
+    private void completeFallback(TopicSender topic, int laterCount, long probeNanos) {
+      stopFallback();
+      if (equals(lookups.get(name))) {
+        // A burst of creations must not open a connection for each.
+        storeName(name, topic, probeNanos);
+      }
+      waiters.addAll(takeWaiters(laterWaiters.subList(0, laterCount)));
+      takeWaiters(waiters).forEach(waiter -> waiter.onResolved().accept(topic));
+      applyFallback();
+    }
+
+    private void stopFallback() {
+      fallbackTimer.cancel();
+      probeGeneration++;
+      probing = false;
     }
 
     private void completeWaiters(Routes routes) {
       TopicSender topic =
           topicsById.computeIfAbsent(routes.getTopicId(), id -> topicFactory.apply(name, routes));
       if (finish()) {
-        KnownName previous = findKnownName(name, BURST_PAUSE_NANOS);
-        int lookupCount = previous == null ? 1 : previous.lookupCount() + 1;
-        knownNames.put(name, new KnownName(topic, sendNanos, lookupCount));
+        storeName(name, topic, sendNanos);
       }
       resubmitLaterWaiters();
       waiters.forEach(waiter -> waiter.onResolved().accept(topic));
@@ -170,7 +232,7 @@ final class TopicRegistry {
 
     /** Returns false if the name was invalidated meanwhile. */
     private boolean finish() {
-      fallbackTimer.cancel();
+      stopFallback();
       return lookups.remove(name, this);
     }
 
