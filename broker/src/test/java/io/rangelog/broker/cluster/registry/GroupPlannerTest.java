@@ -62,6 +62,16 @@ class GroupPlannerTest {
   }
 
   @Test
+  void oneLargeRackOfThreeHoldsNoMajority() {
+    ClusterState.Builder brokers = createState(9, 1).toBuilder();
+    brokers.getBrokersBuilder(7).getEndpointBuilder().setRack("r1");
+    brokers.getBrokersBuilder(8).getEndpointBuilder().setRack("r2");
+
+    assertThat(GroupPlanner.planGroups(brokers.build(), listIds(9), Set.of()))
+        .allSatisfy(group -> assertThat(group.getBrokerIdsList()).hasSize(3).contains(7, 8));
+  }
+
+  @Test
   void keepsMemberThatIsDownButHasNotFailed() {
     ClusterState state = createState(9, 3);
     assertThat(GroupPlanner.planGroups(state, listIds(8), Set.of()))
