@@ -17,6 +17,9 @@ admits the sender once the original has not answered its probes for 2 s.
 **A bug of the second fix.** An independent model found by reading that those 2 s ran from the original's last frame. A copy whose frames were
 2 s apart was therefore admitted, although the original had answered. They now run from the oldest unanswered probe.
 
-**Test.** `CopyGuardTest`, `FormationTest.refusesACopyOfARunningBroker` and `brokerMovesToAnAliasOfItsRegisteredAddress`.
+**A gap.** A third tester started the copy while the original was paused. The copy took its place, and the resumed original kept running unheard, with `/readyz` at 200.
+It ignored the refusals, because its own registry still listed it, and its requests for the new one were dropped. Those are now answered, so it exits.
+
+**Test.** `CopyGuardTest`, `FormationTest.stopsAnOriginalThatACopyDisplacedDuringItsPause`, `FormationTest.refusesACopyOfARunningBroker` and `brokerMovesToAnAliasOfItsRegisteredAddress`.
 
 **Cost.** A broker that moves is heard only after a probe of its old address has failed, which takes at most 2 s.

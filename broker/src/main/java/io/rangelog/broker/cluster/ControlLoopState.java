@@ -116,6 +116,10 @@ final class ControlLoopState implements PeerLinks.Listener {
         stateSync.observeVersion(sender, frame.getStateVersion());
       }
       if (store.hasCluster() && !copyGuard.admitSender(sender, store.getView())) {
+        // A displaced process believes the refusal only once its registry shows the other one.
+        if (frame.hasStateRequest()) {
+          stateSync.onRequest(sender);
+        }
         return;
       }
     }

@@ -385,6 +385,21 @@ class FormationTest {
   }
 
   @Test
+  void stopsAnOriginalThatACopyDisplacedDuringItsPause() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker original = cluster.getBroker(2);
+    TestBroker copy = cluster.addBroker(2);
+    copy.disk.restoreSnapshot(original.disk.takeSnapshot());
+    original.process.pause();
+    copy.startProcess();
+    cluster.runFor(6_000);
+    original.process.resume();
+    assertThatThrownBy(() -> cluster.runFor(10_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("in use by the running broker at " + TestCluster.getAddress(3));
+  }
+
+  @Test
   void refusesFoundersWithOneBrokerId() {
     TestCluster cluster = createCluster(1, 3);
     cluster.getBroker(2).config =

@@ -95,7 +95,8 @@ public final class GroupPlanner {
 
   /**
    * Five members outlast the two failures that stop one range, so that the topic's other ranges
-   * keep their metadata. They are used if no rack would hold their majority, and in a large cluster also if one would hold that of three.
+   * keep their metadata. They are used if no rack would hold their majority, and in a large cluster
+   * also if one would hold that of three.
    */
   private static int selectGroupSize(Collection<String> brokerRacks) {
     int memberCountWithoutRackMajority =
@@ -104,7 +105,8 @@ public final class GroupPlanner {
             .mapToInt(
                 rack -> Math.min(Collections.frequency(brokerRacks, rack), LARGE_GROUP_SIZE / 2))
             .sum();
-    return (brokerRacks.size() >= LARGE_CLUSTER_BROKER_COUNT && Set.copyOf(brokerRacks).size() < SMALL_GROUP_SIZE)
+    return (brokerRacks.size() >= LARGE_CLUSTER_BROKER_COUNT
+                && Set.copyOf(brokerRacks).size() < SMALL_GROUP_SIZE)
             || memberCountWithoutRackMajority >= LARGE_GROUP_SIZE
         ? LARGE_GROUP_SIZE
         : SMALL_GROUP_SIZE;
