@@ -95,6 +95,8 @@ final class JdbcTransactionRunner {
                 + DISABLE_SEQUENTIAL_SCANS);
         isCommitted = body.executeStatements(connection);
         if (isCommitted) {
+          // The application's deferred triggers run during the commit.
+          executeOnPostgres(connection, RESTORE_SEQUENTIAL_SCANS);
           connection.commit();
         } else {
           connection.rollback();

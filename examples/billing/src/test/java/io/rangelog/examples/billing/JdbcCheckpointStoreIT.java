@@ -235,6 +235,23 @@ class JdbcCheckpointStoreIT {
   }
 
   @Test
+  void deferredTriggersRunWithTheApplicationsPlannerSettings() throws Exception {
+    dataSource.setOptions("-c default_transaction_isolation=serializable");
+    executeStatement(
+        jdbcUrl,
+        """
+        CREATE FUNCTION check_settings() RETURNS trigger LANGUAGE plpgsql AS $$
+          BEGIN ASSERT current_setting('enable_seqscan') = 'on'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER check_output AFTER INSERT ON output INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION check_settings()
+        """);
+
+    var transaction = store.createTransaction(connection -> insertLine(connection, "line"));
+
+    assertThat(transaction.commit("topic", "group", STORED, NEXT)).isTrue();
+  }
+
+  @Test
   void lockTimeoutSparesTheTransactionOfAnUnrelatedGroup() throws Exception {
     store.updateCheckpoints("topic", "other", _ -> List.of(STORED));
     Future<Boolean> unrelatedCommit = startPausedCommit(store, _ -> pauseThread());
