@@ -13,3 +13,6 @@ counts only topic shards, and a group's findings come from its leader.
 **Test.** `BrokerMetricsTest`, which compares the metric with the status for every kind of finding.
 
 **Cost.** None.
+
+**The same mistake elsewhere.** An independent model tester read that an [impaired broker](bug-impaired-broker-keeps-keys.md) was in no metric either.
+`rangelog_impaired` now shows it (`BrokerMetricsTest.reportsOnlyItsOwnImpairment`).

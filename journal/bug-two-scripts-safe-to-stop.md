@@ -13,3 +13,6 @@ without an order, makes both scripts wait until they time out. Ordering by broke
 **Test.** `ConcurrentMaintenanceTest`.
 
 **Cost and limits.** A broker that was left drained counts as stopped. Scripts that do not drain first announce nothing, and can still both get yes.
+
+An independent model tester interleaved the drains of two racks, and both scripts got no. That answer stays. The registry cannot tell this from a third script
+that drained only the second broker and already has its yes, so any yes could be wrong.

@@ -143,6 +143,10 @@ final class BrokerMetrics {
             "leader_weight_ratio",
             "This broker's share of the load, relative to a broker that is not slow.",
             broker.getLeaderWeightPercent() / 100.0);
+        addGauge(
+            "impaired",
+            "1 while this broker cannot serve all clients.",
+            broker.getImpaired() ? 1 : 0);
       }
     }
     for (BrokerMode mode : BrokerMode.values()) {

@@ -90,6 +90,10 @@ class ImpairedBrokerTest {
     run.runFor(MAX_DELAY.multipliedBy(2));
 
     assertThat(listImpairedBrokerIds(run)).isEqualTo(faultyIds);
+    assertThat(run.await(run.getAdmin().getClusterStatusAsync()).getBrokersList())
+        .allMatch(
+            broker ->
+                broker.getImpaired() == faultyIds.contains(broker.getEndpoint().getBrokerId()));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster.routing;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
+import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
 import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
@@ -261,6 +262,8 @@ public final class RequestRouter {
             .setDelays(broker.load().delays())
             .setUtilizationPercent(broker.alive() ? broker.load().utilization().percent() : 0)
             .setLeaderWeightPercent(broker.load().utilization().leaderWeightPercent())
+            .setImpaired(
+                broker.alive() && broker.load().checks().getImpairment() != Impairment.NONE)
             .setMode(broker.mode());
       }
     }
