@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DeclaredLosses;
@@ -35,6 +36,7 @@ final class TestDataNode implements ControlPlane {
   final SimulatedDisk disk;
   final List<LeaderStatus> leaderStatuses = new ArrayList<>();
   final List<ReplicaStatus> replicaStatuses = new ArrayList<>();
+  final List<CopyList> copyLists = new ArrayList<>();
 
   /** Takes effect at the next start. */
   DataPlaneConfig config = DataPlaneFixture.createConfig();
@@ -138,5 +140,6 @@ final class TestDataNode implements ControlPlane {
   public void sendReports(int shard, StreamReports reports) {
     leaderStatuses.addAll(reports.getLeaderStatusesList());
     replicaStatuses.addAll(reports.getReplicaStatusesList());
+    copyLists.addAll(reports.getCopyListsList());
   }
 }
