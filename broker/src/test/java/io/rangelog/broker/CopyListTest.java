@@ -33,7 +33,8 @@ class CopyListTest extends DataPlaneFixture {
     assertThat(a.copyLists).hasSizeGreaterThan(1);
     assertThat(streamIds)
         .isEqualTo(
-            LongStream.concat(LongStream.of(OPEN_ID), LongStream.range(FIRST_FORGOTTEN_ID, FLOOR_ID))
+            LongStream.concat(
+                    LongStream.of(OPEN_ID), LongStream.range(FIRST_FORGOTTEN_ID, FLOOR_ID))
                 .boxed()
                 .toList());
   }

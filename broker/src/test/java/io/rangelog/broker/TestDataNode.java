@@ -1,6 +1,5 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DeclaredLosses;
@@ -8,6 +7,7 @@ import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;

@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
+import io.rangelog.broker.metadata.proto.ReplicaRecord;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.SealedRun;
@@ -252,7 +253,7 @@ public final class RebuildPlanner {
         Change.AdoptStream.newBuilder()
             .setTopicId(topicId)
             .setStreamId(stream.getStreamId())
-            .addAllReplicas(selectMembers(stream).getReplicasList())
+            .addAllReplicas(selectReplicas(stream))
             .setEndPosition(stream.getEndPosition());
     for (Run run : runs) {
       adoption
@@ -286,6 +287,17 @@ public final class RebuildPlanner {
               })
           .addIntervals(owner.interval().toProto());
     }
+  }
+
+  /**
+   * A stream that the metadata holds open keeps its list, unless a lost repair has moved its
+   * longest copy. The lost disks in that list explain why no majority holds it.
+   */
+  private List<ReplicaRecord> selectReplicas(StreamEvidence stream) {
+    OpenStream open = metadata.findOpenStream(stream.getStreamId());
+    return open != null && stream.hasLongestCopyOn(open.getBrokerIds())
+        ? ReplicaId.toProtos(open.getReplicas())
+        : selectMembers(stream).getReplicasList();
   }
 
   /** Returns a replica set that starts with the longest copies, or with any listed broker. */

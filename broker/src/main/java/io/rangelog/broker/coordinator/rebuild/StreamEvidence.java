@@ -141,6 +141,13 @@ final class StreamEvidence {
         .toList();
   }
 
+  /** Returns whether one of {@code brokerIds} holds every block that counts. */
+  boolean hasLongestCopyOn(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .map(brokerId -> copiesByBrokerId.getOrDefault(brokerId, Copy.getDefaultInstance()))
+        .anyMatch(copy -> copy.getLastPosition() >= getEndPosition());
+  }
+
   /** Returns the brokers with a copy, the longest first. */
   List<Integer> listHolderIds() {
     return copiesByBrokerId.entrySet().stream()
