@@ -1,5 +1,7 @@
 package io.rangelog.storage;
 
+import io.rangelog.runtime.UnreadableFileException;
+import java.util.function.Consumer;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
@@ -24,11 +26,10 @@ public final class Sectors {
    * Reads like {@link DiskFile#read}, with zeros for unreadable sectors. {@code offset} and {@code
    * target} must be aligned.
    *
-   * @return the offset of the first unreadable sector, or {@link #NO_OFFSET}
+   * @param onUnreadable receives the failure of each such sector
    */
-  public static long readOrZero(Disk disk, DiskFile file, ByteBuffer target, long offset)
+  public static void readOrZero(Disk disk, DiskFile file, ByteBuffer target, long offset, Consumer<UnreadableFileException> onUnreadable)
       throws IOException {
-    long unreadableOffset = NO_OFFSET;
     int start = target.position();
     try {
       file.read(target, offset);
@@ -38,14 +39,15 @@ public final class Sectors {
       int sectorBytes = disk.getAlignmentBytes();
       int length = Math.clamp(file.getSizeBytes() - offset, 0, target.limit() - start);
       for (int index = 0; index < length; index += sectorBytes) {
-        if (!tryRead(file, target.slice(start + index, sectorBytes), offset + index)) {
+        try {
+          file.read(target.slice(start + index, sectorBytes), offset + index);
+        } catch (UnreadableFileException sectorFailure) {
           target.put(start + index, new byte[sectorBytes]);
-          unreadableOffset = Math.min(unreadableOffset, offset + index);
+          onUnreadable.accept(sectorFailure);
         }
       }
       target.position(start + length);
     }
-    return unreadableOffset;
   }
 
   /**

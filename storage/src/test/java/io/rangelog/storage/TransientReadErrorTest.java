@@ -1,5 +1,9 @@
 package io.rangelog.storage;
 
+import io.rangelog.runtime.UnreadableFileException;
+import io.rangelog.simulated.SimulatedDisk;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +40,42 @@ final class TransientReadErrorTest {
 
     assertThat(fixture.restart().getLineage().isDamaged()).isFalse();
     fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
+  void readErrorInACheckpointedGroupDoesNotFailTheStart() {
+    commitBlock(100);
+    String segmentName = fixture.disk.listRecentSyncs().getFirst().getFirst();
+    fixture.disk.injectReadError(segmentName, blocks.getFirst().getSizeBytes());
+
+    assertThat(fixture.restartAfterPowerLoss().getLineage().isRolledBack()).isFalse();
+
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  /** Each restart begins a segment, and the blocks of the larger groups take several frames. */
+  @Test
+  void startWithAnyUnreadableRangeOfTheLogFailsOrKeepsAllBlocks() {
+    fixture.config = StorageConfig.createForSimulation(1);
+    int[] startCounts = new int[2];
+    for (int round = 0; round < 12; round++) {
+      fixture.restart();
+      for (int index = 0; index < round % 4; index++) {
+        commitBlock(fixture.random.nextInt(100));
+        fixture.storage.putStreamMetadata(1, new byte[fixture.random.nextInt(1500)]);
+      }
+      commitBlock(10);
+      if (round % 3 == 0) {
+        fixture.waitForCheckpoint();
+      }
+      SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
+      for (int attempt = 0; attempt < 100; attempt++) {
+        fixture.disk.restoreSnapshot(snapshot);
+        startCounts[tryStartWithRandomReadErrors() ? 1 : 0]++;
+      }
+      fixture.disk.restoreSnapshot(snapshot);
+    }
+    assertThat(IntStream.of(startCounts)).allMatch(count -> count > 100);
   }
 
   @Test
@@ -108,6 +148,25 @@ final class TransientReadErrorTest {
 
     fixture.restartAfterPowerLoss();
     fixture.assertStreamEquals(1, blocks);
+  }
+
+  private boolean tryStartWithRandomReadErrors() {
+    List<String> names = fixture.listFiles("wal-.*");
+    String name = names.get(fixture.random.nextInt(names.size()));
+    long startOffset = fixture.random.nextLong(fixture.config.logSegmentBytes());
+    long sizeBytes = fixture.random.nextBoolean() ? 1 : fixture.random.nextLong(1, 4096);
+    LongStream.range(startOffset, startOffset + sizeBytes)
+        .forEach(offset -> fixture.disk.injectReadError(name, offset));
+    try {
+      assertThat(fixture.restart().getRecoveredStreams()).noneMatch(RecoveredStream::damaged);
+    } catch (UncheckedIOException e) {
+      assertThat(e).hasCauseInstanceOf(UnreadableFileException.class);
+      fixture.disk.clearReadErrors(name);
+      assertThat(fixture.restart().getRecoveredStreams()).noneMatch(RecoveredStream::damaged);
+      return false;
+    }
+    fixture.assertStreamEquals(1, blocks);
+    return true;
   }
 
   private void commitBlock(int recordBytes) {

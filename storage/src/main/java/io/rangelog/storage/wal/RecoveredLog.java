@@ -1,5 +1,6 @@
 package io.rangelog.storage.wal;
 
+import io.rangelog.storage.Sectors;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
@@ -26,6 +27,7 @@ public final class RecoveredLog {
   private final Disk disk;
   private final long salt;
   private final ByteBuffer readBuffer;
+  private final LogReadErrors readErrors;
   private final List<String> segmentNames = new ArrayList<>();
   private final List<List<Frame>> groups = new ArrayList<>();
   private final Map<String, Long> lastGroupBySegment = new TreeMap<>();
@@ -57,6 +59,7 @@ public final class RecoveredLog {
     this.checkpointGroupNumber = checkpointGroupNumber;
     this.disk = disk;
     this.salt = salt;
+    this.readErrors = new LogReadErrors(disk);
     this.readBuffer = disk.allocateBuffer(config.writeBufferBytes());
   }
 
@@ -88,6 +91,7 @@ public final class RecoveredLog {
       }
     }
     log.selectGroups(framesByGroupAndEpoch, checkpointEpoch, verifier);
+    log.readErrors.requireCompleteLog(log.lastGroupNumber, log.countLostGroups(), log.maxEpoch);
     log.syncLiveSegments();
     return log;
   }
@@ -155,6 +159,7 @@ public final class RecoveredLog {
       if (header == null) {
         continue;
       }
+      readErrors.addHeader(header, name, offset);
       maxEpoch = Math.max(maxEpoch, header.epoch());
       provenGroupNumber = Math.max(provenGroupNumber, header.durableGroupNumber());
       provenGroupByEpoch.merge(header.epoch(), header.durableGroupNumber(), Math::max);
@@ -187,6 +192,8 @@ public final class RecoveredLog {
         continue;
       }
       if (lastHeader.groupNumber() > provenGroupNumber && !verifyGroup(frames, verifier)) {
+        // An unreadable frame could prove that this group was durable.
+        readErrors.requireCompleteLog(lastGroupNumber, countLostGroups(), maxEpoch);
         eraseFrame(frames.getFirst());
         return;
       }
@@ -271,7 +278,7 @@ public final class RecoveredLog {
         }
         loadedSegment.clear();
         for (int offset = 0; offset < sizeBytes; offset += readBuffer.capacity()) {
-          file.read(readBuffer.clear(), offset);
+          Sectors.readOrZero(disk, file, readBuffer.clear(), offset, readErrors::addFailure);
           loadedSegment.put(readBuffer.flip());
         }
       }
