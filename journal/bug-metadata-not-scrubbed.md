@@ -12,3 +12,6 @@ that a checkpoint has replaced.
 
 The cost is up to 16 MiB and one file of reads per checkpoint. The reads use the page cache, so they see the device only once a file has
 left it. Uncorrectable damage is only logged, and an unreadable sector is [handled at the next start](bug-unreadable-sector-stops-start.md).
+
+An independent model tester found two mistakes in this fix by reading. A read error on the manifest halted the running broker, and a failed write or fsync of a correction was
+only logged, against D9. The scrub now tolerates only read errors and a full disk, on all three kinds of file. `EntryFileScrubberTest` failed on both before.

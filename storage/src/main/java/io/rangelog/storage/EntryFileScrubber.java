@@ -1,5 +1,9 @@
 package io.rangelog.storage;
 
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.UnreadableFileException;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
@@ -37,8 +41,8 @@ final class EntryFileScrubber {
     if (disk.getMonotonicNanos() - passEndNanos < config.scrubIntervalNanos()) {
       return;
     }
-    List<ByteString> manifests =
-        EntryFile.read(disk, FileNames.MANIFEST, EntryFile.WHOLE_FILE).entries();
+    List<ByteString> manifests = new ArrayList<>();
+    scrubFile(FileNames.MANIFEST, EntryFile.WHOLE_FILE, manifests::add);
     if (manifests.isEmpty()) {
       return;
     }
@@ -59,13 +63,20 @@ final class EntryFileScrubber {
     passEndNanos = disk.getMonotonicNanos();
   }
 
-  /** The running broker needs none of these bytes, so a failure only warns of the next start. */
-  private void scrubExtent(String fileName, FileExtent extent) {
+  private void scrubExtent(String fileName, FileExtent extent) throws IOException {
+    scrubFile(fileName, extent.getSizeBytes(), _ -> {});
+  }
+
+  /**
+   * The running broker needs none of these bytes, so damage only warns of the next start. A failed
+   * write or fsync of a correction throws, like any other.
+   */
+  private void scrubFile(String fileName, long sizeBytes, Consumer<ByteString> consumer) throws IOException {
     try {
-      if (!EntryFile.scanEntries(disk, fileName, extent.getSizeBytes(), _ -> {})) {
+      if (!EntryFile.scanEntries(disk, fileName, sizeBytes, consumer)) {
         LOGGER.error("{} has damage that cannot be corrected", fileName);
       }
-    } catch (IOException e) {
+    } catch (UnreadableFileException | DiskFullException e) {
       LOGGER.error("Cannot scrub {}: {}", fileName, e.toString());
     }
   }
