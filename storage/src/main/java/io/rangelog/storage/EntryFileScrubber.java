@@ -1,17 +1,17 @@
 package io.rangelog.storage;
 
-import io.rangelog.runtime.DiskFullException;
-import io.rangelog.runtime.UnreadableFileException;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Manifest;
 import io.rangelog.storage.proto.StateFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +71,8 @@ final class EntryFileScrubber {
    * The running broker needs none of these bytes, so damage only warns of the next start. A failed
    * write or fsync of a correction throws, like any other.
    */
-  private void scrubFile(String fileName, long sizeBytes, Consumer<ByteString> consumer) throws IOException {
+  private void scrubFile(String fileName, long sizeBytes, Consumer<ByteString> consumer)
+      throws IOException {
     try {
       if (!EntryFile.scanEntries(disk, fileName, sizeBytes, consumer)) {
         LOGGER.error("{} has damage that cannot be corrected", fileName);

@@ -1,12 +1,12 @@
 package io.rangelog.storage;
 
-import io.rangelog.runtime.UnreadableFileException;
-import java.util.function.Consumer;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
+import io.rangelog.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,12 @@ public final class Sectors {
    *
    * @param onUnreadable receives the failure of each such sector
    */
-  public static void readOrZero(Disk disk, DiskFile file, ByteBuffer target, long offset, Consumer<UnreadableFileException> onUnreadable)
+  public static void readOrZero(
+      Disk disk,
+      DiskFile file,
+      ByteBuffer target,
+      long offset,
+      Consumer<UnreadableFileException> onUnreadable)
       throws IOException {
     int start = target.position();
     try {

@@ -1,15 +1,15 @@
 package io.rangelog.storage;
 
-import io.rangelog.runtime.UnreadableFileException;
-import io.rangelog.simulated.SimulatedDisk;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.runtime.UnreadableFileException;
+import io.rangelog.simulated.SimulatedDisk;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

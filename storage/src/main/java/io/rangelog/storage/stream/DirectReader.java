@@ -64,7 +64,13 @@ final class DirectReader {
       buffer.clear().limit(Math.ceilDiv(start + count, alignmentBytes) * alignmentBytes);
       switch (errorPolicy) {
         case THROW -> file.read(buffer, offset + index - start);
-        case ZERO_FILL -> Sectors.readOrZero(disk, file, buffer, offset + index - start, failure -> unreadableOffset = Math.min(unreadableOffset, failure.getOffsetBytes()));
+        case ZERO_FILL ->
+            Sectors.readOrZero(
+                disk,
+                file,
+                buffer,
+                offset + index - start,
+                failure -> unreadableOffset = Math.min(unreadableOffset, failure.getOffsetBytes()));
       }
       int readCount = Math.clamp(buffer.position() - start, 0, count);
       buffer.get(start, bytes, index, readCount);

@@ -49,16 +49,17 @@ final class LogReadErrors {
   }
 
   /**
-   * Throws unless no group is lost, and none can follow {@code lastGroupNumber}. Its successor would
-   * begin right after its last frame, or at the start of a segment.
+   * Throws unless no group is lost, and none can follow {@code lastGroupNumber}. Its successor
+   * would begin right after its last frame, or at the start of a segment.
    */
-  void requireCompleteLog(long lastGroupNumber, long lostGroupCount, int maxEpoch) throws UnreadableFileException {
+  void requireCompleteLog(long lastGroupNumber, long lostGroupCount, int maxEpoch)
+      throws UnreadableFileException {
     FrameHeader header = lastHeader;
     boolean isComplete =
         lostGroupCount == 0
             && header != null
             && header.last()
- && header.epoch() == maxEpoch
+            && header.epoch() == maxEpoch
             && header.groupNumber() == lastGroupNumber;
     int dataBytes = header == null ? 0 : FrameHeader.SIZE_BYTES + header.payloadBytes();
     int frameBytes = dataBytes + ErrorCorrection.countCheckBytes(dataBytes);

@@ -1,9 +1,9 @@
 package io.rangelog.storage.wal;
 
-import io.rangelog.storage.Sectors;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.Sectors;
 import io.rangelog.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
