@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the connections and buffered bytes of each client, across loops. Above a byte limit, the
- * client loses the connection whose buffers have been unchanged for longest, which is a stalled one
+ * client loses the connection whose buffered bytes have not moved for longest, which is a stalled one
  * if there is any. Thread-safe.
  */
 final class ClientAccounts {
   private static final int TOTAL_LIMIT_FACTOR = 2;
   private static final int PACED_FRAME_DIVISOR = 4;
+
+  /** Of the total limit. The rest is for responses, and for frames that wait or are stalled. */
+  private static final int RESERVED_PERCENT = 75;
 
   private static final class Account {
     final String clientName;
@@ -39,7 +42,8 @@ final class ClientAccounts {
 
   ClientAccounts(ClientLimits limits) {
     this.limits = limits;
-    this.pacer = new FramePacer(limits.maxBufferedBytes() / PACED_FRAME_DIVISOR);
+    this.pacer = new FramePacer(limits.maxBufferedBytes() / PACED_FRAME_DIVISOR,
+    limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100);
   }
 
   /**

@@ -97,6 +97,11 @@ final class FrameDecoder {
     return type == null ? 0 : payloadLength;
   }
 
+  /** Returns the payload bytes of the incomplete frame that have arrived. */
+  int getReceivedPayloadBytes() {
+    return payloadByteCount;
+  }
+
   /** Returns the memory that the incomplete frame occupies. */
   int getBufferedBytes() {
     return partialPayload.length;

@@ -336,10 +336,32 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void onPermitGranted(FramePacer.Permit granted) {
     if (granted.equals(permit)) {
-      permitTimer = loop.schedule(FramePacer.PERMIT_NANOS, granted::release);
+      permitTimer =
+          loop.schedule(
+              FramePacer.TURN_NANOS,
+              () -> {
+                granted.endTurn();
+                scheduleProgressCheck(granted);
+              });
       decoder.setPreallocating(true);
       setReadEnabled(readEnabled);
     }
+  }
+
+  private void scheduleProgressCheck(FramePacer.Permit granted) {
+    int expectedBytes = decoder.getReceivedPayloadBytes() + FramePacer.MIN_PROGRESS_BYTES;
+    permitTimer =
+        loop.schedule(
+            FramePacer.PROGRESS_INTERVAL_NANOS,
+            () -> {
+              if (decoder.getReceivedPayloadBytes() < expectedBytes) {
+                granted.release();
+              } else {
+                // The size of a preallocated frame is constant, so it would look stalled.
+                Objects.requireNonNull(lease).setBufferedBytes(reportedBytes);
+                scheduleProgressCheck(granted);
+              }
+            });
   }
 
   private void releasePermit() {

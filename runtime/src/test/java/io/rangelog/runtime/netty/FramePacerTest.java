@@ -2,6 +2,7 @@ package io.rangelog.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rangelog.protocol.FrameType;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 class FramePacerTest {
   private static final int FRAME_BYTES = 1 << 20;
   private static final int FIRST_PART_BYTES = 900_000;
+  private static final int SLOW_PART_BYTES = 16 << 10;
   private static final int SOCKET_COUNT = 40;
 
   private final CountDownLatch startedFrames = new CountDownLatch(SOCKET_COUNT);
@@ -36,7 +38,7 @@ class FramePacerTest {
 
   @Test
   void clientsTakeTurnsAndAReleasedWaitIsNeverGranted() {
-    FramePacer pacer = new FramePacer(1);
+    FramePacer pacer = new FramePacer(1, 100);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     for (String clientName : List.of("a", "a", "a", "a", "b")) {
@@ -52,7 +54,55 @@ class FramePacerTest {
   }
 
   @Test
+  void slowFramesReserveAtMostWhatTheirClientLeavesFree() {
+    FramePacer pacer = new FramePacer(1, 4);
+    List<FramePacer.Permit> granted = new ArrayList<>();
+    List<FramePacer.Permit> permits = new ArrayList<>();
+    List<Boolean> results = new ArrayList<>();
+    for (String clientName : List.of("a", "a", "a", "b", "c", "d")) {
+      FramePacer.Permit permit = pacer.new Permit(clientName, 1, granted::add);
+      permits.add(permit);
+      results.add(permit.tryAcquire());
+      permit.endTurn();
+    }
+    assertThat(results).containsExactly(true, true, false, true, true, false);
+    assertThat(granted).isEmpty();
+
+    permits.get(0).release();
+
+    assertThat(granted).containsExactly(permits.get(5));
+  }
+
+  @Test
   void concurrentFramesAboveTheBufferLimitAllArrive() throws Exception {
+    requireAllFramesArrive(this::sendFrame);
+  }
+
+  @Test
+  void framesThatOutlastTheirTurnsDoNotEvictEachOther() throws Exception {
+    // Each second starts a quarter of the buffer limit, so the limit is reached after 4 s.
+    long endNanos = System.nanoTime() + 6 * FramePacer.TURN_NANOS;
+    requireAllFramesArrive(socket -> sendFrameSlowly(socket, endNanos));
+  }
+
+  private void sendFrameSlowly(Socket socket, long endNanos) {
+    try {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(FRAME_BYTES);
+      output.writeByte(FrameType.PRODUCE.getCode());
+      int remainingBytes = FRAME_BYTES;
+      while (System.nanoTime() < endNanos) {
+        output.write(new byte[SLOW_PART_BYTES]);
+        remainingBytes -= SLOW_PART_BYTES;
+        Thread.sleep(100);
+      }
+      output.write(new byte[remainingBytes]);
+    } catch (IOException | InterruptedException e) {
+      outcomes.add(e.toString());
+    }
+  }
+
+  private void requireAllFramesArrive(Consumer<Socket> sender) throws Exception {
     int port;
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
@@ -68,7 +118,7 @@ class FramePacerTest {
         sockets.add(openSocket(port));
       }
 
-      sockets.forEach(socket -> new Thread(() -> sendFrame(socket)).start());
+      sockets.forEach(socket -> new Thread(() -> sender.accept(socket)).start());
 
       for (int index = 0; index < SOCKET_COUNT; index++) {
         assertThat(outcomes.take()).isEqualTo("frame");
