@@ -1,5 +1,6 @@
 package io.rangelog.gateway;
 
+import io.rangelog.runtime.HeapBudget;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
@@ -46,27 +47,9 @@ public final class Gateway implements AutoCloseable {
       OriginPolicy originPolicy,
       Function<String, ClientConfig.Builder> clientConfigFactory)
       throws IOException {
-    // The gateway shares the broker's heap, so its budgets are fractions of it.
-    long heapBytes = Runtime.getRuntime().maxMemory();
     int socketCount = SocketBudget.PROCESS.getMaxSocketCount();
-    int connectionCount = Math.min(Math.clamp(heapBytes >> 19, 64, 16_384), socketCount / 4);
-    HttpLimits limits =
-        new HttpLimits(
-            connectionCount,
-            connectionCount * 3 / 4,
-            MAX_BODY_BYTES,
-            Math.max(MAX_BODY_BYTES, heapBytes / 16),
-            Duration.ofSeconds(60));
-    this.server = new HttpServer(address, tls, limits, originPolicy);
-    ApiLimits apiLimits =
-        new ApiLimits(
-            Math.clamp(socketCount / SOCKETS_PER_CLIENT, 1, MAX_CLIENT_COUNT),
-            // Event streams hold up to an eighth of the connections between two requests.
-            connectionCount * 27 / 32,
-            Math.clamp(heapBytes >> 22, 16, 4096),
-            heapBytes / 8,
-            Math.clamp(heapBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
-            SEND_TIMEOUT);
+    this.server = new HttpServer(address, tls, createHttpLimits(socketCount), originPolicy);
+    ApiLimits apiLimits = createApiLimits(socketCount);
     this.api =
         new Api(
             token ->
@@ -83,6 +66,33 @@ public final class Gateway implements AutoCloseable {
       // A client without TLS sends no token, so all callers share one.
       api.setAuthenticator(_ -> "");
     }
+  }
+
+  /** The gateway shares the broker's heap, so its budgets are fractions of the base size. */
+  public static HttpLimits createHttpLimits(int socketCount) {
+    int connectionCount = computeMaxConnectionCount(socketCount);
+    return new HttpLimits(
+        connectionCount,
+        connectionCount * 3 / 4,
+        MAX_BODY_BYTES,
+        Math.max(MAX_BODY_BYTES, HeapBudget.getBaseBytes() / 16),
+        Duration.ofSeconds(60));
+  }
+
+  public static ApiLimits createApiLimits(int socketCount) {
+    long baseBytes = HeapBudget.getBaseBytes();
+    return new ApiLimits(
+        Math.clamp(socketCount / SOCKETS_PER_CLIENT, 1, MAX_CLIENT_COUNT),
+        // Event streams hold up to an eighth of the connections between two requests.
+        computeMaxConnectionCount(socketCount) * 27 / 32,
+        Math.clamp(baseBytes >> 22, 16, 4096),
+        baseBytes / 8,
+        Math.clamp(baseBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
+        SEND_TIMEOUT);
+  }
+
+  private static int computeMaxConnectionCount(int socketCount) {
+    return Math.min(Math.clamp(HeapBudget.getBaseBytes() >> 19, 64, 16_384), socketCount / 4);
   }
 
   /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */

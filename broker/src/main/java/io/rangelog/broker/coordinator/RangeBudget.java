@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.runtime.HeapBudget;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -109,7 +110,7 @@ public final class RangeBudget {
   }
 
   public static RangeBudget createDefault() {
-    return new RangeBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RANGE);
+    return new RangeBudget(HeapBudget.getBaseBytes() / HEAP_BYTES_PER_RANGE);
   }
 
   /** Replaces an earlier member of the same shard. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.data;
 
+import io.rangelog.runtime.HeapBudget;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -43,7 +44,7 @@ public record DataPlaneConfig(
    */
   public static final long TICK_NANOS = 100_000_000;
 
-  /** A gapless producer takes 80 bytes, so the tables fill 16% of the heap at the ID limit. */
+  /** A gapless producer takes 80 bytes, so the tables fill 16% of the base size at the ID limit. */
   private static final int HEAP_BYTES_PER_PRODUCER = 512;
 
   /** A span takes 16 to 40 bytes. */
@@ -60,9 +61,9 @@ public record DataPlaneConfig(
         /* maxReadBytes= */ 256 << 10,
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
-        /* maxProducerCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PRODUCER),
+        /* maxProducerCount= */ (int) (HeapBudget.getBaseBytes() / HEAP_BYTES_PER_PRODUCER),
         /* producerIdleTimeoutNanos= */ TimeUnit.DAYS.toNanos(7),
-        /* maxSpanCount= */ (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SPAN),
+        /* maxSpanCount= */ (int) (HeapBudget.getBaseBytes() / HEAP_BYTES_PER_SPAN),
         /* maxResolvedSpanCount= */ 1 << 21,
         /* producerPageBytes= */ 64 << 10);
   }

@@ -1,5 +1,6 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.runtime.HeapBudget;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.client.ErrorCode;
@@ -107,7 +108,7 @@ final class SecurityOptions {
     long availableBytes = (process.computeSharedDirectBytes() - tailCacheBytes) / 2;
     long bufferedBytes =
         Objects.requireNonNullElse(
-            maxBufferedBytes, Math.min(process.heapBytes() / 4, availableBytes));
+            maxBufferedBytes, Math.min(HeapBudget.computeBaseBytes(process.heapBytes()) / 4, availableBytes));
     long maximumBytes = Math.min(process.heapBytes() / 3, availableBytes);
     if (bufferedBytes > maximumBytes) {
       throw new IllegalArgumentException(

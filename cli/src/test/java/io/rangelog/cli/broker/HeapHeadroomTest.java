@@ -2,6 +2,9 @@ package io.rangelog.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.Reference;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,6 +28,46 @@ final class HeapHeadroomTest {
             .start();
 
     assertThat(process.inputReader().readLine()).isEqualTo(Long.toString(expectedMebibytes << 20));
+  }
+
+  @Test
+  @Timeout(60)
+  void startsAtTheBaseSizeAndFollowsTheLiveData() throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseZGC",
+                "-Xms64m",
+                "-Xmx4g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                GrowingHeap.class.getName())
+            .start();
+
+    try {
+      assertThat(Long.parseLong(process.inputReader().readLine()) >> 20).isEqualTo(409);
+      assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Exits once the soft limit is twice its live data. */
+  static final class GrowingHeap {
+    private static final int LIVE_BYTES = 300 << 20;
+
+    private GrowingHeap() {}
+
+    public static void main(String[] arguments) {
+      LimitPrinter.main(arguments);
+      byte[] liveData = new byte[LIVE_BYTES];
+      HotSpotDiagnosticMXBean options =
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+      while (Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue()) < 2L * LIVE_BYTES) {
+        ManagementFactory.getMemoryMXBean().gc();
+      }
+      Reference.reachabilityFence(liveData);
+    }
   }
 
   static final class LimitPrinter {

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.HeapBudget;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the heap of the JSON that all polls of this process encode at one time. Thread-safe. */
@@ -8,7 +9,7 @@ final class EncodingBudget {
   private static final int EXPANSION_FACTOR = 12;
 
   static final EncodingBudget PROCESS =
-      new EncodingBudget(Math.clamp(Runtime.getRuntime().maxMemory() / 8, 1, 1 << 30));
+      new EncodingBudget(Math.clamp(HeapBudget.getBaseBytes() / 8, 1, 1 << 30));
 
   private final int capacityBytes;
   private final Semaphore freeBytes;

@@ -1,5 +1,7 @@
 package io.rangelog.runtime.netty;
 
+import io.rangelog.runtime.HeapBudget;
+
 /**
  * What clients may occupy on a listener. A client is a token name or, without tokens, an address.
  *
@@ -31,6 +33,6 @@ public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long m
   /** The JVM's limit on direct memory, which holds the responses, equals that of its heap. */
   public static ClientLimits createDefault() {
     return new ClientLimits(
-        4096, 16_384, Math.max(MAX_REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 4));
+        4096, 16_384, Math.max(MAX_REQUEST_BYTES, HeapBudget.getBaseBytes() / 4));
   }
 }

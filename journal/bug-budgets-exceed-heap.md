@@ -1,0 +1,23 @@
+# The memory budgets added up to several heaps
+
+**Found by** a model, by adding up the list in `docs/capacity.md`.
+
+**How it showed.** One of three default brokers held a topic of 340,000 ranges, 130 incomplete requests of 2 MB from two addresses, 480 incomplete HTTP heads, 100 long polls
+of 1 MB records, 8 HTTP producers and a description with ranges. Each is within its documented limit. The broker exited with `OutOfMemoryError` within 15 s. Restarted under the same load, it survived one run.
+
+**Cause.** Each budget was a fraction of `-Xmx`, and the fractions added up to almost five, beside fixed budgets of 0.6 GiB. The documented advice to raise `-Xmx` could not help, because it raised every limit too.
+
+**Options.** One budget for everything would let a burst of uploads refuse a topic, and durable state cannot be evicted for a buffer. Limits that fit 512 MiB together would allow
+about 300 topics and 16 HTTP polls per broker. A larger heap with the same limits costs only address space until the budgets are really used, so that was chosen.
+
+**Fix.** The budgets are fractions of a *base size* (`HeapBudget`), which is an eighth of the heap. The default heap is 4 GiB, so every default limit is unchanged. Direct memory has the same limit as the heap.
+`HeapHeadroom` keeps the soft heap limit at 80% of the base size, as before, and raises it to twice the live data. A fixed soft limit would either let garbage fill 3 GiB or make ZGC run without a pause.
+
+**Tests.** `MemoryBudgetSumTest` starts a JVM with the broker's options, and adds up its budgets. With the old options it fails, as it does if the base size is the whole heap. `HeapHeadroomTest.startsAtTheBaseSizeAndFollowsTheLiveData`.
+The sizes per item in the sum are estimates, and only those of topics, ranges and producer IDs come from measurements.
+
+**Cost.**
+
+- A broker can take 4 GiB of heap and as much direct memory, where it used to halt at 512 MiB.
+- A heap above 512 MiB allows less than before: `-Xmx4g` has the limits that `-Xmx512m` had. An operator who relies on raised limits must multiply `-Xmx` by eight.
+- A heap below 4 GiB keeps its limits up to those of 512 MiB, and can still be exhausted by several at once. That includes the default on a machine with less than 6.7 GiB, where the heap is 60% of the memory.
