@@ -1,6 +1,5 @@
 package io.rangelog.gateway;
 
-import io.rangelog.runtime.HeapBudget;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
@@ -11,6 +10,7 @@ import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.HeapBudget;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.runtime.HeapBudget;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.runtime.HeapBudget;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.runtime.HeapBudget;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.runtime.HeapBudget;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
@@ -108,7 +108,8 @@ final class SecurityOptions {
     long availableBytes = (process.computeSharedDirectBytes() - tailCacheBytes) / 2;
     long bufferedBytes =
         Objects.requireNonNullElse(
-            maxBufferedBytes, Math.min(HeapBudget.computeBaseBytes(process.heapBytes()) / 4, availableBytes));
+            maxBufferedBytes,
+            Math.min(HeapBudget.computeBaseBytes(process.heapBytes()) / 4, availableBytes));
     long maximumBytes = Math.min(process.heapBytes() / 3, availableBytes);
     if (bufferedBytes > maximumBytes) {
       throw new IllegalArgumentException(

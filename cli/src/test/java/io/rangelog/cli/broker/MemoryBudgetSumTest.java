@@ -169,7 +169,8 @@ final class MemoryBudgetSumTest {
                   .createLimits(limits, config.storage().tailCacheBytes())
                   .maxBufferedBytes()
               * readLimit("runtime.netty.ClientAccounts.TOTAL_LIMIT_FACTOR");
-      bytesByName.put("heap: incomplete requests and subscriptions", clientBytes * LARGE_ARRAY_FACTOR);
+      bytesByName.put(
+          "heap: incomplete requests and subscriptions", clientBytes * LARGE_ARRAY_FACTOR);
       bytesByName.put("direct: unread responses", clientBytes);
       bytesByName.put(
           "direct: transfers", readLimit("broker.replica.TransferScheduler.MAX_QUEUED_BYTES"));

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the connections and buffered bytes of each client, across loops. Above a byte limit, the
- * client loses the connection whose buffered bytes have not moved for longest, which is a stalled one
- * if there is any. Thread-safe.
+ * client loses the connection whose buffered bytes have not moved for longest, which is a stalled
+ * one if there is any. Thread-safe.
  */
 final class ClientAccounts {
   private static final int TOTAL_LIMIT_FACTOR = 2;
@@ -42,8 +42,10 @@ final class ClientAccounts {
 
   ClientAccounts(ClientLimits limits) {
     this.limits = limits;
-    this.pacer = new FramePacer(limits.maxBufferedBytes() / PACED_FRAME_DIVISOR,
-    limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100);
+    this.pacer =
+        new FramePacer(
+            limits.maxBufferedBytes() / PACED_FRAME_DIVISOR,
+            limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,14 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the large frames that a listener's clients send at the same time. If all were read at
  * once, they would exceed the limit of {@link ClientAccounts}, and each would be evicted before it
  * is complete. The others wait in their sockets, and clients take turns. Thread-safe.
  *
- * <p>A permit has a short <i>turn</i>, which limits how fast frames start, and a
- * <i>reservation</i> of memory, which lasts while its frame advances.
+ * <p>A permit has a short <i>turn</i>, which limits how fast frames start, and a <i>reservation</i>
+ * of memory, which lasts while its frame advances.
  */
 final class FramePacer {
   static final int MIN_FRAME_BYTES = 64 << 10;
