@@ -63,10 +63,14 @@ final class HeapHeadroomTest {
       byte[] liveData = new byte[LIVE_BYTES];
       HotSpotDiagnosticMXBean options =
           ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-      while (Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue()) < 2L * LIVE_BYTES) {
-        ManagementFactory.getMemoryMXBean().gc();
+      try {
+        while (Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue())
+            < 2L * LIVE_BYTES) {
+          ManagementFactory.getMemoryMXBean().gc();
+        }
+      } finally {
+        Reference.reachabilityFence(liveData);
       }
-      Reference.reachabilityFence(liveData);
     }
   }
 
