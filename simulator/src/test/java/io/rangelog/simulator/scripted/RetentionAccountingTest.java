@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.history.SentRecord;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupDescription;
@@ -51,6 +54,57 @@ class RetentionAccountingTest {
 
     run.waitUntil("the deletion of the barriers", stream::isRemoved);
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @Test
+  void barriersAfterTheLastRecordAreBoundedByTheSizeLimit() {
+    ScriptedRun run = startWithSizeLimit(1);
+    TestProducer producer = run.startProducer("producer");
+    producer.sendBacklog(2);
+    StreamModel stream = run.getOwner(Keys.LOWER);
+
+    commitBarriers(run, 1_500);
+    run.waitUntil("the roll of the stream", stream::isClosed);
+
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-barriers-count-as-records.md",
+      withExceptions = AssertionError.class)
+  void barriersBetweenRecordsAreBoundedByTheSizeLimit() {
+    ScriptedRun run = startWithSizeLimit(1);
+    TestProducer producer = run.startProducer("producer");
+    for (int index = 0; index < 3; index++) {
+      producer.sendAndWait(Keys.LOWER);
+      commitBarriers(run, 1_200);
+      run.runFor(Duration.ofSeconds(35));
+    }
+
+    int blockCount =
+        run.getModel().getStreams().stream()
+            .filter(stream -> !stream.isRemoved())
+            .mapToInt(stream -> stream.getBlocksAfter(0).size())
+            .sum();
+    assertThat(blockCount).isLessThan(2_400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-lowered-retention-deletes-late.md",
+      withExceptions = AssertionError.class)
+  void loweredRetentionDeletesAnOldRecordThatSharesItsStreamWithANewOne() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    TestProducer producer = run.startProducer("producer");
+    SentRecord oldRecord = producer.sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(80));
+    producer.sendAndWait(Keys.LOWER);
+
+    alterTopic(run, TopicSettings.newBuilder().setRetentionMillis(60_000));
+    run.runFor(Duration.ofSeconds(40));
+
+    assertThat(run.finish()).doesNotContain(oldRecord);
   }
 
   @SeededTest

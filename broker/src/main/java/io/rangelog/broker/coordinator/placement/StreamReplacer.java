@@ -34,6 +34,9 @@ public final class StreamReplacer {
   /** A stream without records rolls only with this many bytes of barriers, so an idle one never. */
   private static final long MIN_MARKER_ROLL_SIZE_BYTES = 64 << 10;
 
+  /** Barriers roll a stream with records only while its topic has fewer closed streams. */
+  private static final int MAX_MARKER_ROLL_STREAM_COUNT = 168;
+
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
 
@@ -204,8 +207,12 @@ public final class StreamReplacer {
     }
     LeaderStatus status = assignments.getStatus(stream);
     boolean hasRecords = status.getLastRecordPosition() > 0;
-    // Rolling records because of barriers would free nothing, and multiply the closed streams.
-    long sizeBytes = hasRecords ? status.getSizeBytes() : status.getMarkerSizeBytes();
+    long markerBytes = status.getMarkerSizeBytes();
+    // Barriers stay as long as their stream's records, so a roll moves the later ones to a stream
+    // that may get none. Under a trickle of records, that only multiplies the closed streams.
+    boolean countsMarkers =
+        markerBytes >= MIN_MARKER_ROLL_SIZE_BYTES && stream.getTopic().getClosedStreams().size() < MAX_MARKER_ROLL_STREAM_COUNT;
+    long sizeBytes = hasRecords ? Math.max(status.getSizeBytes(), countsMarkers ? markerBytes : 0) : markerBytes;
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
         || (ageNanos < maxAgeNanos
             && status.getSizeBytes() + status.getMarkerSizeBytes() < config.rollSizeBytes()
