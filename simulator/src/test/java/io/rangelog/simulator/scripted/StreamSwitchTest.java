@@ -137,11 +137,11 @@ class StreamSwitchTest {
   @SeededTest
   void clockStepPastThePromisedEndPutsNoRecordAboveIt(long seed) {
     startTraffic(seed);
-    // With two of the four peers that the leader probes, its own step has a majority at once.
-    for (int stride : List.of(1, 2)) {
+    // With four of its eight peers, the leader's own step has a majority at once.
+    for (int stride : List.of(1, 2, 3, 4)) {
       run.getBroker((sourceIds.getFirst() + stride) % 9).stepClock(Duration.ofHours(1).toNanos());
     }
-    run.runFor(Duration.ofSeconds(2));
+    run.runFor(Duration.ofSeconds(3));
     long sealedPosition = startHandoffUntilSealed(listSwitchedIds());
 
     run.getBroker(sourceIds.getFirst()).stepClock(Duration.ofHours(1).toNanos());

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.link;
 
+import static java.util.Objects.requireNonNull;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
@@ -20,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * median. The control loop updates the clock, and any loop may read it.
  */
 public final class ClusterClock {
-  private static final int MAX_PEER_COUNT = 8;
-
   /** With the local clock, this many peers outvote one wrong clock. */
   private static final int MIN_PEER_COUNT = 2;
 
   private static final long MAX_ROUND_TRIP_NANOS = 1_000_000_000;
+  private static final long MAX_SKEW_NANOS = 500_000_000;
+  private static final long MAX_SAMPLE_AGE_NANOS = 30_000_000_000L;
   private static final long START_TIMEOUT_NANOS = 1_500_000_000;
 
   /** Clocks drift apart by at most one part in this many, which is twice NTP's fastest slew. */
@@ -43,6 +44,11 @@ public final class ClusterClock {
     long computeMaxOffsetNanos(long nowNanos) {
       return wallClockNanos - requestNanos + (nowNanos - requestNanos) / DRIFT_DIVISOR;
     }
+
+    boolean agreesWith(long offsetNanos, long nowNanos) {
+      return offsetNanos >= computeMinOffsetNanos(nowNanos) - MAX_SKEW_NANOS
+          && offsetNanos <= computeMaxOffsetNanos(nowNanos) + MAX_SKEW_NANOS;
+    }
   }
 
   private record OffsetRange(long minNanos, long maxNanos) {}
@@ -58,6 +64,8 @@ public final class ClusterClock {
   private volatile boolean hasOwnMedian;
   private volatile boolean starting;
   private long startNanos;
+  private List<Integer> preferredIds = List.of();
+  private boolean disputed;
 
   /** Returns Unix time. It may step in either direction. {@code loop} is the caller's. */
   public long getTimeNanos(EventLoop loop) {
@@ -114,9 +122,6 @@ public final class ClusterClock {
         medianSample = new Sample(medianClockNanos, requestNanos, responseNanos);
       }
       samplesByBrokerId.putLast(brokerId, new Sample(wallClockNanos, requestNanos, responseNanos));
-      if (samplesByBrokerId.size() > MAX_PEER_COUNT) {
-        samplesByBrokerId.pollFirstEntry();
-      }
     }
   }
 
@@ -125,13 +130,28 @@ public final class ClusterClock {
     samplesByBrokerId.remove(brokerId);
   }
 
-  /**
-   * Applies the samples, and their age. The cluster has {@code peerCount} other brokers, and {@code
-   * isRunning} tests their IDs.
-   */
-  public void updateOffsets(long nowNanos, int peerCount, IntPredicate isRunning) {
+  /** Sets the peers that alone vote once a majority of them has a sample. */
+  public void setPreferredPeers(List<Integer> brokerIds) {
+    preferredIds = brokerIds;
+  }
+
+  /** Returns whether a running peer's clock differed from the local one at the last update. */
+  public boolean isDisputed() {
+    return disputed;
+  }
+
+  /** Applies the samples, and their age. {@code isRunning} tests a peer's ID. */
+  public void updateOffsets(EventLoop loop, IntPredicate isRunning) {
+    long nowNanos = loop.getMonotonicNanos();
+    removeOldSamples(nowNanos, isRunning);
+    long localOffsetNanos = loop.getWallClockNanos() - nowNanos;
+    disputed =
+        samplesByBrokerId.entrySet().stream()
+            .anyMatch(entry -> isRunning.test(entry.getKey()) && !entry.getValue().agreesWith(localOffsetNanos, nowNanos));
     int sampleCount = samplesByBrokerId.size();
-    List<Sample> votes = selectVotes(isRunning);
+    boolean hasPreferredMajority =
+        preferredIds.stream().filter(isRunning::test).filter(samplesByBrokerId::containsKey).count() > preferredIds.size() / 2;
+    List<Sample> votes = selectVotes(id -> isRunning.test(id) && (!hasPreferredMajority || preferredIds.contains(id)));
     if (votes.size() >= MIN_PEER_COUNT) {
       long[] minOffsets =
           votes.stream()
@@ -151,20 +171,32 @@ public final class ClusterClock {
       offsets = UNBOUNDED_OFFSETS;
     }
     hasOwnMedian = sampleCount >= MIN_PEER_COUNT;
-    if (sampleCount >= Math.min(MIN_PEER_COUNT, peerCount)
+    if ((sampleCount >= Math.min(MIN_PEER_COUNT, preferredIds.size()) && (!disputed || hasPreferredMajority))
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {
       starting = false;
     }
   }
 
+  /** Drops the samples of running peers that are no longer pinged, whose bounds only widen. */
+  private void removeOldSamples(long nowNanos, IntPredicate isRunning) {
+    for (int brokerId : List.copyOf(samplesByBrokerId.keySet())) {
+      Sample sample = requireNonNull(samplesByBrokerId.get(brokerId));
+      if (samplesByBrokerId.size() > MIN_PEER_COUNT
+          && isRunning.test(brokerId)
+          && nowNanos - sample.responseNanos() > MAX_SAMPLE_AGE_NANOS) {
+        samplesByBrokerId.remove(brokerId);
+      }
+    }
+  }
+
   /** A clock that can no longer be read only breaks a tie, so it never outvotes two that agree. */
-  private List<Sample> selectVotes(IntPredicate isRunning) {
+  private List<Sample> selectVotes(IntPredicate hasFullVote) {
     List<Sample> votes = new ArrayList<>();
     List<Sample> tieBreakers = new ArrayList<>();
     samplesByBrokerId
         .reversed()
         .forEach(
-            (brokerId, sample) -> (isRunning.test(brokerId) ? votes : tieBreakers).add(sample));
+            (brokerId, sample) -> (hasFullVote.test(brokerId) ? votes : tieBreakers).add(sample));
     if (medianSample != null) {
       tieBreakers.add(medianSample);
     }

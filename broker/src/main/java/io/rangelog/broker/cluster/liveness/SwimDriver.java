@@ -22,14 +22,11 @@ import java.util.function.Consumer;
 
 /** Runs SWIM among the registered brokers, with {@link BrokerGossip} as each member's payload. */
 public final class SwimDriver implements SwimHost {
-  private record SentPing(long sequence, long sendNanos) {}
-
   private final LocalBroker local;
   private final BrokerDirectory directory;
   private final Consumer<GroupLeader> leaderListener;
   private final SwimNode node;
-  private final Map<Integer, SentPing> lastPingsByBrokerId = new HashMap<>();
-  private int peerCount;
+  private final ClockSampler clockSampler;
   private BrokerGossip published;
   private boolean publishedSlowDisk;
   private long viewVersion;
@@ -51,19 +48,14 @@ public final class SwimDriver implements SwimHost {
             local.getLoop()::getMonotonicNanos,
             local.getLoop().getRandom(),
             this);
-    local.getClock().start(local.getLoop().getMonotonicNanos());
+    this.clockSampler = new ClockSampler(local, node, this);
   }
 
   public void setView(ClusterView view) {
     if (viewVersion != view.getVersion()) {
       viewVersion = view.getVersion();
       view.getBrokers().forEach(broker -> node.addMember(broker.getEndpoint().getBrokerId()));
-      view.getBrokers().stream()
-          .map(broker -> broker.getEndpoint().getBrokerId())
-          .filter(brokerId -> view.isRetired(brokerId, view.getDiskId(brokerId)))
-          .forEach(local.getClock()::removeSample);
-      peerCount = view.getBrokers().size() - 1;
-      updateClock();
+      clockSampler.setView(view);
     }
   }
 
@@ -94,16 +86,8 @@ public final class SwimDriver implements SwimHost {
 
   public void receive(ByteString encoded) {
     SwimMessage message = Messages.parse(SwimMessage.parser(), encoded.toByteArray());
-    SentPing ping = lastPingsByBrokerId.get(message.getSenderId());
-    if (message.hasAck() && ping != null && ping.sequence() == message.getAck().getSequence()) {
-      local
-          .getClock()
-          .addSample(
-              message.getSenderId(),
-              message.getAck().getWallClockNanos(),
-              message.getAck().getMedianClockNanos(),
-              ping.sendNanos(),
-              local.getLoop().getMonotonicNanos());
+    if (message.hasAck()) {
+ clockSampler.onAck(message.getSenderId(), message.getAck());
     }
     node.receive(message);
   }
@@ -114,23 +98,13 @@ public final class SwimDriver implements SwimHost {
 
   public void tick() {
     node.tick();
-    updateClock();
+    clockSampler.tick();
   }
 
   @Override
   public void send(int brokerId, SwimMessage message) {
-    SwimMessage.Builder stamped = message.toBuilder();
-    if (message.hasPing()) {
-      lastPingsByBrokerId.put(
-          brokerId,
-          new SentPing(message.getPing().getSequence(), local.getLoop().getMonotonicNanos()));
-    } else if (message.hasAck()) {
-      stamped
-          .getAckBuilder()
-          .setWallClockNanos(local.getLoop().getWallClockNanos())
-          .setMedianClockNanos(local.getClock().getMedianTimeNanos(local.getLoop()));
-    }
-    directory.send(brokerId, PeerFrame.newBuilder().setSwim(stamped.build().toByteString()));
+    SwimMessage stamped = clockSampler.prepareMessage(brokerId, message);
+    directory.send(brokerId, PeerFrame.newBuilder().setSwim(stamped.toByteString()));
   }
 
   @Override
@@ -156,15 +130,6 @@ public final class SwimDriver implements SwimHost {
                 load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()),
             load.getChecks()));
     gossip.getLedGroupsList().forEach(leaderListener);
-  }
-
-  private void updateClock() {
-    local.getClock().updateOffsets(local.getLoop().getMonotonicNanos(), peerCount, this::isRunning);
-  }
-
-  private boolean isRunning(int brokerId) {
-    SwimMember member = node.getMember(brokerId);
-    return member == null || member.state() != MemberState.DEAD;
   }
 
   private BrokerGossip createGossip(BrokerLoad load, List<GroupLeader> ledGroups) {

@@ -95,6 +95,7 @@ class ClusterClockTest {
 
   @Test
   void startEndsWithTwoSamples() {
+    clock.setPreferredPeers(List.of(1, 2));
     clock.start(loop.getMonotonicNanos());
     addSample(1, 0, ROUND_TRIP_NANOS);
     assertThat(clock.isStarting()).isTrue();
@@ -113,7 +114,7 @@ class ClusterClockTest {
         /* medianClockNanos= */ 0,
         requestNanos,
         loop.getMonotonicNanos());
-    clock.updateOffsets(loop.getMonotonicNanos(), /* peerCount= */ 2, id -> !downIds.contains(id));
+    clock.updateOffsets(loop, id -> !downIds.contains(id));
   }
 
   private long getErrorNanos() {
