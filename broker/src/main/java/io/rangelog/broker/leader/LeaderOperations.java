@@ -38,6 +38,7 @@ final class LeaderOperations {
   private final int localBrokerId;
   private final StateCopies stateCopies;
   private final ScopeMap scopes = new ScopeMap();
+  private final LastRecordTracker lastRecords = new LastRecordTracker();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
   private long version = -1;
 
@@ -117,6 +118,10 @@ final class LeaderOperations {
 
   ScopeMap getScopes() {
     return scopes;
+  }
+
+  LastRecordTracker getLastRecords() {
+    return lastRecords;
   }
 
   IntervalSet getOpenIntervals() {
@@ -307,12 +312,14 @@ final class LeaderOperations {
         openIntervals = openIntervals.union(intervals);
         scopes.addScopes(operation.getOpen().getScopesList());
         loadMeter.setRanges(progress.interval, operation.getOpen().getRangeFirstsList());
+        lastRecords.openInterval(progress.interval);
         marker.setKind(Marker.Kind.OPEN).setStartPosition(operation.getOpen().getStartPosition());
       }
       case END -> {
         openIntervals = openIntervals.subtract(intervals);
         endingIntervals = endingIntervals.union(intervals);
         loadMeter.setRanges(progress.interval, List.of());
+        progress.completion.addAllLastRecords(lastRecords.endInterval(progress.interval));
         marker.setKind(Marker.Kind.END).setSuccessor(operation.getEnd().getSuccessor());
       }
       case REPARTITION -> {

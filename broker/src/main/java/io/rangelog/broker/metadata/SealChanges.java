@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.proto.IntervalPosition;
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
@@ -143,7 +145,7 @@ final class SealChanges {
                     || change.getEndPosition() < operation.getEnd().getSealedPosition());
         // The seal stands, whether or not the recovered log has the marker (I4).
         editor.finishEnd(
-            stream, operation, mayLackRecords ? Long.MAX_VALUE : change.getLastRecordPosition());
+            stream, operation, _ -> mayLackRecords ? Long.MAX_VALUE : change.getLastRecordPosition());
       } else {
         editor.removeOperation(stream, operation);
       }
@@ -158,7 +160,7 @@ final class SealChanges {
       long position = entry.value().startPosition();
       long lastRecordPosition =
           change.getPossibleLoss() ? position : change.getLastRecordPosition();
-      editor.sealOwnership(stream, interval, position, lastRecordPosition);
+      editor.sealOwnership(stream, interval, position, _ -> lastRecordPosition);
       editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
       int rangeCount = topic.getRanges(interval).size();
       topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
@@ -207,7 +209,7 @@ final class SealChanges {
       sealHandoff(source, end, change);
     } else if (!change.getMarkerPending()
         && change.getPosition() == end.getEnd().getSealedPosition()) {
-      editor.finishEnd(source, end, change.getLastRecordPosition());
+      editor.finishEnd(source, end, readLastRecords(change));
       editor.closeIfUnused(source);
     }
   }
@@ -243,7 +245,7 @@ final class SealChanges {
         source,
         interval,
         position,
-        change.getMarkerPending() ? position : change.getLastRecordPosition());
+        change.getMarkerPending() ? _ -> position : readLastRecords(change));
     editor.openSegments(successor, interval, open, end.getForcedKey());
     boolean moved = successor.getStreamId() != source.getStreamId();
     int movedCount = moved ? topic.getRanges(interval).size() : 0;
@@ -253,6 +255,17 @@ final class SealChanges {
     if (target != null) {
       editor.closeIfUnused(target);
     }
+  }
+
+  /** Returns the function from an interval to a position at or above each of its records. */
+  private static ToLongFunction<HashInterval> readLastRecords(Change.CompleteOperation change) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, change.getLastRecordPosition());
+    for (IntervalPosition last : change.getLastRecordsList()) {
+      line.put(HashInterval.fromProto(last.getInterval()), last.getPosition());
+    }
+    return interval ->
+        line.getEntries(interval).stream().mapToLong(IntervalMap.Entry::value).max().orElseThrow();
   }
 
   private void sealRepartition(OpenStream stream, PendingOperation operation, long position) {

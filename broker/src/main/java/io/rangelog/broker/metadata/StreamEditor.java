@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import java.util.function.ToLongFunction;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -96,7 +97,7 @@ final class StreamEditor {
 
   /** Ends the ownership of {@code interval}. The caller must open the successors at once (I1). */
   void sealOwnership(
-      OpenStream stream, HashInterval interval, long endPosition, long lastRecordPosition) {
+      OpenStream stream, HashInterval interval, long endPosition, ToLongFunction<HashInterval> lastRecords) {
     for (IntervalMap.Entry<Long> start : stream.ownershipStarts.getEntries(interval)) {
       checkInvariant(
           endPosition >= start.value(),
@@ -108,7 +109,7 @@ final class StreamEditor {
               start.interval(),
               start.value(),
               endPosition,
-              lastRecordPosition);
+              lastRecords.applyAsLong(start.interval()));
       stream.sealedRuns.add(run);
       stream.getTopic().runIndex.add(run);
     }
@@ -119,7 +120,7 @@ final class StreamEditor {
    * Removes a sealed End, once its marker is committed or its stream is recovered. Until now, its
    * runs counted as having records through their end (I2).
    */
-  void finishEnd(OpenStream stream, PendingOperation end, long lastRecordPosition) {
+  void finishEnd(OpenStream stream, PendingOperation end, ToLongFunction<HashInterval> lastRecords) {
     Topic topic = stream.getTopic();
     HashInterval interval = HashInterval.fromProto(end.getInterval());
     stream.sealedRuns.replaceAll(
@@ -134,7 +135,7 @@ final class StreamEditor {
                   run.interval(),
                   run.startPosition(),
                   run.endPosition(),
-                  Math.min(run.endPosition(), lastRecordPosition));
+                  Math.min(run.endPosition(), lastRecords.applyAsLong(run.interval())));
           topic.runIndex.remove(run);
           topic.runIndex.add(finished);
           return finished;

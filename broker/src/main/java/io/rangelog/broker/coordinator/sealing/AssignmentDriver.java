@@ -164,6 +164,7 @@ public final class AssignmentDriver {
                     .setOperationId(operation.getOperationId())
                     .setPosition(completion.getPosition())
                     .setLastRecordPosition(completion.getLastRecordPosition())
+                    .addAllLastRecords(completion.getLastRecordsList())
                     .setMarkerPending(completion.getMarkerPending())
                     .setAbandonTarget(target != null && !isAvailable(target))));
   }

@@ -1,0 +1,83 @@
+package io.rangelog.simulator.scripted;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulator.observation.StreamModel;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** C3 for a reader that stops at the topic's last record, before its other keys have advanced. */
+class CaughtUpCursorTest {
+  private final ScriptedRun run =
+      new RunBuilder(1).setBrokerCount(3).setRetention(Duration.ofSeconds(60)).start();
+  private final RangelogClient client = run.createClient(config -> config).getSession().client();
+  private final TestProducer producer = run.startProducer("producer");
+  private StreamModel stream;
+
+  /** Gives one stream two runs with different starts, which a reader subscribes to separately. */
+  @BeforeEach
+  void createRuns() {
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    run.handOff(Keys.UPPER, run.getReplicaIds(Keys.LOWER).reversed());
+    run.forceOperation(ForceOperations.Kind.MERGE);
+    stream = run.getOwner(Keys.LOWER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorAfterTheLastRecordOutlivesThatRecord(boolean isUpperKey) {
+    producer.sendAndWait(isUpperKey ? Keys.UPPER : Keys.LOWER);
+    Cursor cursor = readRecords(1);
+
+    run.waitUntil("the deletion of the record", stream::isRemoved);
+
+    assertThat(resumeAndPoll(cursor)).isNull();
+  }
+
+  @Test
+  void cursorBeforeTheLastRecordOfEitherRunExpiresWithIt() {
+    producer.sendAndWait(Keys.LOWER);
+    producer.sendAndWait(Keys.UPPER);
+    Cursor cursor = readRecords(1);
+
+    run.waitUntil("the deletion of the records", stream::isRemoved);
+
+    assertThat(resumeAndPoll(cursor)).hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  private Cursor readRecords(int recordCount) {
+    Consumer consumer = openConsumer(StartPosition.earliest());
+    AtomicInteger readCount = new AtomicInteger();
+    run.waitUntil(
+        recordCount + " records",
+        () ->
+            readCount.get() == recordCount
+                || readCount.addAndGet(consumer.pollNow(1).getRecordCount()) == recordCount);
+    Cursor cursor = consumer.getCursor();
+    consumer.close();
+    return cursor;
+  }
+
+  /** Returns the error of the poll, or null. */
+  private Throwable resumeAndPoll(Cursor cursor) {
+    Consumer consumer = openConsumer(StartPosition.after(cursor));
+    run.runFor(Duration.ofSeconds(2));
+    return catchThrowable(consumer::pollNow);
+  }
+
+  private Consumer openConsumer(StartPosition start) {
+    return run.await(
+        client.createConsumerAsync(run.getTopic().name(), start, ConsumerOptions.createDefault()));
+  }
+}
