@@ -22,15 +22,19 @@ also never deleted.
 - A stream without records rolls by the usual age and size rules once it holds 64 KiB of barriers. An idle one still
   never rolls. With a size limit, it is deleted as soon as it is closed, and otherwise after the retention time.
 
-Barriers do not make a stream with records roll at a quarter of the limit. That would free nothing, and a trickle of
-records under many reads would leave a closed stream per record.
+Barriers first did not make a stream with records roll, because a trickle of records under many reads would leave a closed stream per record. An idle topic
+then kept an hour of barriers, or up to 1 GiB, behind its last record. They now roll it at its share of the limit, but at least 64 KiB, while the topic has fewer
+than 168 closed streams.
 
 ## Test
 
-`RetentionAccountingTest#barriersDoNotCountTowardTheSizeLimit` and `#streamWithOnlyBarriersIsRolledAndDeleted`.
+`RetentionAccountingTest#barriersDoNotCountTowardTheSizeLimit`, `#streamWithOnlyBarriersIsRolledAndDeleted` and `#barriersAfterTheLastRecordAreBoundedByTheSizeLimit`.
 `reads/04` depends on timing, and passed once on the broken code.
 
 ## Cost
 
 Barriers in a stream with records stay as long as those records, so a size limit does not bound them, but the retention
 time does. Barriers that an earlier release stored still count until their streams are deleted.
+
+`#barriersBetweenRecordsAreBoundedByTheSizeLimit` shows that, and is expected to fail. Confirming leadership without a block was considered and not tried: a read by time also needs
+a durable position, so such reads would still write.

@@ -26,3 +26,5 @@ The last record's position would have been simpler, but it is a wall clock's rea
 
 Files are deleted whole. A stream that took records for an hour under the old retention keeps its oldest ones until its
 newest has expired, so they can be up to an hour late, once.
+`RetentionAccountingTest#loweredRetentionDeletesAnOldRecordThatSharesItsStreamWithANewOne` shows that, and is expected to fail. It has
+the cause of the [lowered size limit](bug-lowered-size-limit-not-reached.md).

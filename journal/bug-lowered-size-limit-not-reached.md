@@ -8,4 +8,5 @@
 **Cause.** Retention deletes whole files, and the stream that was open holds both the oldest and the newest records. It is deleted once newer
 records fill the limit. Before that fix, it was deleted at once, with the newest records.
 
-**State.** Truncating the head of a stream was not tried yet.
+**State.** Truncating the head of a stream was not tried. Raising the floor inside the stream and lowering `sizeBytes` would pass the case, but free no disk space,
+which is what the limit is for. Freeing it needs files that start above offset 0, which repair, the scrub, transfers and the rebuild of producer state would all have to accept.

@@ -64,6 +64,10 @@ request timeout. An HTTP request has the clock of the broker that serves it, unl
 ## What remains
 
 Once real time has passed the wrong append times, nothing marks them any more: windows then have no gap or overlap, but
-those records are in a later window than they belong to.
+those records are in a later window than they belong to. Records that a slow majority has stamped are in an earlier one, which
+`WrongClockTest#recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection` shows as an expected failure.
+
+A client whose clock is 6 hours ahead gets `TIMEOUT` for an `until` that is 1 hour in the future. It sees exactly what a correct client sees of brokers that are 6 hours behind,
+and returning at once would there leave a gap between windows.
 
 The simulator's random clock fault steps one broker, which is now outvoted, so random runs see fewer jumps of positions than before.

@@ -46,6 +46,7 @@ replaced cursor, so that a successor can report it if the claiming worker dies f
 
 **What cannot be fixed.** A backup from before the tables' creation, or before their ID, leaves the store and the cluster exactly as a move of the output to a new database does. That is
 promised to continue at the cluster's cursor, so the worker only logs a warning.
+`GroupRestoreTest.databaseThatIsRestoredFromBeforeTheStoresCreationSkipsNoOutput` shows it, and is expected to fail.
 
 ## Tests
 

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,20 @@ class CaughtUpCursorTest {
   void cursorAfterTheLastRecordOutlivesThatRecord(boolean isUpperKey) {
     producer.sendAndWait(isUpperKey ? Keys.UPPER : Keys.LOWER);
     Cursor cursor = readRecords(1);
+
+    run.waitUntil("the deletion of the record", stream::isRemoved);
+
+    assertThat(resumeAndPoll(cursor)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/lead-caught-up-cursor-expired.md", withExceptions = AssertionError.class)
+  void cursorAfterTheLastRecordOfARecoveredStreamOutlivesThatRecord() {
+    producer.sendAndWait(Keys.LOWER);
+    Cursor cursor = readRecords(1);
+    int leaderId = run.getReplicaIds(Keys.LOWER).getFirst();
+    run.getBroker(leaderId).crash();
+    run.getBroker(leaderId).start();
 
     run.waitUntil("the deletion of the record", stream::isRemoved);
 

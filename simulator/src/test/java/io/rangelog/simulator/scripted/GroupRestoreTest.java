@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -148,6 +149,18 @@ class GroupRestoreTest {
     restore.run();
     assertThat(catchClaimError()).hasMessageContainingAll("INVALID_ARGUMENT", "lost the rows");
     resetGroup(StartPosition.earliest());
+    produceAndProcess();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-restored-store-skips-records.md", withExceptions = AssertionError.class)
+  void databaseThatIsRestoredFromBeforeTheStoresCreationSkipsNoOutput() {
+    produceAndProcess();
+
+    store.replaceStore();
+    output.clear();
     produceAndProcess();
 
     assertThat(output).isEqualTo(produced);

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,6 +90,19 @@ class WrongClockTest {
     assertThat(countRecords(StartPosition.earliest(), TO_END.withUntil(boundary))).isEqualTo(4);
     producer.sendBacklog(2);
     assertThat(countRecords(StartPosition.at(boundary), TO_END)).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-one-clock-sets-append-times.md", withExceptions = AssertionError.class)
+  void recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection() {
+    stepClocks(BROKER_IDS, Duration.ofHours(-12));
+    run.runFor(Duration.ofSeconds(2));
+    Instant boundary = getTime();
+    producer.sendBacklog(1);
+    stepClocks(BROKER_IDS, Duration.ofHours(12));
+    run.runFor(Duration.ofSeconds(2));
+
+    assertThat(countRecords(StartPosition.at(boundary), TO_END)).isEqualTo(4);
   }
 
   @Test
