@@ -302,8 +302,8 @@ public final class StreamLeader implements ReplicaRole {
     }
     List<ProducerSummary> summaries = pendingSequences.finishBlock();
     Block block = blockBuilder.buildRecordBlock(endSchedule.getClockPosition(), summaries);
-    loadMeter.addBlock(block);
     operations.getLastRecords().addBlock(block);
+    loadMeter.addBlock(block);
     services.totals().appendedRecordCount += block.getRecordCount();
     long nowNanos = context.loop().getMonotonicNanos();
     context
