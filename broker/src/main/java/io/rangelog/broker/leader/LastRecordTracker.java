@@ -2,9 +2,9 @@ package io.rangelog.broker.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.Block;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
 

@@ -7,7 +7,8 @@ import io.rangelog.protocol.HashInterval;
  * number of segments, since splits and merges do not change the owner. It is empty if the stream
  * was recovered before it reached {@code startPosition}.
  *
- * @param lastRecordPosition at or above each record of the run, or 0. A recovery gives that of the whole stream.
+ * @param lastRecordPosition at or above each record of the run, or 0. A recovery gives that of the
+ *     whole stream.
  * @param lost whether an operator has given up its records, if it had any
  */
 public record Run(

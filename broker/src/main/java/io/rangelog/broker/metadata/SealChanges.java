@@ -1,7 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.proto.IntervalPosition;
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
@@ -12,11 +10,13 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.SealList.Seal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Applies the steps of the three seals: split or merge, handoff, and recovery. */
@@ -145,7 +145,9 @@ final class SealChanges {
                     || change.getEndPosition() < operation.getEnd().getSealedPosition());
         // The seal stands, whether or not the recovered log has the marker (I4).
         editor.finishEnd(
-            stream, operation, _ -> mayLackRecords ? Long.MAX_VALUE : change.getLastRecordPosition());
+            stream,
+            operation,
+            _ -> mayLackRecords ? Long.MAX_VALUE : change.getLastRecordPosition());
       } else {
         editor.removeOperation(stream, operation);
       }

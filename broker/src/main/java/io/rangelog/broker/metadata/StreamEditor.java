@@ -1,6 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import java.util.function.ToLongFunction;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.ShardIds;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The primitive edits that the changes of one command are made of. It records their effects. */
 final class StreamEditor {
@@ -97,7 +97,10 @@ final class StreamEditor {
 
   /** Ends the ownership of {@code interval}. The caller must open the successors at once (I1). */
   void sealOwnership(
-      OpenStream stream, HashInterval interval, long endPosition, ToLongFunction<HashInterval> lastRecords) {
+      OpenStream stream,
+      HashInterval interval,
+      long endPosition,
+      ToLongFunction<HashInterval> lastRecords) {
     for (IntervalMap.Entry<Long> start : stream.ownershipStarts.getEntries(interval)) {
       checkInvariant(
           endPosition >= start.value(),
@@ -120,7 +123,8 @@ final class StreamEditor {
    * Removes a sealed End, once its marker is committed or its stream is recovered. Until now, its
    * runs counted as having records through their end (I2).
    */
-  void finishEnd(OpenStream stream, PendingOperation end, ToLongFunction<HashInterval> lastRecords) {
+  void finishEnd(
+      OpenStream stream, PendingOperation end, ToLongFunction<HashInterval> lastRecords) {
     Topic topic = stream.getTopic();
     HashInterval interval = HashInterval.fromProto(end.getInterval());
     stream.sealedRuns.replaceAll(

@@ -1,8 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -17,6 +14,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C3 for a reader that stops at the topic's last record, before its other keys have advanced. */
 class CaughtUpCursorTest {
@@ -47,7 +47,9 @@ class CaughtUpCursorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/lead-caught-up-cursor-expired.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/lead-caught-up-cursor-expired.md",
+      withExceptions = AssertionError.class)
   void cursorAfterTheLastRecordOfARecoveredStreamOutlivesThatRecord() {
     producer.sendAndWait(Keys.LOWER);
     Cursor cursor = readRecords(1);

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resets, and restores of a checkpoint store or of the whole cluster, in various orders. */
 class GroupRestoreTest {
@@ -155,7 +155,9 @@ class GroupRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-restored-store-skips-records.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-restored-store-skips-records.md",
+      withExceptions = AssertionError.class)
   void databaseThatIsRestoredFromBeforeTheStoresCreationSkipsNoOutput() {
     produceAndProcess();
 

@@ -1,16 +1,16 @@
 package io.rangelog.simulator.scripted;
 
-import static org.assertj.core.api.Assertions.within;
-import io.rangelog.protocol.cursor.PositionLines;
-import io.rangelog.client.RangelogClient;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,10 +33,12 @@ class RackClockTest {
       run.getBroker(brokerId).start();
       run.runFor(Duration.ofSeconds(6));
       run.handOff(
-          Keys.LOWER, List.of(brokerId, (brokerId + 1) % brokerCount, (brokerId + 2) % brokerCount));
+          Keys.LOWER,
+          List.of(brokerId, (brokerId + 1) % brokerCount, (brokerId + 2) % brokerCount));
       // The handoff itself has raised the positions to the previous leader's clock.
       run.runFor(Duration.ofSeconds(3));
-      Cursor end = run.await(client.resolveCursorAsync(run.getTopic().name(), StartPosition.latest()));
+      Cursor end =
+          run.await(client.resolveCursorAsync(run.getTopic().name(), StartPosition.latest()));
 
       assertThat(PositionLines.findMinPosition(CursorCodec.decode(end.toBytes()).positions()))
           .as("the position of leader %d", brokerId)

@@ -1,8 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.history.SentRecord;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupDescription;
@@ -10,8 +7,11 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What counts toward a topic's retention size and time. */
 class RetentionAccountingTest {

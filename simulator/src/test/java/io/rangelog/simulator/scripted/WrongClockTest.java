@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts, ends and ages by time are right or refused, whatever a wall clock says. */
 class WrongClockTest {
@@ -93,7 +93,9 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-one-clock-sets-append-times.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-one-clock-sets-append-times.md",
+      withExceptions = AssertionError.class)
   void recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection() {
     stepClocks(BROKER_IDS, Duration.ofHours(-12));
     run.runFor(Duration.ofSeconds(2));

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.link;
 
 import static java.util.Objects.requireNonNull;
+
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
@@ -147,11 +148,17 @@ public final class ClusterClock {
     long localOffsetNanos = loop.getWallClockNanos() - nowNanos;
     disputed =
         samplesByBrokerId.entrySet().stream()
-            .anyMatch(entry -> isRunning.test(entry.getKey()) && !entry.getValue().agreesWith(localOffsetNanos, nowNanos));
+            .anyMatch(
+                entry ->
+                    isRunning.test(entry.getKey())
+                        && !entry.getValue().agreesWith(localOffsetNanos, nowNanos));
     int sampleCount = samplesByBrokerId.size();
     boolean hasPreferredMajority =
-        preferredIds.stream().filter(isRunning::test).filter(samplesByBrokerId::containsKey).count() > preferredIds.size() / 2;
-    List<Sample> votes = selectVotes(id -> isRunning.test(id) && (!hasPreferredMajority || preferredIds.contains(id)));
+        preferredIds.stream().filter(isRunning::test).filter(samplesByBrokerId::containsKey).count()
+            > preferredIds.size() / 2;
+    List<Sample> votes =
+        selectVotes(
+            id -> isRunning.test(id) && (!hasPreferredMajority || preferredIds.contains(id)));
     if (votes.size() >= MIN_PEER_COUNT) {
       long[] minOffsets =
           votes.stream()
@@ -171,7 +178,8 @@ public final class ClusterClock {
       offsets = UNBOUNDED_OFFSETS;
     }
     hasOwnMedian = sampleCount >= MIN_PEER_COUNT;
-    if ((sampleCount >= Math.min(MIN_PEER_COUNT, preferredIds.size()) && (!disputed || hasPreferredMajority))
+    if ((sampleCount >= Math.min(MIN_PEER_COUNT, preferredIds.size())
+            && (!disputed || hasPreferredMajority))
         || nowNanos - startNanos >= START_TIMEOUT_NANOS) {
       starting = false;
     }

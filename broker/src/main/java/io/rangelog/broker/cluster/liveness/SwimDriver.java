@@ -15,9 +15,7 @@ import io.rangelog.consensus.swim.SwimHost;
 import io.rangelog.consensus.swim.SwimMember;
 import io.rangelog.consensus.swim.SwimNode;
 import io.rangelog.protocol.Messages;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs SWIM among the registered brokers, with {@link BrokerGossip} as each member's payload. */
@@ -87,7 +85,7 @@ public final class SwimDriver implements SwimHost {
   public void receive(ByteString encoded) {
     SwimMessage message = Messages.parse(SwimMessage.parser(), encoded.toByteArray());
     if (message.hasAck()) {
- clockSampler.onAck(message.getSenderId(), message.getAck());
+      clockSampler.onAck(message.getSenderId(), message.getAck());
     }
     node.receive(message);
   }

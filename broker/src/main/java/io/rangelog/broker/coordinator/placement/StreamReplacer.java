@@ -211,8 +211,10 @@ public final class StreamReplacer {
     // Barriers stay as long as their stream's records, so a roll moves the later ones to a stream
     // that may get none. Under a trickle of records, that only multiplies the closed streams.
     boolean countsMarkers =
-        markerBytes >= MIN_MARKER_ROLL_SIZE_BYTES && stream.getTopic().getClosedStreams().size() < MAX_MARKER_ROLL_STREAM_COUNT;
-    long sizeBytes = hasRecords ? Math.max(status.getSizeBytes(), countsMarkers ? markerBytes : 0) : markerBytes;
+        markerBytes >= MIN_MARKER_ROLL_SIZE_BYTES
+            && stream.getTopic().getClosedStreams().size() < MAX_MARKER_ROLL_STREAM_COUNT;
+    long sizeBytes =
+        hasRecords ? Math.max(status.getSizeBytes(), countsMarkers ? markerBytes : 0) : markerBytes;
     if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
         || (ageNanos < maxAgeNanos
             && status.getSizeBytes() + status.getMarkerSizeBytes() < config.rollSizeBytes()
