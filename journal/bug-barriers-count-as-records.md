@@ -38,3 +38,8 @@ time does. Barriers that an earlier release stored still count until their strea
 
 `#barriersBetweenRecordsAreBoundedByTheSizeLimit` shows that, and is expected to fail. Confirming leadership without a block was considered and not tried: a read by time also needs
 a durable position, so such reads would still write.
+
+## A lead that was not a bug
+
+An independent model tester suspected that a stream which ab1abc30 had closed after a metadata loss counts as empty, and is deleted at once, because that release sent no last record for it.
+By reading, its `SealChanges.recoverStream` ignores that field after a possible loss and gives the runs their end instead, as the replay of its commands still does. Such a stream is never disposable.

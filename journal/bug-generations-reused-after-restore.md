@@ -40,6 +40,10 @@ now cover that, unless the machines are new too.
 The marker also lets a reset override the rows of a deleted topic. A generation that the store has for other keys is now refused and
 renewed, instead of colliding on the primary key.
 
+A reset that a second one had replaced before any claim left no marker, so a cluster that was restored from between the two applied it, and repeated the output. An
+independent model tester saw that by reading. The claim now also marks the last 16 replaced resets (`GroupRestoreTest.replacedResetThatARestoredClusterPresentsAgainIsNotApplied`).
+Giving the second reset the first one's ID would fail if the store had applied the first without the coordinator hearing of it.
+
 ## Tests
 
 `GroupRestoreTest` restores a simulated cluster, with right clocks and with clocks a day behind. `CheckpointClaimTest` covers the marker, and

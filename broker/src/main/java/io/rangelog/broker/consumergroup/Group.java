@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The cursor of one group, and which worker owns which keys. */
 final class Group {
   private static final int MAX_REWIND_COUNT = 16;
+  private static final int MAX_REPLACED_RESET_COUNT = 16;
 
   private final GroupKey key;
   private final LongSupplier generations;
@@ -45,6 +46,9 @@ final class Group {
   // Both describe a reset that no checkpoint store is known to have applied, or are 0.
   long resetGeneration;
   long resetId;
+
+  /** The latest resets that the pending one has replaced. A backup may have one as pending. */
+  private final List<Long> replacedResetIds = new ArrayList<>();
 
   /** Of the last checkpoint store in which a worker has claimed keys, or 0. */
   long storeId;
@@ -68,6 +72,7 @@ final class Group {
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
     group.resetGeneration = snapshot.getResetGeneration();
     group.resetId = snapshot.getResetId();
+    group.replacedResetIds.addAll(snapshot.getReplacedResetIdsList());
     group.storeId = snapshot.getStoreId();
     group.rewinds.addAll(snapshot.getRewindsList());
     if (!snapshot.getStartCursor().isEmpty()) {
@@ -89,6 +94,7 @@ final class Group {
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
         .setResetId(resetId)
+        .addAllReplacedResetIds(replacedResetIds)
         .setStoreId(storeId)
         .addAllRewinds(rewinds)
         .setStartCursor(startLine == null ? ByteString.EMPTY : encodeLine(startLine))
@@ -136,6 +142,17 @@ final class Group {
         .orElse(null);
   }
 
+  void startReset(long newResetId) {
+    if (resetId != 0) {
+      replacedResetIds.add(resetId);
+      if (replacedResetIds.size() > MAX_REPLACED_RESET_COUNT) {
+        replacedResetIds.removeFirst();
+      }
+    }
+    resetGeneration = generations.getAsLong();
+    resetId = newResetId;
+  }
+
   /** Ends the pending reset, if any. {@code replacedCursorHash} is 0 unless it was a rewind. */
   void completeReset(long replacedCursorHash) {
     if (resetGeneration != 0 && replacedCursorHash != 0) {
@@ -150,6 +167,7 @@ final class Group {
     }
     resetGeneration = 0;
     resetId = 0;
+    replacedResetIds.clear();
   }
 
   boolean needsTargets() {
@@ -229,6 +247,7 @@ final class Group {
         assignment
             .setResetGeneration(resetGeneration)
             .setResetId(resetId)
+            .addAllReplacedResetIds(replacedResetIds)
             .setStoreId(storeId)
             .addAllRewinds(rewinds)
             .setStartCursor(encodeLine(PositionLines.restrictLine(getStartLine(), startKeys)));

@@ -212,8 +212,7 @@ final class GroupTable {
     }
     Outcome outcome = setLines(group, decodeLine(reset.getCursor()), null);
     if (outcome.isOk()) {
-      group.resetGeneration = generations.createGeneration();
-      group.resetId = resetId;
+      group.startReset(resetId);
     }
     return outcome;
   }

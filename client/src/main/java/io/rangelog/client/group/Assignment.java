@@ -36,8 +36,9 @@ record Assignment(
    * A reset of the group.
    *
    * @param id random and positive, or 0 if a release without reset IDs has stored the reset
+   * @param replacedIds of the resets that were still pending when this one replaced them
    */
-  record Reset(long id, long generation) {}
+  record Reset(long id, long generation, List<Long> replacedIds) {}
 
   static Assignment fromProto(WorkerAssignment assignment) {
     return new Assignment(
@@ -48,7 +49,10 @@ record Assignment(
         GroupId.decodeLine(assignment.getStartCursor()),
         assignment.getResetGeneration() == 0
             ? null
-            : new Reset(assignment.getResetId(), assignment.getResetGeneration()),
+            : new Reset(
+                assignment.getResetId(),
+                assignment.getResetGeneration(),
+                assignment.getReplacedResetIdsList()),
         assignment.getStoreId(),
         assignment.getRewindsList());
   }

@@ -96,6 +96,11 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     updated.add(
         new Checkpoint(
             -reset.id(), replacedCursorHash == 0 ? cursor : group.toCursor(replacedLine)));
+    for (long replacedId : reset.replacedIds()) {
+      if (updated.stream().noneMatch(row -> row.generation() == -replacedId)) {
+        updated.add(new Checkpoint(-replacedId, cursor));
+      }
+    }
     updated.add(new Checkpoint(reset.generation(), cursor));
     return claimKeys(updated);
   }

@@ -67,7 +67,7 @@ class CheckpointClaimTest {
   void resetReplacesAllCheckpointsEvenOfADeletedTopicAndIsAppliedOnce() {
     Checkpoint stale =
         new Checkpoint(1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10)));
-    Assignment.Reset reset = new Assignment.Reset(/* id= */ 77, /* generation= */ 2);
+    Assignment.Reset reset = new Assignment.Reset(/* id= */ 77, /* generation= */ 2, List.of());
     Checkpoint marker = createCheckpoint(-77, HashInterval.ALL, CLUSTER_POSITION);
     Checkpoint unclaimed = createCheckpoint(2, LOWER, CLUSTER_POSITION);
 
@@ -82,7 +82,7 @@ class CheckpointClaimTest {
   @Test
   void lateClaimDoesNotApplyItsResetOverALaterOne() {
     List<Checkpoint> stored = List.of(createCheckpoint(9, LOWER, 10));
-    CheckpointClaim claim = createClaim(3, UPPER, new Assignment.Reset(77, 2));
+    CheckpointClaim claim = createClaim(3, UPPER, new Assignment.Reset(77, 2, List.of()));
 
     assertThat(claim.apply(stored)).isEqualTo(stored);
     assertThat(claim.getResult()).isNull();
@@ -95,7 +95,7 @@ class CheckpointClaimTest {
         List.of(createCheckpoint(1, LOWER, 10), createCheckpoint(3, UPPER, 20));
 
     List<Checkpoint> updated =
-        createClaim(4, HashInterval.ALL, new Assignment.Reset(0, 2)).apply(stored);
+        createClaim(4, HashInterval.ALL, new Assignment.Reset(0, 2, List.of())).apply(stored);
 
     IntervalMap<Long> expected =
         PositionLines.mergeLines(createLine(LOWER, CLUSTER_POSITION), createLine(UPPER, 20));

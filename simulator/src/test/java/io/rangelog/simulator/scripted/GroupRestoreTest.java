@@ -259,6 +259,21 @@ class GroupRestoreTest {
   }
 
   @Test
+  void replacedResetThatARestoredClusterPresentsAgainIsNotApplied() {
+    produceAndProcess();
+    resetGroup(StartPosition.earliest());
+    Runnable restore = cluster.takeBackup();
+    resetGroup(StartPosition.earliest());
+    output.clear();
+    processBacklog();
+
+    restore.run();
+    processBacklog();
+
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
   void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
     // On new machines with the clocks behind the counter, both histories issue the same IDs.
