@@ -111,8 +111,7 @@ final class ControlLoopState implements PeerLinks.Listener {
       if (isLost(sender)) {
         return;
       }
-      // The registry of an abandoned history may have a higher version than the present one.
-      if (!sender.getHistoryUnconfirmed() || !local.isHistoryConfirmed()) {
+      if (!awaitsConfirmation(sender)) {
         stateSync.observeVersion(sender, frame.getStateVersion());
       }
       if (store.hasCluster() && !copyGuard.admitSender(sender, store.getView())) {
@@ -155,10 +154,7 @@ final class ControlLoopState implements PeerLinks.Listener {
       case STATE_REQUEST -> stateSync.onRequest(sender);
       case STATE -> stateSync.offerState(frame.getState());
       case LOSS_DECLARATIONS -> {
-        // Without a root leader, no history can be confirmed, and a declaration may end that wait.
-        boolean awaitsConfirmation =
-            sender.getHistoryUnconfirmed() && member != null && member.hasRootLeader();
-        if (store.hasCluster() && !awaitsConfirmation) {
+        if (store.hasCluster() && !awaitsConfirmation(sender)) {
           lossTable.onDeclarations(frame.getLossDeclarations());
         }
       }
@@ -177,6 +173,14 @@ final class ControlLoopState implements PeerLinks.Listener {
         && directory.onRelayedFrame(sender, relayed)) {
       member.onFrame(relayed.getOrigin(), relayed.getFrame());
     }
+  }
+
+  /**
+   * Returns whether the sender's registry and declarations must be ignored, since they may be those
+   * of an abandoned history. Without a root leader, nothing is confirmed, and an election may need them.
+   */
+  private boolean awaitsConfirmation(Sender sender) {
+    return sender.getHistoryUnconfirmed() && member != null && member.hasRootLeader();
   }
 
   private boolean isLost(Sender sender) {

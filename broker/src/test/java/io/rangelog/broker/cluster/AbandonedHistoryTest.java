@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cluster has returned to an older backup, and one broker then starts on a newer one. */
+/** The cluster has returned to an older backup, and one broker then starts on a newer disk. */
 class AbandonedHistoryTest {
   private TestCluster cluster;
   private List<SimulatedDisk.Snapshot> restoredBackups;
@@ -40,14 +40,14 @@ class AbandonedHistoryTest {
   void memberWithTheAbandonedBackupStopsAlone(int brokerId) {
     abandonHistory(4);
 
-    assertOnlySubjectStops(cluster.getBroker(brokerId));
+    assertAbandonedBackupStops(cluster.getBroker(brokerId));
   }
 
   @Test
   void brokerInNoGroupStopsWithTheAbandonedBackup() {
     abandonHistory(12);
 
-    assertOnlySubjectStops(
+    assertAbandonedBackupStops(
         cluster.brokers.stream()
             .filter(
                 broker ->
@@ -57,9 +57,52 @@ class AbandonedHistoryTest {
             .orElseThrow());
   }
 
-  private void assertOnlySubjectStops(TestBroker subject) {
-    int brokerId = subject.getBrokerId();
+  @Test
+  void brokerThatJoinedAfterTheBackupStopsAlone() {
+    cluster = TestCluster.startFounders(3);
+    List<TestBroker> founders = List.copyOf(cluster.brokers);
+    cluster.writeName(founders.getFirst(), "saved");
+    List<SimulatedDisk.Snapshot> backups = takeBackups();
+    TestBroker later = cluster.addBroker(3);
+    cluster.startAll().runFor(10_000);
+    cluster.brokers.forEach(TestBroker::crash);
+    founders.forEach(founder -> founder.disk.restoreSnapshot(backups.get(founder.getBrokerId())));
+    founders.forEach(TestBroker::startProcess);
+    cluster.runFor(5_000);
+    founders.forEach(founder -> cluster.declareLost(founder, founder.getBrokerId(), true));
+    cluster.waitUntilHealthy(5_000);
+    cluster.writeName(founders.getFirst(), "present");
+
+    assertStartStopsOnlySubject(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void originalMachineStopsAloneAfterARestoreOnNewOnes(int brokerId) {
+    cluster = TestCluster.startFounders(3);
+    cluster.writeName(cluster.getBroker(0), "saved");
+    List<SimulatedDisk.Snapshot> backups = takeBackups();
+    cluster.runFor(1_000);
+    cluster.brokers.forEach(TestBroker::crash);
+    TestBroker subject = cluster.getBroker(brokerId);
+    SimulatedDisk originalDisk = subject.disk;
+    subject.disk = new SimulatedDisk(cluster.scheduler.splitRandom());
+    cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, backups));
+    cluster.startAll().writeName(subject, "present");
+    cluster.runFor(2_000);
+    subject.crash();
+    subject.disk = originalDisk;
+
+    assertStartStopsOnlySubject(subject);
+  }
+
+  private void assertAbandonedBackupStops(TestBroker subject) {
     moveBackupToNewMachine(subject, abandonedBackups);
+    assertStartStopsOnlySubject(subject);
+  }
+
+  private void assertStartStopsOnlySubject(TestBroker subject) {
+    int brokerId = subject.getBrokerId();
     // The others replace it in each group, and then restart, so that they forget its lineage.
     cluster.runFor(70_000);
     List<TestBroker> healthy = cluster.brokers.stream().filter(TestBroker::isRunning).toList();

@@ -35,7 +35,7 @@ public interface DiskRegistry {
   /** Like {@link #isRolledBackSince}, and also true after a move to a machine that cannot tell. */
   boolean mayHaveBeenRestoredSince(long lineageId);
 
-  /** Returns false while the local disk may be a backup of an abandoned history. */
+  /** Returns false while the local disk may belong to an abandoned history. */
   boolean isHistoryConfirmed();
 
   /** Returns what the local machine remembers, whether or not its disk was restored. */

@@ -1,5 +1,6 @@
 package io.rangelog.consensus.raft;
 
+import io.rangelog.consensus.proto.RestoreEvidence;
 import com.google.protobuf.ByteString;
 import io.rangelog.consensus.proto.AppendRequest;
 import io.rangelog.consensus.proto.AppendResponse;
@@ -145,7 +146,7 @@ final class Follower {
         .setDurableIndex(reportedDurableIndex)
         .setReadRound(readRound)
         .setRestoreTerm(log.getRestoreTerm())
-        .setRestoreEvidence(context.getRestoreEvidence());
+        .setRestoreEvidence(context.host().isHistoryConfirmed() ? context.getRestoreEvidence() : RestoreEvidence.UNCONFIRMED);
     context.send(leader, RaftMessage.newBuilder().setAppendResponse(response));
   }
 }

@@ -34,8 +34,7 @@ record MemberContext(
     if (!host.mayHaveBeenRestoredSince(0)) {
       return RestoreEvidence.NEVER_RESTORED;
     }
-    long lineageId = getCommittedLineageId();
-    return (lineageId == 0 ? !host.isHistoryConfirmed() : host.mayHaveBeenRestoredSince(lineageId))
+    return getCommittedLineageId() != 0 && host.mayHaveBeenRestoredSince(getCommittedLineageId())
         ? RestoreEvidence.JUST_RESTORED
         : RestoreEvidence.POSSIBLY_RESTORED;
   }

@@ -7,12 +7,10 @@ import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.LeaderTable;
-import io.rangelog.storage.proto.WriteLoss;
 
 /**
- * Stops a broker whose disk is a backup of a history that a restore of the cluster has abandoned.
- * It would otherwise spread that history's registry and producer state. A restored or moved disk
- * asks the root group's leader whether the last term that it knows is part of the present history.
+ * Stops a broker whose disk belongs to a history that a restore of the cluster has abandoned: a newer backup, or a disk that the restore left out.
+ * It would otherwise spread that history's registry and producer state. Each process asks the root group's leader whether the last term that its disk knows is part of the present history.
  */
 final class HistoryCheck {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
@@ -26,9 +24,7 @@ final class HistoryCheck {
     this.local = local;
     this.leaders = leaders;
     this.announcedTerm = announcedTerms.getTerm(ClusterView.ROOT_GROUP);
-    long lineageId = announcedTerms.getLineageId(ClusterView.ROOT_GROUP);
-    if (announcedTerm == 0
-        || local.getStorage().getLineage().getLossSince(lineageId) == WriteLoss.NO_KNOWN_LOSS) {
+    if (announcedTerm == 0) {
       local.confirmHistory();
     }
   }
@@ -55,8 +51,9 @@ final class HistoryCheck {
     }
     if (response.getAbandoned()) {
       throw new MembershipException(
-          ("the data directory of broker %d is a backup of a history that a restore of the cluster"
-                  + " has abandoned; move it away, and start the broker with an empty one")
+          ("the data directory of broker %d belongs to a history that a restore of the cluster has"
+                  + " abandoned; move it away, and start the broker with an empty one, or stop the"
+                  + " restored brokers if the restore was a mistake")
               .formatted(local.getBrokerId()));
     }
     local.confirmHistory();

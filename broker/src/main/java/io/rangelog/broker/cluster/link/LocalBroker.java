@@ -10,7 +10,6 @@ import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
-import io.rangelog.storage.proto.WriteLoss;
 
 /** This process as its peers see it, and the resources that the control plane shares. */
 public final class LocalBroker {
@@ -51,7 +50,7 @@ public final class LocalBroker {
     this.sender =
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
-            .setHistoryUnconfirmed(storage.getLineage().getLossSince(0) != WriteLoss.NO_KNOWN_LOSS)
+            .setHistoryUnconfirmed(true)
             .setIdentity(
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())
@@ -163,7 +162,7 @@ public final class LocalBroker {
     sender = sender.toBuilder().setIdentity(getIdentity().toBuilder().setDiskId(diskId)).build();
   }
 
-  /** Returns false while the disk may be a backup of a history that the cluster has abandoned. */
+  /** Returns false while the disk may belong to a history that the cluster has abandoned. */
   public boolean isHistoryConfirmed() {
     return !sender.getHistoryUnconfirmed();
   }
