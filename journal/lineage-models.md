@@ -20,6 +20,21 @@ busy machine.
 With the final property, the search with 3 entries and 2 faults was stopped after 20 minutes, with no
 violation until then.
 
+## The larger search (K16)
+
+With hash compaction, the search with 3 entries and 2 faults fits in 10 GiB. It found two counterexamples, and both were errors of the model.
+
+| After | Counterexample | Rule of the code that the model lacked |
+|---|---|---|
+| 15 M states | A new leader committed its predecessor's promotion of a learner without the previous voters. | An uncommitted change needs their majority in elections and later terms too (`RaftLog.listQuorumMemberships`). |
+| 52 M states | A deposed leader removed one of two lost voters in its own log, and then won alone. | The accepted loss of any voter makes the ballot ask every broker (`GroupWitnesses`). |
+
+With both rules, the search ends after 174 M states and 29 minutes, without a violation. The planted bug `LEARNERS_NOT_REQUIRED` had
+been violated with one fault only through the first gap, and now runs with two.
+
+The property's two restrictions stay. An entry whose committing entry is lost on every disk leaves the disks as if it had never been committed, and the
+log of a removed member is no copy that a group can rely on. Either needs the loss of a majority's writes, which demands an acceptance wherever it is detected.
+
 ## Removing the two exemptions
 
 Each exemption hid a defect of the code.

@@ -177,7 +177,8 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   /**
    * Returns whether the sender's registry and declarations must be ignored, since they may be those
-   * of an abandoned history. Without a root leader, nothing is confirmed, and an election may need them.
+   * of an abandoned history. Without a root leader, nothing is confirmed, and an election may need
+   * them.
    */
   private boolean awaitsConfirmation(Sender sender) {
     return sender.getHistoryUnconfirmed() && member != null && member.hasRootLeader();

@@ -1,11 +1,11 @@
 package io.rangelog.consensus.raft;
 
-import io.rangelog.consensus.proto.RestoreEvidence;
 import com.google.protobuf.ByteString;
 import io.rangelog.consensus.proto.AppendRequest;
 import io.rangelog.consensus.proto.AppendResponse;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.consensus.proto.RestoreEvidence;
 import io.rangelog.consensus.proto.SnapshotChunk;
 import io.rangelog.consensus.proto.SnapshotHeader;
 import io.rangelog.consensus.proto.SnapshotProgress;
@@ -146,7 +146,10 @@ final class Follower {
         .setDurableIndex(reportedDurableIndex)
         .setReadRound(readRound)
         .setRestoreTerm(log.getRestoreTerm())
-        .setRestoreEvidence(context.host().isHistoryConfirmed() ? context.getRestoreEvidence() : RestoreEvidence.UNCONFIRMED);
+        .setRestoreEvidence(
+            context.host().isHistoryConfirmed()
+                ? context.getRestoreEvidence()
+                : RestoreEvidence.UNCONFIRMED);
     context.send(leader, RaftMessage.newBuilder().setAppendResponse(response));
   }
 }

@@ -9,8 +9,10 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 
 /**
- * Stops a broker whose disk belongs to a history that a restore of the cluster has abandoned: a newer backup, or a disk that the restore left out.
- * It would otherwise spread that history's registry and producer state. Each process asks the root group's leader whether the last term that its disk knows is part of the present history.
+ * Stops a broker whose disk belongs to a history that a restore of the cluster has abandoned: a
+ * newer backup, or a disk that the restore left out. It would otherwise spread that history's
+ * registry and producer state. Each process asks the root group's leader whether the last term that
+ * its disk knows is part of the present history.
  */
 final class HistoryCheck {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
