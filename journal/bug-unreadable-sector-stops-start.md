@@ -24,7 +24,7 @@ loss whenever a majority, or a sole broker, had a transient error.
 
 **Tests.** `UnreadableDiskTest` has the five kinds of file, and a cluster that needs the broker. `UnreadableSectorTest#erasedSectorAtTheEndOfAStreamIsAGapAtEachStart` and
 `TransientReadErrorTest#startFailsIfTheNextFlushWouldChangeAnUnreadableSector` cover the storage, and `#startWithAnyUnreadableRangeOfTheLogFailsOrKeepsAllBlocks` tries 1,200 random ranges. Three real brokers with the fault library of `storage/03` passed with a sector of the log,
-the end of an open stream, and a second broker down for 30 s.
+the end of an open stream, and a second broker down for 30 s. With TLS and tokens, they also passed with the manifest, the catalog and a Raft log.
 
 **Cost.** A start reads up to two sectors of each stream that has blocks in the log. An append to an unreadable sector still halts the broker once, like any failed write. The broker
 stays down while anything is unavailable, and a cluster of one or two brokers never confirms a copy. Without `cluster-id`, the answer comes from whichever cluster runs at the seeds.

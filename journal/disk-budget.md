@@ -51,6 +51,6 @@ connection to either, so it probably only shifted the schedules. The first failu
 The second one was an error of measurement. With the earlier lineage checks in place, the three cases with saturated cores gave 87.8% to 100.4% on 20 seeds, with a mean of 95%, and
 2 of the 60 runs failed. One of them was the same 89.3%, on seed 2. The values come in steps of 1.6%, because the interval of 73 ms holds only 62 blocks, and each leader's last
 one may be acknowledged just outside it. All three data loops were 98% busy in the interval after it, which made up for the low values: 89.3% was followed by 100.5%, and 87.8% by 97.3%.
-The test now measures both intervals against the same 90%.
+The test now measures both intervals against the same 90%, and those cases pass on 40 seeds.
 
 It cannot measure longer. Broker 0 leads two of the four keys, so once the others have drained their backlog, the goodput is 70% of what an even load would allow.

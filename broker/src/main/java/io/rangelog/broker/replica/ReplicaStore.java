@@ -143,10 +143,7 @@ public final class ReplicaStore {
     if (unidentified == null) {
       return register(StreamReplica.create(services, descriptor));
     }
-    replica = register(StreamReplica.adopt(services, descriptor, unidentified));
-    // Its first blocks may be lost together with its metadata.
-    replica.suspectDamage(BlockBoundary.START);
-    return replica;
+    return register(StreamReplica.adopt(services, descriptor, unidentified));
   }
 
   /** Returns the copy of a stream. An unknown stream is created active, if it is safe to. */
