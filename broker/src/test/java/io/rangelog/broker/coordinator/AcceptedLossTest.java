@@ -134,6 +134,18 @@ class AcceptedLossTest {
         .isEqualTo(endPosition);
   }
 
+  @Test
+  void shardThatLostEntriesClosesALastCopyWithItsLostDisksListed() {
+    OpenStream stream = moveTopic(0, 1, 2);
+    cluster.brokers.subList(0, 2).forEach(AcceptedLossTest::acceptLoss);
+
+    cluster.loseEntriesAfter(SnapshotEncoder.encode(cluster.getMetadata()));
+    cluster.waitUntil(() -> !cluster.isOpen(stream), 5);
+
+    assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).replicas())
+        .isEqualTo(stream.getReplicas());
+  }
+
   private static void acceptLoss(FakeBroker broker) {
     broker.setAlive(false);
     broker.declareLost(/* acceptDataLoss= */ true);
