@@ -75,6 +75,16 @@ final class RebuildChanges {
     }
     IntervalMap<Long> knownEnds = topic.getSealedHistoryEnds();
     List<OpenStream> previousStreams = List.copyOf(topic.getOpenStreams());
+    for (Change.AdoptStream adoption : change.getOpenStreamsList()) {
+      OpenStream stream = Objects.requireNonNull(topic.openStreams.get(adoption.getStreamId()));
+      for (PendingOperation operation : List.copyOf(stream.getOperations())) {
+        // A log that reaches the sealed end has all records below it.
+        if (Operations.isSealedEnd(operation)
+            && adoption.getEndPosition() >= operation.getEnd().getSealedPosition()) {
+          editor.finishEnd(stream, operation, adoption.getLastRecordPosition());
+        }
+      }
+    }
     topic.openStreams.clear();
     topic.pendingIntervals.put(HashInterval.ALL, null);
     topic.lossEpoch++;

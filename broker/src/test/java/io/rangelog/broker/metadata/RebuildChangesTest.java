@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import java.util.List;
 import static io.rangelog.broker.metadata.MetadataFixture.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -21,16 +23,7 @@ class RebuildChangesTest {
 
     restoreTopic();
     fixture.apply(Change.newBuilder().setAdoptStream(createAdoption(openId + 2, 30, 60)));
-    fixture.apply(
-        Change.newBuilder()
-            .setReopenTopic(
-                Change.ReopenTopic.newBuilder()
-                    .setTopicId(TOPIC_ID)
-                    .addOpenStreams(createAdoption(openId, 0, 10))
-                    .addSuccessors(
-                        Change.ReopenTopic.Successor.newBuilder()
-                            .setMembers(MetadataFixture.createMembers(0, 1, 2))
-                            .addIntervals(HashInterval.ALL.toProto()))));
+    reopenTopic(List.of(createAdoption(openId, 0, 10).build()));
 
     SnapshotDecoder decoder =
         new SnapshotDecoder(MetadataFixture.SHARD, SnapshotEncoder.encode(fixture.metadata));
@@ -45,6 +38,39 @@ class RebuildChangesTest {
             tuple(30L, 60L, false),
             tuple(60L, startPosition, true));
     assertThat(fixture.metadata.isStreamDeleted(openId + 1)).isFalse();
+  }
+
+  @Test
+  void runWithAPromisedEndLearnsItsLastRecord() {
+    OpenStream source = fixture.getTopic().getOwner(0);
+    OpenStream target = fixture.startHandoff(HashInterval.ALL, 3, 4, 5);
+    fixture.completeAll(target, 0, 0);
+    PendingOperation end = source.getOperations().iterator().next();
+    fixture.complete(MetadataFixture.createCompletion(source, end, 50).setMarkerPending(true));
+    fixture.metadata.startEpoch(5L << Integer.SIZE);
+    fixture.metadata.applyLossOfEntries(1);
+
+    restoreTopic();
+    reopenTopic(
+        List.of(
+            createAdoption(source.getStreamId(), 0, 50).clearRuns().setLastRecordPosition(20).build(),
+            createAdoption(target.getStreamId(), 50, 60).build()));
+
+    assertThat(fixture.metadata.findClosedStream(source.getStreamId()).runs())
+        .containsExactly(new Run(source.getStreamId(), HashInterval.ALL, 0, 50, 20));
+  }
+
+  private void reopenTopic(List<Change.AdoptStream> openStreams) {
+    fixture.apply(
+        Change.newBuilder()
+            .setReopenTopic(
+                Change.ReopenTopic.newBuilder()
+                    .setTopicId(TOPIC_ID)
+                    .addAllOpenStreams(openStreams)
+                    .addSuccessors(
+                        Change.ReopenTopic.Successor.newBuilder()
+                            .setMembers(MetadataFixture.createMembers(0, 1, 2))
+                            .addIntervals(HashInterval.ALL.toProto()))));
   }
 
   private void restoreTopic() {

@@ -254,7 +254,8 @@ public final class RebuildPlanner {
             .setTopicId(topicId)
             .setStreamId(stream.getStreamId())
             .addAllReplicas(selectReplicas(stream))
-            .setEndPosition(stream.getEndPosition());
+            .setEndPosition(stream.getEndPosition())
+            .setLastRecordPosition(stream.getLastRecordPosition());
     for (Run run : runs) {
       adoption
           .addRunsBuilder()

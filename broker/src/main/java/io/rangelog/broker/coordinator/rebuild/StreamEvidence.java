@@ -107,7 +107,7 @@ final class StreamEvidence {
     long endPosition = getEndPosition();
     // The runs of a closure may end above its last block.
     boolean isComplete = findClosure().filter(c -> c.getEndPosition() == endPosition).isPresent();
-    long lastRecordPosition = Math.min(endPosition, getLongestCopy().getLastRecordPosition());
+    long lastRecordPosition = getLastRecordPosition();
     List<Run> runs = new ArrayList<>();
     for (Run span : listSpans()) {
       long runEnd = isComplete ? span.endPosition() : Math.min(span.endPosition(), endPosition);
@@ -123,6 +123,11 @@ final class StreamEvidence {
       }
     }
     return runs;
+  }
+
+  /** Returns a position at or above the last record that counts, or 0. */
+  long getLastRecordPosition() {
+    return Math.min(getEndPosition(), getLongestCopy().getLastRecordPosition());
   }
 
   boolean hasRecords() {
