@@ -220,9 +220,12 @@ public final class CommandSender {
               .setDiskId(replicas.get(i).diskId())
               .setIncarnation(incarnationByBrokerId.applyAsLong(replicas.get(i).brokerId())));
     }
-    commandsByBroker
-        .computeIfAbsent(brokerId, id -> new ArrayList<>())
-        .add(command.setStream(descriptor).build());
+    sendCommand(brokerId, command.setStream(descriptor).build());
+  }
+
+  /** Sends a command that already has its descriptor. */
+  public void sendCommand(int brokerId, StreamCommand command) {
+    commandsByBroker.computeIfAbsent(brokerId, id -> new ArrayList<>()).add(command);
     flushTask.request();
   }
 

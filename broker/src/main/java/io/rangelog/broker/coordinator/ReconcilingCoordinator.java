@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.coordinator.rebuild.CopyInventory;
+import io.rangelog.broker.coordinator.rebuild.MajorityCopier;
 import io.rangelog.broker.coordinator.rebuild.RebuildPlanner;
 import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
 import io.rangelog.broker.metadata.Effects;
@@ -22,6 +23,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +57,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   private final Map<OpenStream, SurvivingCopies> copiesByStream = new LinkedHashMap<>();
   private final Set<Integer> fencedBrokerIds = new HashSet<>();
   private final CopyInventory inventory;
+  private @Nullable MajorityCopier copier;
   private long forgottenPosition;
   private boolean proposed;
   private @Nullable ShardCoordinator successor;
@@ -131,6 +134,8 @@ final class ReconcilingCoordinator implements ShardCoordinator {
         forgottenPosition = Math.max(forgottenPosition, status.getLastPosition());
       } else if (copies != null && status.getState() != ReplicaStatus.State.LEADER_SUSPECTED) {
         copies.putStatus(ReplicaId.fromIdentity(sender), status);
+      } else if (copier != null) {
+        copier.onReplicaStatus(ReplicaId.fromIdentity(sender), status);
       }
     }
     for (CopyList page : reports.getCopyListsList()) {
@@ -170,11 +175,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   /** Returns whether every stream is fenced, and a majority holds each that the metadata knows. */
   private boolean areStreamsStopped() {
     return listUnfencedBrokerIds().isEmpty()
-        && copiesByStream.values().stream()
-            .allMatch(
-                copies ->
-                    copies.getAwaitedBrokerIds().isEmpty()
-                        && copies.getLaggingBrokerIds().isEmpty());
+        && copiesByStream.values().stream().allMatch(SurvivingCopies::isHeldByMajority);
   }
 
   private void sendCommands(OpenStream stream, SurvivingCopies copies) {
@@ -189,6 +190,13 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   private void proposeIfListed() {
     List<Integer> brokerIds = listRemainingBrokerIds();
     if (proposed || brokerIds.isEmpty() || !brokerIds.stream().allMatch(inventory::isComplete)) {
+      return;
+    }
+    if (copier == null) {
+      copier = new MajorityCopier(services, inventory, brokerIds);
+    }
+    if (!copier.isFinished()) {
+      copier.sendCommands();
       return;
     }
     proposed = true;
@@ -225,7 +233,11 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     listRemainingBrokerIds().stream()
         .filter(id -> !inventory.isComplete(id) && !services.brokers().getView().isAlive(id))
         .forEach(brokerIds::add);
-    for (SurvivingCopies copies : copiesByStream.values()) {
+    List<SurvivingCopies> allCopies = new ArrayList<>(copiesByStream.values());
+    if (copier != null) {
+      copier.listCopies().forEach(allCopies::add);
+    }
+    for (SurvivingCopies copies : allCopies) {
       brokerIds.addAll(copies.getAwaitedBrokerIds());
       if (!copies.getLaggingBrokerIds().isEmpty()) {
         // The copying needs its source as well as its targets.

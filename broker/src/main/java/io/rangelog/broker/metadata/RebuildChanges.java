@@ -81,7 +81,7 @@ final class RebuildChanges {
         // A log that reaches the sealed end has all records below it.
         if (Operations.isSealedEnd(operation)
             && adoption.getEndPosition() >= operation.getEnd().getSealedPosition()) {
-          editor.finishEnd(stream, operation, adoption.getLastRecordPosition());
+          editor.finishEnd(stream, operation, _ -> adoption.getLastRecordPosition());
         }
       }
     }

@@ -1,13 +1,13 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.broker.metadata.proto.PendingOperation;
-import java.util.List;
 import static io.rangelog.broker.metadata.MetadataFixture.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RebuildChangesTest {
@@ -53,7 +53,10 @@ class RebuildChangesTest {
     restoreTopic();
     reopenTopic(
         List.of(
-            createAdoption(source.getStreamId(), 0, 50).clearRuns().setLastRecordPosition(20).build(),
+            createAdoption(source.getStreamId(), 0, 50)
+                .clearRuns()
+                .setLastRecordPosition(20)
+                .build(),
             createAdoption(target.getStreamId(), 50, 60).build()));
 
     assertThat(fixture.metadata.findClosedStream(source.getStreamId()).runs())

@@ -191,6 +191,30 @@ class MetadataRebuildTest {
   }
 
   @SeededTest
+  void uncommittedBlockOfAForgottenStreamIsCopiedBeforeItIsServed(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    FrameRules rules = new FrameRules(network);
+    rules.hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isFrom(firstIds.getFirst())));
+    FrameRules.Rule fetches = rules.hold(Frames.hasType(FrameType.TRANSFER_REQUEST));
+    memberIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    CompletableFuture<SendResult> send = startSend(0, Keys.UPPER);
+    runForSeconds(5);
+    memberIds.forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
+    CompletableFuture<List<String>> topics = admin.listTopicsAsync();
+
+    runForSeconds(8);
+    assertThat(fetches.hasMatched()).isTrue();
+    assertThat(topics).isNotDone();
+
+    fetches.release();
+    assertThat(awaitResult(topics)).containsExactly(TOPIC_NAME);
+    network.setInterceptor(null);
+    awaitResult(send);
+    assertThat(readSequences(Keys.UPPER)).containsOnlyOnce(0);
+  }
+
+  @SeededTest
   void recordsAfterAnEarlierLossAreStillDeduplicated(long seed) {
     startCluster(seed);
     createTopic(firstIds);

@@ -291,13 +291,14 @@ public final class RebuildPlanner {
   }
 
   /**
-   * A stream that the metadata holds open keeps its list, unless a lost repair has moved its
-   * longest copy. The lost disks in that list explain why no majority holds it.
+   * A stream keeps its list, unless a lost repair has moved its longest copy. The lost disks in
+   * that list explain why no majority holds it.
    */
   private List<ReplicaRecord> selectReplicas(StreamEvidence stream) {
-    OpenStream open = metadata.findOpenStream(stream.getStreamId());
-    return open != null && stream.hasLongestCopyOn(open.getBrokerIds())
-        ? ReplicaId.toProtos(open.getReplicas())
+    List<ReplicaId> replicas = stream.listReplicas();
+    List<Integer> replicaIds = ReplicaId.getBrokerIds(replicas);
+    return services.brokers().areRegistered(replicaIds) && stream.hasLongestCopyOn(replicaIds)
+        ? ReplicaId.toProtos(replicas)
         : selectMembers(stream).getReplicasList();
   }
 

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.rebuild;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.proto.CopyList.Copy;
 import io.rangelog.broker.proto.OwnershipMarkers;
@@ -143,6 +144,20 @@ final class StreamEvidence {
     return Stream.concat(listHolderIds().stream(), listedIds)
         .distinct()
         .filter(id -> brokers.areRegistered(List.of(id)))
+        .toList();
+  }
+
+  /** Returns the metadata's replica list, or else the latest one that a copy has. */
+  List<ReplicaId> listReplicas() {
+    if (openStream != null) {
+      return openStream.getReplicas();
+    }
+    return listDescriptors()
+        .max(Comparator.comparingLong(StreamDescriptor::getReplicaListVersion))
+        .orElseThrow()
+        .getReplicasList()
+        .stream()
+        .map(replica -> new ReplicaId(replica.getEndpoint().getBrokerId(), replica.getDiskId()))
         .toList();
   }
 

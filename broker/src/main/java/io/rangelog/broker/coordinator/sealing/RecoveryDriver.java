@@ -222,7 +222,10 @@ public final class RecoveryDriver {
         return;
       }
       recovery.proposed = true;
-      long suffixEnd = possibleLoss ? findIntactSuffixEnd(recovery, endPosition) : 0;
+      long suffixEnd =
+          possibleLoss && mayLackAcknowledgedBlocks(recovery)
+              ? findIntactSuffixEnd(recovery, endPosition)
+              : 0;
       services
           .proposer()
           .propose(
@@ -240,6 +243,17 @@ public final class RecoveryDriver {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
+  }
+
+  /** Returns false if a majority shows no loss of writes, so what it lacks is unacknowledged. */
+  private static boolean mayLackAcknowledgedBlocks(Recovery recovery) {
+    long intactCount =
+        recovery.repliesByBrokerId.values().stream()
+            .filter(Reply::isIntact)
+            .map(Reply::status)
+            .filter(status -> !status.getRolledBack() && !status.getPossiblyTruncated())
+            .count();
+    return intactCount < recovery.stream.getMajorityCount();
   }
 
   /**

@@ -121,6 +121,11 @@ public final class SurvivingCopies {
     return 2 * (remaining.size() - laggingIds.size()) > replicas.size() ? List.of() : laggingIds;
   }
 
+  /** Returns whether every listed disk has replied or is lost, and none has to fetch blocks. */
+  public boolean isHeldByMajority() {
+    return getAwaitedBrokerIds().isEmpty() && getLaggingBrokerIds().isEmpty();
+  }
+
   /** Returns the listed brokers that are down, and not declared lost. */
   public List<Integer> getDeadBrokerIds() {
     return replicas.stream()
