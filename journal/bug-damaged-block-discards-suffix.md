@@ -16,7 +16,8 @@ The closure's lost runs are the only permission for a filler, so no further stat
 An open stream at first still lost its suffix, because a recovery ends a stream only where a majority holds it, and no replica can
 copy past the damage. An open copy now searches for the gap too. If intact blocks follow, the recovery copies the prefix to a majority
 and closes the stream at the end of the whole log, and the closed stream then loses only the gap. The damage ID of an open stream
-names the position of the damage, so that one acceptance covers both steps and no other damage.
+names the position of the damage, so that one acceptance covers both steps and no other damage. The suffix is kept only if
+another replica has lost writes. Otherwise it was never acknowledged, and seed 20000165 closed a stream at such a tail on one disk.
 
 A shard that lost the log entry of such a loss kept the filler without its lost run, and so passed the records silently. The rebuild
 ([bug-forgotten-topics.md](bug-forgotten-topics.md)) now takes the lost runs from the copies' closures.
@@ -34,4 +35,5 @@ The keys of a damaged open stream now wait until every broker has been searched 
 
 ## What remains
 
-A gap of more than 8 MiB still loses the suffix.
+A gap of more than 8 MiB still loses the suffix. A kept suffix is on one disk until repair has copied it, and may end with
+unacknowledged records. `DiskChecker` reports that closure if a random run draws it while two of the stream's disks are not declared lost.

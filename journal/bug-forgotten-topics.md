@@ -45,9 +45,15 @@ abandoned, and its runs could cut those of the present one.
 | Derive a stream's age from its positions | A wrong clock would delete records early. |
 | One command per topic | A week of a large topic's streams exceeds a frame. A later coordinator therefore drops a partial adoption and repeats it. |
 
+### Mistakes that random runs found
+
+- Every adopted stream got a new replica list, which hid that lost disks explained its single copy (seed 20000219). It now keeps its list.
+- A run with a promised end counted as having records through that end, so a caught-up cursor expired (seed 20000115).
+- A forgotten open stream was closed at its longest copy, whose tail only one disk held. `MajorityCopier` now copies it first.
+
 ## Tests
 
-`MetadataRebuildTest` loses log entries under real brokers in the simulator; 40 seeds of each test passed. The patches
+`MetadataRebuildTest` loses log entries under real brokers in the simulator. The patches
 `mutations/rebuild-*.patch` remove its rules. `HistoryBuilderTest`, `RebuildChangesTest` and `CopyListTest` cover undecided ends, a change of
 coordinator and paging. Both cases pass.
 
