@@ -50,6 +50,8 @@ abandoned, and its runs could cut those of the present one.
 - Every adopted stream got a new replica list, which hid that lost disks explained its single copy (seed 20000219). It now keeps its list.
 - A run with a promised end counted as having records through that end, so a caught-up cursor expired (seed 20000115).
 - A forgotten open stream was closed at its longest copy, whose tail only one disk held. `MajorityCopier` now copies it first.
+- Damage to any state log marks every copy of the disk as damaged, so its stored markers are not trusted, and its open streams were given
+  up (seed 30000049). `MarkerScanner` now reads the markers of such a copy from its blocks, while the shard waits.
 
 ## Tests
 

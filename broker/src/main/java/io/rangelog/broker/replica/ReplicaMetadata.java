@@ -75,7 +75,7 @@ final class ReplicaMetadata {
         && parseMetadata(stream).getClosure().getRunsList().stream().anyMatch(SealedRun::getLost);
   }
 
-  static CopyList.Copy describeCopy(StreamReplica replica) {
+  static CopyList.Copy.Builder describeCopy(StreamReplica replica) {
     StoredStream metadata = replica.getMetadata();
     CopyList.Copy.Builder copy =
         CopyList.Copy.newBuilder()
@@ -89,7 +89,7 @@ final class ReplicaMetadata {
       // The metadata of a damaged copy may be older than its blocks.
       copy.setMarkers(metadata.getMarkers());
     }
-    return copy.build();
+    return copy;
   }
 
   static StoredStream parseMetadata(RecoveredStream stream) {

@@ -61,6 +61,9 @@ public final class ReplicaStore {
   /** The loaded streams that are in the inventory already. */
   private final Set<Long> reloadedIds = new HashSet<>();
 
+  /** Of the damaged copies that {@link #listCopies} has selected, until they are closed. */
+  private final Map<Long, MarkerScanner> markerScannersById = new HashMap<>();
+
   private @Nullable AccessControl accessControl;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
 
@@ -210,7 +213,10 @@ public final class ReplicaStore {
     tombstones.addTopic(topicId);
   }
 
-  /** Reports one page of the copies that {@link #fenceShard} has fenced for {@code floorId}. */
+  /**
+   * Reports one page of the copies that {@link #fenceShard} has fenced for {@code floorId}. While
+   * the markers of a damaged one are being read, only a repeated request is answered.
+   */
   public void listCopies(long floorId, StreamCommand.ListCopies request) {
     Set<Long> openStreamIds = new HashSet<>(request.getOpenStreamIdsList());
     Set<Long> streamIds = new TreeSet<>(loadedReplicasById.keySet());
@@ -222,6 +228,7 @@ public final class ReplicaStore {
                 || ShardIds.getShard(id) != ShardIds.getShard(floorId));
     CopyList.Builder page =
         CopyList.newBuilder().setFloorId(floorId).setAfterStreamId(request.getAfterStreamId());
+    boolean scanning = false;
     Iterator<Long> remainingIds = streamIds.iterator();
     for (int sizeBytes = 0; remainingIds.hasNext() && sizeBytes < TARGET_COPY_LIST_BYTES; ) {
       long streamId = remainingIds.next();
@@ -231,10 +238,20 @@ public final class ReplicaStore {
               || ReplicaMetadata.hasLostRuns(context.storage().findStream(streamId));
       StreamReplica replica = isSelected ? find(streamId) : null;
       if (replica != null) {
-        CopyList.Copy copy = ReplicaMetadata.describeCopy(replica);
+        CopyList.Copy.Builder copy = ReplicaMetadata.describeCopy(replica);
+        if (!replica.isClosed() && replica.getMetadata().getDamaged()) {
+          MarkerScanner scanner =
+              markerScannersById.computeIfAbsent(
+                  streamId, _ -> new MarkerScanner(context, replica));
+          scanning |= !scanner.advanceScan();
+          scanner.findMarkers().ifPresent(copy::setMarkers);
+        }
         page.addCopies(copy);
-        sizeBytes += copy.getSerializedSize();
+        sizeBytes += copy.build().getSerializedSize();
       }
+    }
+    if (scanning) {
+      return;
     }
     if (!remainingIds.hasNext()) {
       tombstones.describeShard(ShardIds.getShard(floorId), page.setIsLast(true));
@@ -255,6 +272,7 @@ public final class ReplicaStore {
       accessControl.removeStream(streamId);
     }
     loadedReplicasById.remove(streamId);
+    markerScannersById.remove(streamId);
     reloadedIds.remove(streamId);
     if (streamCountsByTopicId.merge(replica.getTopicId(), -1, Integer::sum) == 0) {
       streamCountsByTopicId.remove(replica.getTopicId());
@@ -327,6 +345,7 @@ public final class ReplicaStore {
   private void unloadReplica(StreamReplica replica) {
     long streamId = replica.getStreamId();
     loadedReplicasById.remove(streamId);
+    markerScannersById.remove(streamId);
     delivery.releaseView(streamId);
     if (!reloadedIds.remove(streamId)) {
       inventoryIds.addLong(streamId);

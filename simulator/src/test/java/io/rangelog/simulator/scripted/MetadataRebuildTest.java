@@ -103,6 +103,26 @@ class MetadataRebuildTest {
   }
 
   @SeededTest
+  void openCopyOnADamagedDiskIsRebuiltFromItsBlocks(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    BrokerHost holder = cluster.getBroker(firstIds.getFirst());
+    memberIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    holder.crash();
+    // Damage to a state log marks each copy of the disk as damaged.
+    String fileName = DiskFiles.findFile(holder, "state-producer.*");
+    holder
+        .getDisk()
+        .flipBurst(fileName, holder.getDisk().getFileSizeBytes(fileName) / 2 * Byte.SIZE);
+
+    destroyBrokers(memberIds, firstIds.subList(1, 3));
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST);
+  }
+
+  @SeededTest
   void deletedTopicIsNotRebuiltFromACopyThatMissedTheDeletion(long seed) {
     startCluster(seed);
     createTopic(firstIds);
