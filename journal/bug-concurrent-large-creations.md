@@ -1,10 +1,23 @@
-# Concurrent creations exceed the limit on ranges
+# Concurrent creations exceeded the limit on ranges
 
-**This bug is open.** It was listed among the known limits, and a model reproduced it. `cases/interfaces/concurrent-large-creations` shows it, and is
-expected to fail.
+**Found by** a model that reproduced the known limit K29: `interfaces/concurrent-large-creations`.
 
-**How it shows.** Five brokers accepted four topics of 340,000 ranges each, against a limit of 349,525 in all. None halted within 30 s.
+**How it showed.** Five brokers accepted four topics of 340,000 ranges each, against a limit of 349,525 in all. None halted within 30 s.
 
-**Cause.** Coordinators on different brokers do not see each other's uncommitted creations.
+**Cause.** Coordinators on different brokers did not see each other's uncommitted creations. Nor did a coordinator see the shards that only other members of its shard hold.
 
-**State.** No fix was tried yet. It needs a reservation in the registry, or creation through the paced splits.
+**Fix.** For a topic of more than 4,096 ranges, or of more than an eighth of the free ones, `RangeReservation` reserves the ranges in memory. It then asks each shard that has a member in common with its own for its ranges
+and reservations, and adds them up per member. Since each reserves before it reads, one of two concurrent creations sees the other. A conflict with a reservation gives `UNAVAILABLE`, which the client retries.
+A reservation in the registry was rejected, because it would need an expiry and a change of a stored format. Creation by paced splits would have returned a topic without the requested ranges.
+
+**Tests.** `HeapBudgetTest`: `largeCreationYieldsToTheReservationOfAnotherCoordinator` and the three after it. The case passed, with one topic created and eleven refused.
+
+**Cost.** A large creation takes one more round trip, and waits while one of those shards is unavailable.
+
+**What remains.** Small creations and splits still consult only their own broker. Concurrent ones can exceed the limit on topics slightly (2,350 of 2,340 in `topic-budgets.md`). In a cluster of more than five brokers,
+a broker can hold more than the limit if it is in a set of shards that no coordinator's broker is in. That follows from reading, and was not run.
+
+## Forced operations on a full budget
+
+A lead said that a forced handoff at the topic limit, or a forced split whose ranges new topics have taken, waits forever. Both are abandoned after six Prepare timeouts, and the call fails.
+`forcedHandoffOnAFullBudgetEndsWithAnError` and `forcedSplitWhoseRangesWereTakenEndsWithAnError` pass without a change. The message names a lack of suitable ranges or brokers, and not the heap.

@@ -103,14 +103,15 @@ public final class Broker {
   public static Broker startWithStorage(
       BrokerConfig config, BrokerRuntime runtime, Storage storage, @Nullable TokenTable tokens) {
     RangeBudget rangeBudget = RangeBudget.createDefault();
-    return new Broker(
+    Broker broker = new Broker(
             config,
             runtime,
             storage,
             shard ->
                 new TopicShard(shard, config.coordinator(), rangeBudget, runtime.controlLoop()),
-            tokens)
-        .listenAndJoin();
+            tokens);
+    rangeBudget.setRequestSender(broker::routeRequest);
+    return broker.listenAndJoin();
   }
 
   /** Starts a broker whose storage and shard state machines the caller creates and can inspect. */

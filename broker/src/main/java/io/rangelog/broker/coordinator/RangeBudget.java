@@ -1,5 +1,9 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.broker.consumergroup.RequestSender;
+import java.util.Objects;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -104,6 +108,14 @@ public final class RangeBudget {
   private final Map<Integer, Long> reservedCountsByShard = new TreeMap<>();
   private final Map<Integer, Long> reservedTopicCountsByShard = new TreeMap<>();
 
+  /** Until {@link #setRequestSender}, this broker knows of no other coordinators. */
+  private RequestSender requestSender =
+      (_, responder) ->
+          responder.accept(
+              ControlResponse.newBuilder()
+                  .setClusterStatus(ClusterStatus.getDefaultInstance())
+                  .build());
+
   RangeBudget(long maxRangeCount) {
     this.maxRangeCount = maxRangeCount;
     this.maxStreamCount = maxRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
@@ -111,6 +123,29 @@ public final class RangeBudget {
 
   public static RangeBudget createDefault() {
     return new RangeBudget(HeapBudget.getBaseBytes() / HEAP_BYTES_PER_RANGE);
+  }
+
+  /** Lets the coordinators of this broker ask the others for their reservations. */
+  public void setRequestSender(RequestSender sender) {
+    requestSender = sender;
+  }
+
+  public RequestSender getRequestSender() {
+    return requestSender;
+  }
+
+  public long getMaxRangeCount() {
+    return maxRangeCount;
+  }
+
+  /** Returns the ranges of a local shard, including those that accepted splits will add. */
+  public long countRanges(int shard) {
+    Usage usage = Objects.requireNonNull(usagesByShard.get(shard)).get();
+    return usage.rangeCount() + usage.requestedRangeCount();
+  }
+
+  public long getReservedRangeCount(int shard) {
+    return reservedCountsByShard.getOrDefault(shard, 0L);
   }
 
   /** Replaces an earlier member of the same shard. */
@@ -180,10 +215,10 @@ public final class RangeBudget {
         && findTopicShortage(brokerCount).isPresent();
   }
 
-  public String describeShortage(int addedRangeCount) {
+  public String describeShortage(int addedRangeCount, long freeRangeCount) {
     return ("%d more ranges do not fit: the coordinator's heap allows %d ranges over all topics, of"
             + " which %d are free; delete topics, merge ranges or raise the brokers' -Xmx")
-        .formatted(addedRangeCount, maxRangeCount, getFreeRangeCount());
+        .formatted(addedRangeCount, maxRangeCount, Math.max(0, freeRangeCount));
   }
 
   /**

@@ -2,6 +2,11 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.TopicList;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Command;
@@ -137,6 +142,111 @@ class HeapBudgetTest {
         cluster.executeRequest(cluster.createForceRequest(Kind.HANDOFF, Integer.MAX_VALUE));
 
     assertThat(response.getFailure().getCode()).isEqualTo(StatusCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void largeCreationYieldsToTheReservationOfAnotherCoordinator() {
+    addRemoteShard(TopicList.newBuilder().setReservedRangeCount(MAX_RANGE_COUNT - 4999));
+    assertThat(createLargeTopic().getFailure().getCode()).isEqualTo(StatusCode.UNAVAILABLE);
+    assertThat(cluster.rangeBudget.getFreeRangeCount()).isEqualTo(MAX_RANGE_COUNT);
+
+    addRemoteShard(TopicList.newBuilder().setReservedRangeCount(MAX_RANGE_COUNT - 5000));
+    assertThat(createLargeTopic().getTopicState().getRangeCount()).isEqualTo(5000);
+    assertThat(cluster.rangeBudget.getFreeRangeCount()).isEqualTo(MAX_RANGE_COUNT - 5000);
+  }
+
+  @Test
+  void largeCreationCountsAShardThatOnlyAnotherMemberHolds() {
+    addRemoteShard(TopicList.newBuilder().setRangeCount(MAX_RANGE_COUNT - 4999));
+
+    ControlResponse response = createLargeTopic();
+
+    assertThat(response.getFailure().getCode()).isEqualTo(StatusCode.INVALID_ARGUMENT);
+    assertThat(response.getFailure().getMessage()).contains("4999 are free");
+  }
+
+  @Test
+  void reservationIsVisibleToOtherCoordinatorsAndEndsWithItsTerm() {
+    List<Consumer<ControlResponse>> responders = new ArrayList<>();
+    addRemoteShard(responders::add);
+    cluster.sendRequest(createLargeRequest(), _ -> {});
+    cluster.waitUntil(() -> !responders.isEmpty(), 1);
+    ControlRequest.Builder listTopics =
+        cluster.createRequest().setListTopics(ListTopics.getDefaultInstance());
+    assertThat(cluster.executeRequest(listTopics).getTopicList().getReservedRangeCount())
+        .isEqualTo(5000);
+
+    cluster.replaceCoordinator();
+    responders.getFirst().accept(ControlResponse.getDefaultInstance());
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.executeRequest(listTopics).getTopicList())
+        .isEqualTo(TopicList.getDefaultInstance());
+  }
+
+  @Test
+  void onlyALargeCreationNeedsTheOtherShards() {
+    addRemoteShard(
+        responder -> responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, "no quorum")));
+
+    assertThat(createLargeTopic().getFailure().getCode()).isEqualTo(StatusCode.UNAVAILABLE);
+    cluster.createTopic(4096);
+  }
+
+  @Test
+  void forcedHandoffOnAFullBudgetEndsWithAnError() {
+    cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setAutoscale(false));
+    cluster.setUniformTraffic(10);
+    cluster.awaitForcedRequest(cluster.createForceRequest(Kind.HANDOFF, 170));
+    addOtherShard(1, 1, MAX_TOPIC_COUNT * 168L);
+
+    ControlResponse response =
+        cluster.awaitForcedRequest(cluster.createForceRequest(Kind.HANDOFF, 1));
+
+    assertThat(response.getFailure().getMessage()).contains("1 of 1 HANDOFF operations were abandoned");
+  }
+
+  @Test
+  void forcedSplitWhoseRangesWereTakenEndsWithAnError() {
+    cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setAutoscale(false));
+    addOtherShard(MAX_RANGE_COUNT - 500, 1, 0);
+    cluster.commandDelayNanos = 100_000_000;
+    ControlRequest.Builder request = cluster.createForceRequest(Kind.SPLIT, 400);
+    cluster.executeRequest(request);
+    addOtherShard(MAX_RANGE_COUNT, 1, 0);
+
+    ControlResponse response = cluster.awaitForcedRequest(request);
+
+    assertThat(response.getFailure().getMessage()).contains("SPLIT operations were abandoned");
+  }
+
+  private ControlResponse createLargeTopic() {
+    return cluster.executeRequest(createLargeRequest());
+  }
+
+  private ControlRequest.Builder createLargeRequest() {
+    return cluster.createRequest().setCreateTopic(CreateTopic.newBuilder().setRangeCount(5000));
+  }
+
+  private void addRemoteShard(TopicList.Builder list) {
+    addRemoteShard(
+        responder -> responder.accept(ControlResponse.newBuilder().setTopicList(list).build()));
+  }
+
+  /** Shard 4 shares one member with the tested shard 3. Shard 5 shares none, and never answers. */
+  private void addRemoteShard(Consumer<Consumer<ControlResponse>> listHandler) {
+    ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    status.addShardsBuilder().setShard(3).addAllMemberBrokerIds(List.of(0, 1, 2));
+    status.addShardsBuilder().setShard(4).addAllMemberBrokerIds(List.of(2, 3, 4));
+    status.addShardsBuilder().setShard(5).addAllMemberBrokerIds(List.of(3, 4, 5));
+    cluster.rangeBudget.setRequestSender(
+        (request, responder) -> {
+          if (request.hasGetClusterStatus()) {
+            responder.accept(ControlResponse.newBuilder().setClusterStatus(status).build());
+          } else if (request.getShard() == 4) {
+            listHandler.accept(responder);
+          }
+        });
   }
 
   private void createIdleTopics() {

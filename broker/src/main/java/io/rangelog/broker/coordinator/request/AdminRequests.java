@@ -57,9 +57,8 @@ public final class AdminRequests {
 
   private void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     switch (request.getBodyCase()) {
-      case LIST_TOPICS ->
-          responder.accept(TopicDescriber.listTopics(services.metadata().getTopics()));
-      case CREATE_TOPIC -> createAfterLeases(request, /* expiredTopicId= */ 0, responder);
+      case LIST_TOPICS -> responder.accept(listTopics());
+      case CREATE_TOPIC -> createAfterLeases(request, /* expiredTopicId= */ 0, /* isReserved= */ false, responder);
       case ALTER_TOPIC -> alterTopic(request, responder);
       case DELETE_TOPIC -> deleteTopic(request, responder);
       case FORCE_OPERATIONS -> forceOperations(request, responder);
@@ -76,6 +75,16 @@ public final class AdminRequests {
           BODY_NOT_SET ->
           throw new IllegalStateException(request.getBodyCase() + " is not administrative");
     }
+  }
+
+  private ControlResponse listTopics() {
+    int shard = services.metadata().getShard();
+    return ControlResponse.newBuilder()
+        .setTopicList(
+            TopicDescriber.listTopics(services.metadata().getTopics())
+                .setRangeCount(services.rangeBudget().countRanges(shard))
+                .setReservedRangeCount(services.rangeBudget().getReservedRangeCount(shard)))
+        .build();
   }
 
   private ControlResponse readTopic(
@@ -99,7 +108,7 @@ public final class AdminRequests {
 
   /** Waits until no client may still resolve the name to a deleted topic. */
   private void createAfterLeases(
-      ControlRequest request, long expiredTopicId, Consumer<ControlResponse> responder) {
+      ControlRequest request, long expiredTopicId, boolean isReserved, Consumer<ControlResponse> responder) {
     String name = request.getTopicName();
     deletions.runAfterDeletion(
         name,
@@ -112,17 +121,18 @@ public final class AdminRequests {
                   .findFirst()
                   .orElse(expiredTopicId);
           if (deletedId == expiredTopicId) {
-            createTopic(request, responder);
+            createTopic(request, expiredTopicId, isReserved, responder);
           } else {
             services
                 .loop()
                 .schedule(
-                    NAME_REUSE_DELAY_NANOS, () -> createAfterLeases(request, deletedId, responder));
+                    NAME_REUSE_DELAY_NANOS, () -> createAfterLeases(request, deletedId, /* isReserved= */ false, responder));
           }
         });
   }
 
-  private void createTopic(ControlRequest request, Consumer<ControlResponse> responder) {
+  /** {@code isReserved} says that a {@link RangeReservation} has succeeded in this task. */
+  private void createTopic(ControlRequest request, long expiredTopicId, boolean isReserved, Consumer<ControlResponse> responder) {
     long topicId =
         ShardIds.createId(
             services.metadata().getShard(), services.loop().getRandom().nextLong(1, 1L << 56));
@@ -133,8 +143,18 @@ public final class AdminRequests {
     }
     int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
     // A retry must not be refused because of its original's reservation. Only one of them applies.
-    if (!pendingCreations.containsKey(request.getTopicName())
+    boolean isPending = pendingCreations.containsKey(request.getTopicName());
+    if (!isPending
         && (refuseIfOverBudget(rangeCount, responder) || refuseIfOverTopicBudget(responder))) {
+      return;
+    }
+    if (!isPending && !isReserved && RangeReservation.isRequired(services, rangeCount)) {
+      // The name may have been created and deleted by the time that the other shards answer.
+      RangeReservation.reserveRanges(
+          services,
+          rangeCount,
+          () -> createAfterLeases(request, expiredTopicId, /* isReserved= */ true, responder),
+          responder);
       return;
     }
     Change.CreateTopic.Builder change =
@@ -180,7 +200,7 @@ public final class AdminRequests {
       return false;
     }
     responder.accept(
-        createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount)));
+        createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount, budget.getFreeRangeCount())));
     return true;
   }
 

@@ -48,10 +48,10 @@ public final class TopicDescriber {
         .build();
   }
 
-  static ControlResponse listTopics(Collection<Topic> topics) {
+  static TopicList.Builder listTopics(Collection<Topic> topics) {
     TopicList.Builder list = TopicList.newBuilder();
     topics.forEach(topic -> list.addNames(topic.getName()));
-    return ControlResponse.newBuilder().setTopicList(list).build();
+    return list;
   }
 
   ControlResponse describeTopic(Topic topic, boolean includeRanges) {
