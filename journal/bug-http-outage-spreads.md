@@ -11,6 +11,8 @@ API requests and streams leave a thirty-second of the connections to `/healthz` 
 
 Counting a request until its response was rejected: it would refuse the healthy keys of a topic with a few unavailable ones.
 
-**Test.** `RetainedBodiesTest`.
+**Tests.** `RetainedBodiesTest` and `ClientPoolTest#refusesRequestsAboveTheLimitOfRunningOnes`.
 
 **Cost.** During an outage, further requests of the affected token and topic are refused instead of waiting.
+
+**What remains of L24.** HTTP refuses a cursor above 64 KiB, which the Java client accepts. An `EventSource` stops after a 503 at the limit of 768 connections from one address. Both are known from reading.

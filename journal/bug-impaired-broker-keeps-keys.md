@@ -39,4 +39,4 @@ In one of three runs with the slow link, the keys moved after 21 s, but about ha
 
 `reports/04` showed that an expired certificate was accepted for up to 300 s, the lifetime of a cached TLS session. That would also have
 delayed the checks. Sessions now last 1 s, and a listener checks the expiry of a peer's certificate itself, since a resumed handshake
-does not. Each new connection thus costs a full handshake.
+does not. Each new connection thus costs a full handshake. `ExpiredPeerCertificateTest` tests the listener's check, but not the lifetime of sessions.

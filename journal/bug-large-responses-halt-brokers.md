@@ -12,6 +12,6 @@ do, since building a response takes as long as the refill. The gateway writes th
 
 For L18, a pending `Locate` is charged for its parsed positions, and a peer link no longer drops Raft messages because clients' requests and responses fill its queue.
 
-**Tests.** `ResponseThrottleTest` and `RangeReportStreamTest`.
+**Tests.** `ResponseThrottleTest` and `RangeReportStreamTest`. For L18, `FrameChannelTest` and `RoutingTest#pendingLocateIsChargedForItsParsedPositions`.
 
 **Cost.** A broker serves about 16 MB of descriptions per second. The HTTP report with ranges is chunked, ends its connection, and holds one of the two report permits until it is read.

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -96,6 +97,26 @@ class RoutingTest {
     assertThat(client.responses)
         .map(response -> response.getFailure().getCode())
         .containsExactly(StatusCode.UNAVAILABLE);
+  }
+
+  @Test
+  void pendingLocateIsChargedForItsParsedPositions() {
+    Locate.Builder locate = Locate.newBuilder();
+    for (int index = 0; index < 4096; index++) {
+      locate.addPositionsBuilder().setPosition(1).getIntervalBuilder().setFirst(1).setLast(1);
+    }
+    ControlClient client = cluster.connectClient(other);
+
+    // Together they have 10 MB on the wire, and 39 MB once parsed.
+    for (int requestId = 0; requestId < 100; requestId++) {
+      client.sendRequest(
+          ControlRequest.newBuilder().setRequestId(requestId).setShard(0).setLocate(locate));
+      cluster.runFor(5);
+    }
+
+    assertThat(client.responses)
+        .isNotEmpty()
+        .allMatch(response -> response.getFailure().getMessage().contains("too many pending"));
   }
 
   @Test

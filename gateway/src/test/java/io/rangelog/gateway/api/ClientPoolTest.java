@@ -3,6 +3,9 @@ package io.rangelog.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.gateway.http.TestRequests;
+import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.http.Response;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.ClientPool.Session;
@@ -73,6 +76,21 @@ class ClientPoolTest {
       onePool.acquireSession("b").release();
 
       assertThat(onePool.getProducers().addSender(key, second)).isSameAs(second);
+    }
+  }
+
+  @Test
+  void refusesRequestsAboveTheLimitOfRunningOnes() throws Exception {
+    try (ClientPool limitedPool = new ClientPool(this::openClient, 2, 1, () -> nowNanos)) {
+      Response response = Response.createText(200, "text/plain", "");
+      Route.Handler second = limitedPool.wrapHandler((_, _) -> response);
+      Route.Handler first = limitedPool.wrapHandler((request, _) -> second.handleRequest(request));
+
+      assertThatThrownBy(() -> first.handleRequest(TestRequests.createEmpty()))
+          .isInstanceOfSatisfying(
+              HttpException.class, e -> assertThat(e.getCode()).isEqualTo("OVERLOADED"));
+
+      assertThat(second.handleRequest(TestRequests.createEmpty())).isSameAs(response);
     }
   }
 
