@@ -8,7 +8,7 @@ escapes sixfold, and a JVM that saw 32 cores, it ran out of heap within seconds.
 **Cause.** Only idle consumers were charged for their prefetched records. Each running poll took up to 16 records at once, and as many polls encoded at a time as there were cores.
 
 **Fix.** Running polls are charged too, and the newest ones above 128 MiB get `OVERLOADED`. A poll starts with one record, and polls and encodes only within `EncodingBudget`, so that its records count as
-prefetched while it waits. A worker's poll takes its batch before it waits for that budget, because its wait also holds off the processing timeout.
+prefetched while it waits. Workers followed later (`bug-uncharged-connection-state.md`).
 
 **Tests.** `HttpConsumerPoolTest#closesTheNewestRunningPollsAboveTwiceTheMemoryLimit` and `EncodingBudgetTest`.
 
@@ -17,4 +17,4 @@ prefetched while it waits. A worker's poll takes its batch before it waits for t
 ## The rest of lead L21
 
 A disk read is queued before its credit is taken, and the first subscription of a connection is served first. 2,000 consumers at 1,000 different positions in 1.2 GB of 1 MB records halted no broker,
-because a delivery loop runs eight reads at a time and `ClientAccounts` bounds the unsent frames. Starvation between subscriptions was not tested.
+because a delivery loop runs eight reads at a time and `ClientAccounts` bounds the unsent frames. Starvation between subscriptions was not tested, and that part of the lead is open.

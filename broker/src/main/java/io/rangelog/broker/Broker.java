@@ -103,7 +103,8 @@ public final class Broker {
   public static Broker startWithStorage(
       BrokerConfig config, BrokerRuntime runtime, Storage storage, @Nullable TokenTable tokens) {
     RangeBudget rangeBudget = RangeBudget.createDefault();
-    Broker broker = new Broker(
+    Broker broker =
+        new Broker(
             config,
             runtime,
             storage,

@@ -45,8 +45,9 @@ final class TestDataNode implements ControlPlane {
   SimulatedProcess process;
   private final DataPlaneFixture fixture;
   private final int brokerId;
-  private EventLoop loop;
-  private DataNode node;
+  EventLoop loop;
+  DataNode node;
+  DeliveryService delivery;
 
   TestDataNode(DataPlaneFixture fixture, int brokerId) {
     this.fixture = fixture;
@@ -70,7 +71,7 @@ final class TestDataNode implements ControlPlane {
             .setIncarnation(storage.getLineage().getIncarnation())
             .build();
     FlushPolicy flushPolicy = new FlushPolicy();
-    DeliveryService delivery =
+    delivery =
         new DeliveryService(
             config, flushPolicy, loop, List.of(process.createLoop("delivery")), storage);
     node =

@@ -43,6 +43,12 @@ public interface Connection {
    */
   default void setRetainedBytes(long sizeBytes) {}
 
+  /**
+   * Reports the heap of the handler's state whose size the peer controls, such as subscriptions.
+   * Above a limit for all clients, the largest connection of the largest client is closed.
+   */
+  default void setStateBytes(long sizeBytes) {}
+
   /** Stops or resumes reading. Frames that were already read may still arrive after a stop. */
   void setReadEnabled(boolean enabled);
 

@@ -43,6 +43,7 @@ public final class SharedConnection implements ConnectionHandler {
   private long partialReadCount;
   private boolean hasPartialFrame;
   private long sentBytes;
+  private long totalStateBytes;
   private boolean open;
   private boolean closed;
 
@@ -192,6 +193,7 @@ public final class SharedConnection implements ConnectionHandler {
     private @Nullable ConnectionHandler handler;
     private boolean openNotified;
     private boolean ended;
+    private long stateBytes;
 
     /** The connection's {@code sentBytes} after this session's last frame. */
     private long lastFrameEndBytes;
@@ -218,6 +220,15 @@ public final class SharedConnection implements ConnectionHandler {
     @Override
     public long getQueuedBytes() {
       return Math.max(0, connection.getQueuedBytes() - (sentBytes - lastFrameEndBytes));
+    }
+
+    @Override
+    public void setStateBytes(long sizeBytes) {
+      if (!ended && sizeBytes != stateBytes) {
+        totalStateBytes += sizeBytes - stateBytes;
+        stateBytes = sizeBytes;
+        connection.setStateBytes(totalStateBytes);
+      }
     }
 
     @Override
@@ -258,6 +269,7 @@ public final class SharedConnection implements ConnectionHandler {
     }
 
     private boolean endSession() {
+      setStateBytes(0);
       ended = true;
       return sessions.remove(id) != null;
     }

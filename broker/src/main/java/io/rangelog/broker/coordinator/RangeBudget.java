@@ -1,20 +1,20 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.protocol.proto.ControlResponse;
-import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.broker.consumergroup.RequestSender;
-import java.util.Objects;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.runtime.HeapBudget;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;

@@ -35,6 +35,9 @@ final class ConsumeConnection implements ConnectionHandler {
 
   private static final int MAX_RECENT_STREAM_COUNT = 8;
 
+  /** Covers a {@link Subscription} of one interval, and its entries in the maps. */
+  private static final int HEAP_BYTES_PER_STEP = 256;
+
   /** A consumer that gets deliveries must also learn that its requests do not arrive. */
   private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
 
@@ -149,6 +152,7 @@ final class ConsumeConnection implements ConnectionHandler {
   void onTick() {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
     heartbeat.onTick();
+    reportStateBytes();
     resumeBlockedStreams();
   }
 
@@ -177,6 +181,11 @@ final class ConsumeConnection implements ConnectionHandler {
           intervals.forEach(this::registerInterval);
           worker.subscribe(this, request.getStreamId(), intervals, position);
         });
+    reportStateBytes();
+  }
+
+  private void reportStateBytes() {
+    connection.setStateBytes((long) subscriptionNumbers.getStepCount() * HEAP_BYTES_PER_STEP);
   }
 
   private void registerInterval(HashInterval interval) {

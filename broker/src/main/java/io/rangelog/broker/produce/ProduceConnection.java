@@ -36,6 +36,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   private static final int MAX_REJECTED_TOPIC_COUNT = 1 << 16;
 
+  /** Covers the intervals of one rejected topic or refused producer, and their map entry. */
+  private static final int HEAP_BYTES_PER_REJECTION = 256;
+
   private final ProduceService service;
   private final Hello hello;
   private final Connection connection;
@@ -163,6 +166,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       return;
     }
     heartbeat.onTick();
+    connection.setStateBytes(
+        (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
+            * HEAP_BYTES_PER_REJECTION);
     if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       close();
     }

@@ -42,6 +42,10 @@ final class UnconfirmedRefusals {
     return true;
   }
 
+  int getProducerCount() {
+    return refusalsByProducer.size();
+  }
+
   boolean hasRefusal(long topicId, ProducerId producerId, long keyHash) {
     if (refusalsByProducer.isEmpty()) {
       return false;

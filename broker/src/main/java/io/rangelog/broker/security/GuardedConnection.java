@@ -109,6 +109,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void setStateBytes(long sizeBytes) {
+    connection.setStateBytes(sizeBytes);
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     connection.setReadEnabled(enabled);
   }

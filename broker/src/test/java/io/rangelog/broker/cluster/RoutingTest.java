@@ -2,13 +2,13 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,22 +2,22 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.protocol.proto.ClusterStatus;
-import io.rangelog.protocol.proto.ListTopics;
-import io.rangelog.protocol.proto.TopicList;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.ForceOperations.Kind;
+import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.SealList.Seal;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicSettings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -187,7 +187,8 @@ class HeapBudgetTest {
   @Test
   void onlyALargeCreationNeedsTheOtherShards() {
     addRemoteShard(
-        responder -> responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, "no quorum")));
+        responder ->
+            responder.accept(Responses.createFailure(StatusCode.UNAVAILABLE, "no quorum")));
 
     assertThat(createLargeTopic().getFailure().getCode()).isEqualTo(StatusCode.UNAVAILABLE);
     cluster.createTopic(4096);
@@ -203,7 +204,8 @@ class HeapBudgetTest {
     ControlResponse response =
         cluster.awaitForcedRequest(cluster.createForceRequest(Kind.HANDOFF, 1));
 
-    assertThat(response.getFailure().getMessage()).contains("1 of 1 HANDOFF operations were abandoned");
+    assertThat(response.getFailure().getMessage())
+        .contains("1 of 1 HANDOFF operations were abandoned");
   }
 
   @Test

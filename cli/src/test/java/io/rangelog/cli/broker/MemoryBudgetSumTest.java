@@ -169,8 +169,9 @@ final class MemoryBudgetSumTest {
                   .createLimits(limits, config.storage().tailCacheBytes())
                   .maxBufferedBytes()
               * readLimit("runtime.netty.ClientAccounts.TOTAL_LIMIT_FACTOR");
+      bytesByName.put("heap: incomplete requests", clientBytes * LARGE_ARRAY_FACTOR);
       bytesByName.put(
-          "heap: incomplete requests and subscriptions", clientBytes * LARGE_ARRAY_FACTOR);
+          "heap: subscriptions", readLimit("runtime.netty.ClientAccounts.MAX_STATE_BYTES"));
       bytesByName.put("direct: unread responses", clientBytes);
       bytesByName.put(
           "direct: transfers", readLimit("broker.replica.TransferScheduler.MAX_QUEUED_BYTES"));
@@ -193,9 +194,12 @@ final class MemoryBudgetSumTest {
       bytesByName.put("heap: HTTP unacknowledged records", apiLimits.maxUnacknowledgedBytes());
       // Twice the limit for polls and streams, and twice for workers.
       bytesByName.put("heap: HTTP prefetched records", 4 * apiLimits.maxPrefetchedBytes());
+      // A poll may find twice the records that it has waited for.
       bytesByName.put(
           "heap: HTTP encoding",
-          readNumber(encodingBudget, "capacityBytes", readField(encodingBudget, "PROCESS", null)));
+          2
+              * readNumber(
+                  encodingBudget, "capacityBytes", readField(encodingBudget, "PROCESS", null)));
       bytesByName.put(
           "direct: HTTP sockets",
           2 * httpLimits.maxBufferedBytes() + apiLimits.maxUnacknowledgedBytes());

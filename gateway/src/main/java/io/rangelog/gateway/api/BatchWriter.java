@@ -13,13 +13,13 @@ import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.json.RecordJson;
 import io.rangelog.gateway.json.RecordWriter;
 import io.rangelog.protocol.Limits;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
 /** Polls the records of one response or event, and writes them as a JSON array on one line. */
@@ -81,48 +81,74 @@ final class BatchWriter {
   static GroupBatch writeGroupBatch(
       GroupConsumer consumer, PollSettings settings, Request request, ByteBuf output) {
     long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
-    GroupBatch batch;
-    do {
-      batch =
-          consumer.poll(
-              Duration.ofNanos(computeWaitNanos(deadlineNanos)), settings.maxRecordCount());
-    } while (batch.isEmpty() && computeWaitNanos(deadlineNanos) > 0 && request.isConnected());
     try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
       generator.writeStartArray();
       RecordWriter writer = new RecordWriter(generator, settings.includeAppendTime());
-      GroupBatch records = batch;
-      EncodingBudget.PROCESS.runEncoder(
-          countFrameBytes(records), () -> records.forEach(writer::writeRecord));
+      GroupBatch batch = writeGroupRecords(consumer, settings.maxRecordCount(), writer);
+      while (batch.isEmpty() && computeWaitNanos(deadlineNanos) > 0 && request.isConnected()) {
+        waitUntilReady(consumer::notifyWhenReady, computeWaitNanos(deadlineNanos));
+        batch = writeGroupRecords(consumer, settings.maxRecordCount(), writer);
+      }
       generator.writeEndArray();
+      return batch;
     }
-    return batch;
   }
 
   private static void waitForRecords(Consumer consumer, long timeoutNanos) {
     if (timeoutNanos > 0 && consumer.getPrefetchedBytes() == 0) {
-      CompletableFuture<Boolean> ready = new CompletableFuture<>();
-      consumer.notifyWhenReady(() -> ready.complete(true));
-      ready.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join();
+      waitUntilReady(consumer::notifyWhenReady, timeoutNanos);
     }
+  }
+
+  private static void waitUntilReady(Executor whenReady, long timeoutNanos) {
+    CompletableFuture<Boolean> ready = new CompletableFuture<>();
+    whenReady.execute(() -> ready.complete(true));
+    ready.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join();
   }
 
   /** Polls only within the budget, so that the records count as prefetched until then. */
   private static int writeRecords(Consumer consumer, int maxRecordCount, RecordWriter writer) {
-    AtomicInteger recordCount = new AtomicInteger();
-    EncodingBudget.PROCESS.runEncoder(
-        Math.min(consumer.getPrefetchedBytes(), (long) maxRecordCount * Limits.MAX_RECORD_BYTES),
+    return runWithinBudget(
+        consumer::getPrefetchedBytes,
+        maxRecordCount,
         () -> {
           RecordBatch batch = consumer.pollNow(maxRecordCount);
           batch.forEach(writer::writeRecord);
-          recordCount.set(batch.getRecordCount());
+          return batch.getRecordCount();
         });
-    return recordCount.get();
   }
 
-  private static long countFrameBytes(GroupBatch batch) {
-    Set<byte[]> frames = Collections.newSetFromMap(new IdentityHashMap<>());
-    batch.forEach(record -> frames.add(record.getArray()));
-    return frames.stream().mapToLong(frame -> frame.length).sum();
+  private static GroupBatch writeGroupRecords(
+      GroupConsumer consumer, int maxRecordCount, RecordWriter writer) {
+    return runWithinBudget(
+        consumer::getPrefetchedBytes,
+        maxRecordCount,
+        () -> {
+          GroupBatch batch = consumer.pollNow(maxRecordCount);
+          batch.forEach(writer::writeRecord);
+          return batch;
+        });
+  }
+
+  /** Waits again if many more records have arrived during the wait than it was for. */
+  private static <T> T runWithinBudget(
+      LongSupplier getPrefetchedBytes, int maxRecordCount, Supplier<T> poll) {
+    LongSupplier getRecordBytes =
+        () ->
+            Math.min(
+                getPrefetchedBytes.getAsLong(), (long) maxRecordCount * Limits.MAX_RECORD_BYTES);
+    AtomicReference<T> result = new AtomicReference<>();
+    while (result.get() == null) {
+      long chargedBytes = getRecordBytes.getAsLong();
+      EncodingBudget.PROCESS.runEncoder(
+          chargedBytes,
+          () -> {
+            if (getRecordBytes.getAsLong() <= 2 * chargedBytes) {
+              result.set(poll.get());
+            }
+          });
+    }
+    return Objects.requireNonNull(result.get());
   }
 
   /** Polled records cannot be put back, so a poll asks for only as many as are likely to fit. */

@@ -103,12 +103,16 @@ final class WorkerRegistry {
   void closeIdleWorkers() {
     long nowNanos = clock.getAsLong();
     List<IdleWorker> idleWorkers = new ArrayList<>();
+    List<GroupConsumer> runningConsumers = new ArrayList<>();
     entries.forEach(
         (key, entry) -> {
           if (entry.lock.availablePermits() > 0) {
             idleWorkers.add(new IdleWorker(key, entry, nowNanos - entry.lastUseNanos));
+          } else {
+            runningConsumers.add(entry.consumer);
           }
         });
+    limitPrefetchedBytes(runningConsumers);
     idleWorkers.sort(Comparator.comparingLong(IdleWorker::idleNanos));
     long keptBytes = 0;
     for (IdleWorker idle : idleWorkers) {
@@ -117,6 +121,19 @@ final class WorkerRegistry {
         var _ = closeEntry(idle.key(), idle.entry());
       } else if (keptBytes + sizeBytes > maxPrefetchedBytes) {
         idle.entry().consumer.discardPrefetchedRecords();
+      } else {
+        keptBytes += sizeBytes;
+      }
+    }
+  }
+
+  /** The polls above the limit fetch their records again, once it is their turn to encode. */
+  private void limitPrefetchedBytes(List<GroupConsumer> runningConsumers) {
+    long keptBytes = 0;
+    for (GroupConsumer consumer : runningConsumers) {
+      long sizeBytes = consumer.getPrefetchedBytes();
+      if (keptBytes + sizeBytes > maxPrefetchedBytes) {
+        consumer.discardPrefetchedRecords();
       } else {
         keptBytes += sizeBytes;
       }

@@ -3,14 +3,14 @@ package io.rangelog.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.gateway.http.TestRequests;
-import io.rangelog.gateway.http.Route;
-import io.rangelog.gateway.http.Response;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.ProducerCache.RecordSender;
 import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.http.TestRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

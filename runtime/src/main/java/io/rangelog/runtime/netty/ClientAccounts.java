@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import io.rangelog.runtime.HeapBudget;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,13 +22,19 @@ final class ClientAccounts {
   /** Of the total limit. The rest is for responses, and for frames that wait or are stalled. */
   private static final int RESERVED_PERCENT = 75;
 
+  /** Bounds the state of all clients' connections, which unlike a buffer does not drain. */
+  static final long MAX_STATE_BYTES = HeapBudget.getBaseBytes() / 4;
+
   private static final class Account {
     final String clientName;
 
     /** The leases with buffered bytes, least recently changed first. */
     final Set<Lease> bufferingLeases = new LinkedHashSet<>();
 
+    final Set<Lease> statefulLeases = new LinkedHashSet<>();
+
     int connectionCount;
+    long stateBytes;
     long bufferedBytes;
 
     Account(String clientName) {
@@ -39,6 +46,7 @@ final class ClientAccounts {
   private final FramePacer pacer;
   private final Map<String, Account> accountsByName = new HashMap<>();
   private long totalBufferedBytes;
+  private long totalStateBytes;
 
   ClientAccounts(ClientLimits limits) {
     this.limits = limits;
@@ -88,11 +96,26 @@ final class ClientAccounts {
     lease.evictor.accept(reason);
   }
 
+  private void evictLargestState() {
+    Account account =
+        Collections.max(accountsByName.values(), Comparator.comparingLong(each -> each.stateBytes));
+    String reason =
+        String.format(
+            "%s has %d bytes of subscriptions and unconfirmed rejections, and all clients have %d;"
+                + " the limit is %d",
+            account.clientName, account.stateBytes, totalStateBytes, MAX_STATE_BYTES);
+    Lease lease =
+        Collections.max(account.statefulLeases, Comparator.comparingLong(each -> each.stateBytes));
+    lease.release();
+    lease.evictor.accept(reason);
+  }
+
   /** One connection's part of its client's account. */
   final class Lease {
     private final Account account;
     private final Consumer<String> evictor;
     private long bufferedBytes;
+    private long stateBytes;
     private boolean released;
 
     private Lease(Account account, Consumer<String> evictor) {
@@ -123,6 +146,26 @@ final class ClientAccounts {
       }
     }
 
+    void setStateBytes(long sizeBytes) {
+      synchronized (ClientAccounts.this) {
+        if (released) {
+          return;
+        }
+        account.stateBytes += sizeBytes - stateBytes;
+        totalStateBytes += sizeBytes - stateBytes;
+        boolean grew = sizeBytes > stateBytes;
+        stateBytes = sizeBytes;
+        if (sizeBytes > 0) {
+          account.statefulLeases.add(this);
+        } else {
+          account.statefulLeases.remove(this);
+        }
+        while (grew && totalStateBytes > MAX_STATE_BYTES) {
+          evictLargestState();
+        }
+      }
+    }
+
     /** May be called repeatedly. */
     void release() {
       synchronized (ClientAccounts.this) {
@@ -130,6 +173,7 @@ final class ClientAccounts {
           return;
         }
         setBufferedBytes(0);
+        setStateBytes(0);
         released = true;
         if (--account.connectionCount == 0) {
           accountsByName.remove(account.clientName);

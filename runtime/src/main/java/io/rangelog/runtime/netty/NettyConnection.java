@@ -63,6 +63,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long previousFlushBytes;
   private long queuedBytes;
   private long retainedBytes;
+  private long stateBytes;
   private long reportedBytes;
   private long receivedFrameCount;
 
@@ -195,6 +196,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void setRetainedBytes(long sizeBytes) {
     retainedBytes = sizeBytes;
     reportBufferedBytes();
+  }
+
+  @Override
+  public void setStateBytes(long sizeBytes) {
+    if (lease != null && sizeBytes != stateBytes) {
+      stateBytes = sizeBytes;
+      lease.setStateBytes(sizeBytes);
+    }
   }
 
   @Override

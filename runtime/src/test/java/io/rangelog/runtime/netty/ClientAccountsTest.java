@@ -28,6 +28,22 @@ class ClientAccountsTest {
   }
 
   @Test
+  void evictsTheLargestStateOfTheLargestClient() {
+    long tenthBytes = ClientAccounts.MAX_STATE_BYTES / 10;
+    ClientAccounts.Lease closed = acquireLease("c", "closed");
+    closed.setStateBytes(9 * tenthBytes);
+    closed.release();
+    acquireLease("a", "small").setStateBytes(2 * tenthBytes);
+    acquireLease("a", "large").setStateBytes(3 * tenthBytes);
+    acquireLease("b", "other client").setStateBytes(4 * tenthBytes);
+    assertThat(evictedNames).isEmpty();
+
+    acquireLease("c", "new").setStateBytes(2 * tenthBytes);
+
+    assertThat(evictedNames).containsExactly("large");
+  }
+
+  @Test
   void evictsTheStalledConnectionOfTheClientOverItsLimit() {
     acquireLease("b", "other client").setBufferedBytes(5 * MEBIBYTE);
     ClientAccounts.Lease slow = acquireLease("a", "slow");

@@ -39,7 +39,8 @@ class ExpiredPeerCertificateTest {
         createHandler(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE));
     EmbeddedChannel server = new EmbeddedChannel(listener);
     EmbeddedChannel client =
-        new EmbeddedChannel(createHandler(SslContextBuilder.forClient().keyManager(key, certificate)));
+        new EmbeddedChannel(
+            createHandler(SslContextBuilder.forClient().keyManager(key, certificate)));
 
     for (int roundTrip = 0; roundTrip < 3; roundTrip++) {
       transferOutput(client, server);
@@ -70,7 +71,8 @@ class ExpiredPeerCertificateTest {
   private void generateKeyPair(String options) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    String arguments = "-genkeypair -keyalg EC -keystore store -storepass " + PASSWORD + " " + options;
+    String arguments =
+        "-genkeypair -keyalg EC -keystore store -storepass " + PASSWORD + " " + options;
     command.addAll(List.of(arguments.split(" ", -1)));
     assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
         .isZero();

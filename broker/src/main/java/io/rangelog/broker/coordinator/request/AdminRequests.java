@@ -58,7 +58,8 @@ public final class AdminRequests {
   private void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     switch (request.getBodyCase()) {
       case LIST_TOPICS -> responder.accept(listTopics());
-      case CREATE_TOPIC -> createAfterLeases(request, /* expiredTopicId= */ 0, /* isReserved= */ false, responder);
+      case CREATE_TOPIC ->
+          createAfterLeases(request, /* expiredTopicId= */ 0, /* isReserved= */ false, responder);
       case ALTER_TOPIC -> alterTopic(request, responder);
       case DELETE_TOPIC -> deleteTopic(request, responder);
       case FORCE_OPERATIONS -> forceOperations(request, responder);
@@ -108,7 +109,10 @@ public final class AdminRequests {
 
   /** Waits until no client may still resolve the name to a deleted topic. */
   private void createAfterLeases(
-      ControlRequest request, long expiredTopicId, boolean isReserved, Consumer<ControlResponse> responder) {
+      ControlRequest request,
+      long expiredTopicId,
+      boolean isReserved,
+      Consumer<ControlResponse> responder) {
     String name = request.getTopicName();
     deletions.runAfterDeletion(
         name,
@@ -126,13 +130,19 @@ public final class AdminRequests {
             services
                 .loop()
                 .schedule(
-                    NAME_REUSE_DELAY_NANOS, () -> createAfterLeases(request, deletedId, /* isReserved= */ false, responder));
+                    NAME_REUSE_DELAY_NANOS,
+                    () ->
+                        createAfterLeases(request, deletedId, /* isReserved= */ false, responder));
           }
         });
   }
 
   /** {@code isReserved} says that a {@link RangeReservation} has succeeded in this task. */
-  private void createTopic(ControlRequest request, long expiredTopicId, boolean isReserved, Consumer<ControlResponse> responder) {
+  private void createTopic(
+      ControlRequest request,
+      long expiredTopicId,
+      boolean isReserved,
+      Consumer<ControlResponse> responder) {
     long topicId =
         ShardIds.createId(
             services.metadata().getShard(), services.loop().getRandom().nextLong(1, 1L << 56));
@@ -200,7 +210,9 @@ public final class AdminRequests {
       return false;
     }
     responder.accept(
-        createFailure(StatusCode.INVALID_ARGUMENT, budget.describeShortage(addedRangeCount, budget.getFreeRangeCount())));
+        createFailure(
+            StatusCode.INVALID_ARGUMENT,
+            budget.describeShortage(addedRangeCount, budget.getFreeRangeCount())));
     return true;
   }
 

@@ -122,7 +122,8 @@ final class RangeReservation {
     long freeCount = budget.getMaxRangeCount() - budget.countRanges(shard);
     long unusedCount = freeCount - sumForFullestMember(TopicList::getRangeCount);
     long unreservedCount =
-        freeCount - sumForFullestMember(list -> list.getRangeCount() + list.getReservedRangeCount());
+        freeCount
+            - sumForFullestMember(list -> list.getRangeCount() + list.getReservedRangeCount());
     if (rangeCount > unusedCount) {
       refuse(StatusCode.INVALID_ARGUMENT, budget.describeShortage(rangeCount, unusedCount));
     } else if (budget.getReservedRangeCount(shard) > unreservedCount) {

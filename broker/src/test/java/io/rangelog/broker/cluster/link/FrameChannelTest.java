@@ -83,7 +83,9 @@ class FrameChannelTest {
         ClusterConfig.createDefault(0, "rack", "broker:7400", List.of("broker:7400")),
         loop,
         LogStorage.open(
-            StorageConfig.createForSimulation(16), new SimulatedDisk(scheduler.splitRandom()).mount(loop, Assertions::fail), loop),
+            StorageConfig.createForSimulation(16),
+            new SimulatedDisk(scheduler.splitRandom()).mount(loop, Assertions::fail),
+            loop),
         new PeerTrafficMeter(),
         new ClusterClock());
   }

@@ -1,0 +1,106 @@
+package io.rangelog.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.http.TestRequests;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The records of a worker whose poll is running are charged to a budget at all times. */
+@Timeout(60)
+class RunningWorkerMemoryTest {
+  private final List<String> calledMethods = new CopyOnWriteArrayList<>();
+  private volatile long prefetchedBytes;
+
+  private final GroupBatch emptyBatch =
+      createFake(
+          GroupBatch.class,
+          name ->
+              switch (name) {
+                case "isEmpty" -> true;
+                case "iterator" -> Collections.emptyIterator();
+                default -> null;
+              });
+
+  private final GroupConsumer consumer =
+      createFake(
+          GroupConsumer.class,
+          name -> {
+            if (name.equals("getPrefetchedBytes")) {
+              return prefetchedBytes;
+            }
+            calledMethods.add(name);
+            return name.startsWith("poll") ? emptyBatch : null;
+          });
+
+  @Test
+  void runningWorkerAboveTheLimitLosesItsPrefetchedRecords() throws InterruptedException {
+    ApiLimits limits = new ApiLimits(2, 16, 4, 100, 0, Duration.ZERO);
+    RangelogClient client =
+        createFake(RangelogClient.class, name -> name.equals("joinGroup") ? consumer : null);
+    Session session = new ClientPool(_ -> client, 2, 16, () -> 0).acquireSession("");
+    WorkerRegistry registry =
+        new WorkerRegistry(new HttpConsumerPool(limits, () -> 0), limits, () -> 0);
+    String workerId =
+        registry.joinGroup(session, "parcels", "billing", GroupOptions.createDefault());
+
+    for (int sizeBytes : new int[] {100, 101}) {
+      assertThat(calledMethods).isEmpty();
+      prefetchedBytes = sizeBytes;
+      registry.useWorker(
+          new WorkerRegistry.Key(session, "parcels", "billing", workerId),
+          worker -> {
+            registry.closeIdleWorkers();
+            return worker;
+          });
+    }
+
+    assertThat(calledMethods).containsExactly("discardPrefetchedRecords");
+  }
+
+  @Test
+  void workerPollsOnlyWhenItsRecordsFitTheEncodingBudget() throws InterruptedException {
+    prefetchedBytes = 1 << 20;
+    Thread poll =
+        new Thread(
+            () ->
+                BatchWriter.writeGroupBatch(
+                    consumer,
+                    new PollSettings(Duration.ZERO, 10, /* includeAppendTime= */ false),
+                    TestRequests.createEmpty(),
+                    Unpooled.buffer()));
+
+    EncodingBudget.PROCESS.runEncoder(
+        Integer.MAX_VALUE,
+        () -> {
+          poll.start();
+          while (poll.isAlive() && poll.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          assertThat(calledMethods).isEmpty();
+        });
+    poll.join();
+
+    assertThat(calledMethods).containsExactly("pollNow");
+  }
+
+  private static <T> T createFake(Class<T> type, Function<String, Object> resultByMethodName) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> resultByMethodName.apply(method.getName())));
+  }
+}

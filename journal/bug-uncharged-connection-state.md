@@ -1,0 +1,15 @@
+# Subscriptions, rejections and running workers had no common budget
+
+**Found by** a model, by reading the collections of the broker and the gateway. None of the three was shown to halt a real broker.
+
+**Cause.** A consumer could hold 65,536 subscriptions, and a producer 65,536 unconfirmed rejections, on each of 16,384 connections per client. An HTTP worker's running poll took its batch before it waited for
+the encoding budget, and its prefetched records were not counted. 120 workers that read records of 1 MB through a heap of 512 MiB did not exhaust it.
+
+**Fix.** Handlers report that state with `Connection.setStateBytes`. Above a quarter of the base size in total, `ClientAccounts` closes the largest connection of the largest client. Charging it as buffered bytes was rejected:
+it never drains, so healthy consumers would have looked stalled, and been evicted first. A worker now polls within the encoding budget, and running workers lose their prefetched records above 64 MiB.
+
+**Tests.** `ConnectionStateTest`, `ClientAccountsTest#evictsTheLargestStateOfTheLargestClient` and `RunningWorkerMemoryTest`.
+
+**Cost.** A default broker holds about 500,000 subscribed intervals. The 120 workers took 45 s instead of 31 s, in one run each on a busy machine.
+
+**What remains.** `docs/capacity.md` lists three things without a budget: sealed runs, the fixed state of connections and sessions, and pending barriers.
