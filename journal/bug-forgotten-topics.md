@@ -52,6 +52,7 @@ abandoned, and its runs could cut those of the present one.
 - A forgotten open stream was closed at its longest copy, whose tail only one disk held. `MajorityCopier` now copies it first.
 - Damage to any state log marks every copy of the disk as damaged, so its stored markers are not trusted, and its open streams were given
   up (seed 30000049). `MarkerScanner` now reads the markers of such a copy from its blocks, while the shard waits.
+- An open copy listed its unreadable last block, so its stream was closed at an end that no majority could fetch (seed 23000269).
 
 ## Tests
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.ReplicaStatus.State;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.runtime.Disk;
@@ -270,6 +272,27 @@ class BlockRepairTest extends DataPlaneFixture {
     // The other two close the stream below the block, which then no longer matters.
     stream.close(stream.replicas, endPosition, createRun(ALL, 0, endPosition));
     waitUntil(() -> getLastState(a) == State.COMPLETE);
+  }
+
+  @Test
+  void openCopyIsListedWithoutALastBlockThatNoReplicaHas() {
+    sendRecords(RECORD_COUNT);
+    long lastPosition = stream.fence(a);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+    b.losePower();
+    c.losePower();
+    flipDataBit(a, getDataFileBytes(a) - 1);
+    runForMillis(BACKGROUND_WORK_MILLIS);
+
+    a.sendCommand(
+        StreamCommand.newBuilder()
+            .setStream(StreamDescriptor.newBuilder().setStreamId(1L << 40))
+            .setListCopies(StreamCommand.ListCopies.getDefaultInstance()));
+
+    waitUntil(() -> !a.copyLists.isEmpty());
+    assertThat(a.copyLists.getFirst().getCopies(0).getLastPosition())
+        .isEqualTo(a.replicaStatuses.getLast().getLastPosition())
+        .isLessThan(lastPosition);
   }
 
   @Test

@@ -80,7 +80,7 @@ final class ReplicaMetadata {
     CopyList.Copy.Builder copy =
         CopyList.Copy.newBuilder()
             .setStream(metadata.getStream())
-            .setLastPosition(replica.getLastPosition())
+            .setLastPosition(replica.getLastUsablePosition())
             .setLastRecordPosition(replica.getLastRecordPosition())
             .setCommittedPosition(replica.getCommittedPosition());
     if (metadata.hasClosure()) {

@@ -145,6 +145,18 @@ public final class StreamReplica {
     return metadata.getStream();
   }
 
+  /**
+   * Excludes from an open copy the damaged blocks that no intact one follows, as a recovery does.
+   */
+  long getLastUsablePosition() {
+    return !isClosed()
+            && repair != null
+            && repair.isSourceMissing()
+            && repair.getResumePosition() == 0
+        ? Math.min(lastPosition, repair.getIntactPosition())
+        : lastPosition;
+  }
+
   StoredStream getMetadata() {
     return metadata;
   }
