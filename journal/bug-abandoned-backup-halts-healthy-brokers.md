@@ -28,4 +28,5 @@ brokers used to. Its directory is unchanged, and it starts again once the fork h
 **What remains.** The broker serves while it waits for the answer, because its disk may be needed while the root group has no leader. A
 snapshot from the same root term as the restored backup passes the check, and so does a history that ended in an accepted loss of the root
 group. Only the Raft groups of which the disk is a member notice those. If the whole cluster restarts together with such a broker, the others
-have no root leader yet, and can still cache its registry.
+have no root leader yet, and can still cache its registry (`AbandonedHistoryTest#abandonedRegistryIsIgnoredWhileTheWholeClusterStarts`, expected to fail).
+Ignoring every unconfirmed registry is no fix, because a lagging voter needs the newer one to answer a candidate that has joined since.

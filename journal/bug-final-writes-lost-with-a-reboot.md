@@ -20,7 +20,7 @@ its last acknowledged record, with no wait and no `DATA_LOST`.
 **Cost.** The first store after each write-back of that page takes a page fault on the commit path, by default about twice a minute. It was not measured.
 
 **What remains.** A real power loss on a majority whose disks ignore fsync loses the writes that the state directory has not received either, which
-W1 excludes. The remaining evidence is this:
+W1 excludes (`RolledBackReplicasTest#lastWritesThatTheStateDirectoriesLoseTooWaitForAnAcceptance`, expected to fail). The remaining evidence is this:
 
 | Evidence | Use |
 |---|---|

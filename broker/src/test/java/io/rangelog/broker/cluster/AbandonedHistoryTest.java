@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster has returned to an older backup, and one broker then starts on a newer disk. */
 class AbandonedHistoryTest {
@@ -94,6 +95,24 @@ class AbandonedHistoryTest {
     subject.disk = originalDisk;
 
     assertStartStopsOnlySubject(subject);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-abandoned-backup-halts-healthy-brokers.md",
+      withExceptions = AssertionError.class)
+  void abandonedRegistryIsIgnoredWhileTheWholeClusterStarts() {
+    abandonHistory(4);
+    cluster.brokers.forEach(TestBroker::crash);
+    TestBroker subject = cluster.getBroker(3);
+    moveBackupToNewMachine(subject, abandonedBackups);
+
+    cluster.brokers.forEach(TestBroker::startProcess);
+    assertThatThrownBy(() -> cluster.runFor(10_000)).isInstanceOf(MembershipException.class);
+    subject.crash();
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getBroker(1).node.getMemberStatus().mode()).isEqualTo(BrokerMode.ACTIVE);
   }
 
   private void assertAbandonedBackupStops(TestBroker subject) {

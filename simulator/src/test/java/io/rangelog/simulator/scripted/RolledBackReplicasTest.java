@@ -11,8 +11,10 @@ import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica of an open stream loses writes, and all of their disks return. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -107,6 +109,25 @@ class RolledBackReplicasTest {
         replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
     run.startProducer("producer").sendAndWait(Keys.UPPER);
     run.forceOperation(ForceOperations.Kind.SPLIT);
+
+    restore.run();
+    replicas.forEach(BrokerHost::losePower);
+    stateLosses.forEach(Runnable::run);
+
+    assertWaitUntilAcceptance(run, replicas);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-final-writes-lost-with-a-reboot.md",
+      withExceptions = AssertionError.class)
+  void lastWritesThatTheStateDirectoriesLoseTooWaitForAnAcceptance() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(8).start();
+    List<BrokerHost> replicas = handOffToNonMembers(run);
+    Runnable restore = takeSnapshots(replicas);
+    List<Runnable> stateLosses =
+        replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
 
     restore.run();
     replicas.forEach(BrokerHost::losePower);
