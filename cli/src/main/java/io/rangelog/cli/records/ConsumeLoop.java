@@ -2,6 +2,8 @@ package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -25,6 +27,7 @@ final class ConsumeLoop {
 
   private final CountDownLatch finished = new CountDownLatch(1);
   private volatile boolean stopRequested;
+  private volatile boolean printingEnded;
   private boolean dataLost;
   private volatile @Nullable Exception saveFailure;
 
@@ -47,7 +50,11 @@ final class ConsumeLoop {
         var _ =
             saver.scheduleWithFixedDelay(
                 this::saveProgress, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
-        printBatches(maxRecordCount);
+        try {
+          printBatches(maxRecordCount);
+        } finally {
+          printingEnded = true;
+        }
       } finally {
         saveProgress();
         checkSaveFailure();
@@ -78,13 +85,18 @@ final class ConsumeLoop {
   }
 
   /**
-   * A failure is final. Linux reports a write-back error once and drops the unsynced bytes, so the
+   * A failure of the output is final. Linux reports a write-back error once and drops the unsynced bytes, so the
    * next sync would succeed, and the cursor would pass records that the output lacks.
    */
   private synchronized void saveProgress() {
     if (saveFailure == null) {
       try {
         source.saveProgress();
+      } catch (RangelogException e) {
+        // A worker outlasts an outage of its shard, and its next commit covers this one.
+        if (e.getCode() != ErrorCode.TIMEOUT || stopRequested || printingEnded) {
+          saveFailure = e;
+        }
       } catch (IOException | RuntimeException e) {
         saveFailure = e;
       }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.RangelogException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -69,13 +71,67 @@ class ConsumeLoopTest {
     public void close() {}
   }
 
+  /** Its commits time out, except the initial one and those after {@code timeoutCount}. */
+  private static final class UnavailableSource implements RecordSource {
+    private final int timeoutCount;
+    private final Semaphore commits = new Semaphore(0);
+    int saveCount;
+
+    UnavailableSource(int timeoutCount) {
+      this.timeoutCount = timeoutCount;
+    }
+
+    @Override
+    public int printBatch(Duration timeout, int maxRecordCount, Printer printer) {
+      commits.acquireUninterruptibly();
+      return 1;
+    }
+
+    @Override
+    public boolean isAtEnd() {
+      return false;
+    }
+
+    @Override
+    public void saveProgress() {
+      if (++saveCount > 1) {
+        if (saveCount - 1 <= timeoutCount) {
+          throw new RangelogException(ErrorCode.TIMEOUT, "no coordinator");
+        }
+        commits.release();
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+
   @Test
-  void progressIsSavedWhileAWriteIsBlocked() {
+  void workerContinuesAfterAPeriodicCommitTimesOut() {
+    UnavailableSource source = new UnavailableSource(/* timeoutCount= */ 1);
+
+    assertTimeoutPreemptively(Duration.ofSeconds(30), () -> createLoop(source).printRecords(1));
+
+    assertThat(source.saveCount).isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void timeoutOfTheLastCommitIsAnError() {
+    ConsumeLoop loop = createLoop(new UnavailableSource(Integer.MAX_VALUE));
+
+    assertThatThrownBy(() -> loop.printRecords(0)).hasMessageContaining("TIMEOUT");
+  }
+
+  private static ConsumeLoop createLoop(RecordSource source) {
     StandardStreams streams =
         new StandardStreams(
             InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
-    ConsumeLoop loop =
-        new ConsumeLoop(new BlockedSource(), streams, /* includeAppendTime= */ false);
+    return new ConsumeLoop(source, streams, /* includeAppendTime= */ false);
+  }
+
+  @Test
+  void progressIsSavedWhileAWriteIsBlocked() {
+    ConsumeLoop loop = createLoop(new BlockedSource());
 
     assertTimeoutPreemptively(Duration.ofSeconds(30), () -> loop.printRecords(1));
   }
@@ -103,10 +159,7 @@ class ConsumeLoopTest {
   @Test
   void failedSaveIsNotRepeated() {
     FailingSource source = new FailingSource();
-    StandardStreams streams =
-        new StandardStreams(
-            InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
-    ConsumeLoop loop = new ConsumeLoop(source, streams, /* includeAppendTime= */ false);
+    ConsumeLoop loop = createLoop(source);
     assertThatThrownBy(() -> loop.printRecords(Long.MAX_VALUE)).hasMessage("sync failed");
     assertThat(source.saveCount).isEqualTo(2);
   }
