@@ -3,4 +3,4 @@
 An independent model tester found this (`groups/14`).
 
 `BillingWorker` did not catch `DataLostException`. A group passes a loss only with a later commit, so each new process met it again. The
-worker now logs the loss and continues. The fix costs nothing. Only the case shows it; the example has no regular test with an accepted loss.
+worker now logs the loss and continues. The fix costs nothing. The example's `AcceptedLossIT` shows it.

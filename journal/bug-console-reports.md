@@ -8,6 +8,6 @@
 | It said "There is no group" during an outage, with more than 50 topics, and without the right to list groups. | The note did not say what had been listed, and stayed after a failed request. | The note names its scope, and is hidden while the request fails. |
 | A hot key with U+202E reversed the figure beside it. | The key and the figure shared a paragraph of the bidirectional algorithm. | The key is an inline block. `unicode-bidi: isolate` would not do, because U+2069 in a key ends the isolation. |
 
-**Test.** `ConsoleIT.consoleShowsDataAtRiskAndMarksStaleFigures` has one helper method for each row.
+**Test.** `ConsoleIT.consoleShowsDataAtRiskAndMarksStaleFigures` has helper methods for the slow answer, the tab that returns, the failed request, both scopes of the note, and the key.
 
 **Cost.** None.

@@ -85,8 +85,8 @@ final class ConsumeLoop {
   }
 
   /**
-   * A failure of the output is final. Linux reports a write-back error once and drops the unsynced bytes, so the
-   * next sync would succeed, and the cursor would pass records that the output lacks.
+   * A failure of the output is final. Linux reports a write-back error once and drops the unsynced
+   * bytes, so the next sync would succeed, and the cursor would pass records that the output lacks.
    */
   private synchronized void saveProgress() {
     if (saveFailure == null) {

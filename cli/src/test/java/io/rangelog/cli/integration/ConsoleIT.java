@@ -39,7 +39,9 @@ class ConsoleIT {
       CLUSTER.runCommand("topic create deleted --ranges 2 --no-autoscale");
       browser.waitForText("#counters", "Ranges 2");
       assertOldFiguresFadeWhenThePageReturns(browser);
+      assertFiguresFadeInTheDelayAfterASlowResponse(browser);
       assertKeyCannotReverseItsFigure(browser);
+      assertEmptyListNamesItsTopic(browser);
       assertFailureIsNotShownAsAnEmptyList(browser);
       CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
       CLUSTER.tryCommand("produce parcels", createInput(0, 10)).requireSuccess();
@@ -98,6 +100,36 @@ class ConsoleIT {
             return document.getElementById("cluster-error").textContent;
             """);
     assertThat(message).asString().contains("last update at");
+  }
+
+  /** A response that takes 1 s delays the next request by 10 s. */
+  private static void assertFiguresFadeInTheDelayAfterASlowResponse(Browser browser)
+      throws Exception {
+    browser.driver.executeScript(
+        """
+        return import(new URL("polling.js", document.scripts[0].src)).then(({ startPolling }) => {
+          window.slowPanel = document.createElement("p");
+          window.slowRequestCount = 0;
+          startPolling(slowPanel, 0, () => {
+            slowRequestCount++;
+            return new Promise((resolve) => setTimeout(resolve, 1000));
+          });
+        });
+        """);
+    TestCluster.waitUntil(
+        "the figures fade before the second request",
+        () ->
+            Boolean.TRUE.equals(
+                browser.driver.executeScript(
+                    "return slowRequestCount === 1 && slowPanel.textContent.includes('not current')")));
+  }
+
+  /** With more than 50 topics, the page starts with this checkbox cleared. */
+  private static void assertEmptyListNamesItsTopic(Browser browser) throws Exception {
+    String toggle = "document.getElementById('all-topics').click()";
+    browser.driver.executeScript(toggle);
+    browser.waitForText("#no-groups", "The topic deleted has no group");
+    browser.driver.executeScript(toggle);
   }
 
   private static void assertKeyCannotReverseItsFigure(Browser browser) {
