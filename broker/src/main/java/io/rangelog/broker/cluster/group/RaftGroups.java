@@ -209,10 +209,15 @@ public final class RaftGroups {
 
   /**
    * Only a member with a log campaigns, so a group that has lost all its disks needs one. The first
-   * entry is a prefix of every log, and wins only a unanimous ballot in which no disk has more.
+   * entry is a prefix of every log, and wins only a unanimous ballot in which no disk has more. A
+   * ballot asks only registered disks, so candidates on other disks could each win one alone.
    */
   private void bootstrapLostGroups() {
     ClusterView view = environment.store().getView();
+    Registration registration = view.findBroker(local.getBrokerId());
+    if (registration == null || registration.getDiskId() != local.getDiskId()) {
+      return;
+    }
     for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
       if (leaders.findLeader(group) == null
           && leaders.getVoterIds(group).stream().allMatch(this::hasAcceptedLoss)) {
