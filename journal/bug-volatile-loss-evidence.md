@@ -47,4 +47,3 @@ a new machine, an election without a verified majority waits for every registere
 - A broker stores an announced term within a tick. A partial restore is missed if every unrestored broker was down or cut off since the backup.
   The streams that the shard has forgotten are then kept.
 - L22 is the wait for a registered broker that was gone before the backup. It is by design (I8), and the runbook now has the step.
-- Random simulator runs still lose no record and restore no whole cluster (K38).

@@ -2,7 +2,6 @@ package io.rangelog.simulator;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.rangelog.simulator.scenario.SimulationScenario;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.Iterator;
@@ -129,7 +128,7 @@ public final class Campaign implements Callable<Integer> {
           CompletableFuture.runAsync(
               () -> output.printf("seed %d has been running for %d s%n", seed, SLOW_SEED_SECONDS),
               CompletableFuture.delayedExecutor(SLOW_SEED_SECONDS, TimeUnit.SECONDS));
-      RunResult result = new Simulation(SimulationScenario.draw(seed), trace ? output : null).run();
+      RunResult result = Simulation.runSeed(seed, trace ? output : null);
       slowSeedWarning.cancel(false);
       report.addResult(result);
       printResult(result, output);

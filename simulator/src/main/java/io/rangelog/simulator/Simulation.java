@@ -15,6 +15,7 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.loss.LossSimulation;
 import io.rangelog.simulator.observation.ClientFrameObserver;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.ProtocolStep;
@@ -86,7 +87,15 @@ public final class Simulation {
   }
 
   public static RunResult runSeed(long seed) {
-    return new Simulation(SimulationScenario.draw(seed), null).run();
+    return runSeed(seed, null);
+  }
+
+  /** Runs {@code seed}, and prints its trace to {@code traceOutput} unless that is null. */
+  public static RunResult runSeed(long seed, @Nullable PrintWriter traceOutput) {
+    SimulationScenario scenario = SimulationScenario.draw(seed);
+    return seed >= SimulationScenario.FIRST_LOSS_SEED
+        ? new LossSimulation(scenario, traceOutput).run()
+        : new Simulation(scenario, traceOutput).run();
   }
 
   /** Runs once. A violation or an exception in a broker or client becomes the result's failure. */

@@ -16,6 +16,7 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
+import io.rangelog.simulator.observation.StorageObserver;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The broker hosts of one run. Their storage and metadata report to the {@link ClusterModel}. */
 public final class SimulatedCluster {
@@ -35,6 +37,7 @@ public final class SimulatedCluster {
   private final List<BrokerHost> brokers = new ArrayList<>();
   private long clusterId;
   private boolean observed = true;
+  private @Nullable StorageObserver storageObserver;
 
   public SimulatedCluster(
       Scheduler scheduler,
@@ -45,6 +48,7 @@ public final class SimulatedCluster {
     this.network = network;
     this.model = model;
     this.scenario = scenario;
+    this.storageObserver = model;
     this.shardObserver = new ShardObserver(model);
     this.random = scheduler.splitRandom();
   }
@@ -55,6 +59,13 @@ public final class SimulatedCluster {
    */
   public void disableObservation() {
     observed = false;
+    storageObserver = null;
+  }
+
+  /** Like {@link #disableObservation}, but the brokers' storage reports to {@code observer}. */
+  public void observeOnlyStorage(StorageObserver observer) {
+    observed = false;
+    storageObserver = observer;
   }
 
   /** Starts a broker with the next ID on an empty disk. */
@@ -129,7 +140,9 @@ public final class SimulatedCluster {
         Broker.start(
             config,
             runtime,
-            observed ? new ObservedStorage(storage, brokerId, model) : storage,
+            storageObserver == null
+                ? storage
+                : new ObservedStorage(storage, brokerId, storageObserver),
             shard -> {
               TopicShard topicShard =
                   new TopicShard(

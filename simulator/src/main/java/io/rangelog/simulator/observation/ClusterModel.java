@@ -12,6 +12,7 @@ import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;
+import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The global state that no single broker has: committed metadata, and every copy of every block.
  */
-public final class ClusterModel {
+public final class ClusterModel implements StorageObserver {
   private final History history;
   private final LongSupplier clock;
   private final List<ClusterListener> listeners = new ArrayList<>();
@@ -196,6 +197,7 @@ public final class ClusterModel {
     fillersAllowed = true;
   }
 
+  @Override
   public void recordAppend(int brokerId, Block encoded) {
     StreamModel stream = getStream(encoded.getStreamId());
     long contentHash =
@@ -223,6 +225,7 @@ public final class ClusterModel {
     publish(listener -> listener.onAppend(brokerId, stream, block));
   }
 
+  @Override
   public void recordDurable(int brokerId, long streamId, long position) {
     StreamModel.Copy copy = getStream(streamId).getCopy(brokerId);
     // The stream may have been deleted since the sync call.
@@ -230,6 +233,7 @@ public final class ClusterModel {
     copy.maxDurablePosition = Math.max(copy.maxDurablePosition, position);
   }
 
+  @Override
   public void recordDelete(int brokerId, long streamId) {
     if (isUnobservedStream(streamId)) {
       return;
@@ -253,7 +257,18 @@ public final class ClusterModel {
     }
   }
 
-  void recordProcess(int brokerId, long diskId, Lineage lineage) {
+  @Override
+  public void recordBlockRepair(int brokerId) {
+    publish(listener -> listener.onBlockRepair(brokerId));
+  }
+
+  @Override
+  public StateLog observeStateLog(int brokerId, String name, StateLog log) {
+    return ObservedRaftLog.observeLog(log, name, brokerId, raftLogs);
+  }
+
+  @Override
+  public void recordProcess(int brokerId, long diskId, Lineage lineage) {
     diskIdsByBrokerId.put(brokerId, diskId);
     lineagesByBrokerId.put(brokerId, lineage);
     startNanosByIncarnation.put(lineage.getIncarnation(), getNowNanos());
@@ -295,7 +310,7 @@ public final class ClusterModel {
     }
   }
 
-  /** Takes what a restarted broker found on its disk. */
+  @Override
   public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
     if (damagedBrokerIds.contains(brokerId)) {
       recordDiskLoss(brokerId);

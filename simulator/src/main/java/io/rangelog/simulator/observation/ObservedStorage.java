@@ -18,24 +18,24 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Forwards to a broker's storage, and reports appends, syncs and deletions to the model. */
+/** Forwards to a broker's storage, and reports appends, syncs and deletions to an observer. */
 public final class ObservedStorage implements Storage {
   private final Storage delegate;
   private final int brokerId;
-  private final ClusterModel model;
+  private final StorageObserver observer;
   private Map<Long, Long> unsyncedPositions = new LinkedHashMap<>();
 
-  public ObservedStorage(Storage delegate, int brokerId, ClusterModel model) {
+  public ObservedStorage(Storage delegate, int brokerId, StorageObserver observer) {
     this.delegate = delegate;
     this.brokerId = brokerId;
-    this.model = model;
-    model.recordProcess(brokerId, delegate.getDiskId(), delegate.getLineage());
-    model.recordRecovery(brokerId, delegate.getRecoveredStreams());
+    this.observer = observer;
+    observer.recordProcess(brokerId, delegate.getDiskId(), delegate.getLineage());
+    observer.recordRecovery(brokerId, delegate.getRecoveredStreams());
   }
 
   @Override
   public void append(Block block) {
-    model.recordAppend(brokerId, block);
+    observer.recordAppend(brokerId, block);
     unsyncedPositions.put(block.getStreamId(), block.getLastPosition());
     delegate.append(block);
   }
@@ -47,14 +47,14 @@ public final class ObservedStorage implements Storage {
     delegate.sync(
         () -> {
           positions.forEach(
-              (streamId, position) -> model.recordDurable(brokerId, streamId, position));
+              (streamId, position) -> observer.recordDurable(brokerId, streamId, position));
           callback.run();
         });
   }
 
   @Override
   public void deleteStream(long streamId) {
-    model.recordDelete(brokerId, streamId);
+    observer.recordDelete(brokerId, streamId);
     unsyncedPositions.remove(streamId);
     delegate.deleteStream(streamId);
   }
@@ -175,7 +175,7 @@ public final class ObservedStorage implements Storage {
       List<Block> blocks,
       long endPosition,
       Consumer<BlockBoundary> callback) {
-    model.publish(listener -> listener.onBlockRepair(brokerId));
+    observer.recordBlockRepair(brokerId);
     delegate.overwriteBlocks(streamId, start, blocks, endPosition, callback);
   }
 
@@ -191,7 +191,6 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public StateLog openStateLog(String name, EventLoop loop) {
-    return ObservedRaftLog.observeLog(
-        delegate.openStateLog(name, loop), name, brokerId, model.getRaftLogs());
+    return observer.observeStateLog(brokerId, name, delegate.openStateLog(name, loop));
   }
 }

@@ -85,7 +85,8 @@ final class ConfigDraws {
       RandomGenerator random,
       int maxProducerCount,
       int maxSpanCount,
-      long producerIdleTimeoutNanos) {
+      long producerIdleTimeoutNanos,
+      boolean keepsResolvedSpans) {
     DataPlaneConfig defaults = DataPlaneConfig.createDefault();
     return new DataPlaneConfig(
         defaults.leaderTimeoutNanos(),
@@ -100,7 +101,9 @@ final class ConfigDraws {
         maxProducerCount,
         producerIdleTimeoutNanos,
         maxSpanCount,
-        /* maxResolvedSpanCount= */ Draws.drawCount(random, 1, 1024),
+        /* maxResolvedSpanCount= */ keepsResolvedSpans
+            ? defaults.maxResolvedSpanCount()
+            : Draws.drawCount(random, 1, 1024),
         /* producerPageBytes= */ Draws.drawCount(random, 32, 128 << 10));
   }
 }

@@ -58,16 +58,24 @@ public record SimulationScenario(
   /** Lower seeds draw neither a small span budget nor a short producer window. */
   public static final long FIRST_SMALL_LIMIT_SEED = 20_000_000;
 
+  /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
+  public static final long FIRST_LOSS_SEED = 30_000_000;
+
   public static SimulationScenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
+    boolean losesRecords = seed >= FIRST_LOSS_SEED;
     int brokerCount =
-        Draws.drawElement(random, List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9, 12));
+        Draws.drawElement(
+            random,
+            losesRecords
+                ? List.of(3, 3, 3, 4, 4, 5, 6, 8)
+                : List.of(1, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7, 8, 9, 12));
     // Clients forward their records only in a large cluster, and only to many leaders.
     boolean manyLeaders = brokerCount >= 9;
-    boolean joins = brokerCount > 3 && Draws.drawChance(random, 0.3);
+    boolean joins = !losesRecords && brokerCount > 3 && Draws.drawChance(random, 0.3);
     RandomGenerator limitRandom = new SplittableRandom(~seed);
-    boolean expiresProducerIds = Draws.drawChance(limitRandom, 0.02);
-    boolean hasSmallLimits = seed >= FIRST_SMALL_LIMIT_SEED;
+    boolean expiresProducerIds = !losesRecords && Draws.drawChance(limitRandom, 0.02);
+    boolean hasSmallLimits = !losesRecords && seed >= FIRST_SMALL_LIMIT_SEED;
     long idleTimeoutNanos =
         hasSmallLimits && Draws.drawChance(limitRandom, 0.03)
             ? SHORT_IDLE_TIMEOUT_NANOS
@@ -104,7 +112,8 @@ public record SimulationScenario(
             random,
             expiresProducerIds ? SMALL_PRODUCER_LIMIT : LARGE_PRODUCER_LIMIT,
             maxSpanCount,
-            idleTimeoutNanos),
+            idleTimeoutNanos,
+            /* keepsResolvedSpans= */ losesRecords),
         IntStream.range(0, Draws.drawChance(random, 0.25) && !expiresProducerIds ? 2 : 1)
             .mapToObj(index -> TopicPlan.draw(random, "topic" + index, manyLeaders ? 8 : 1))
             .map(plan -> plan.limitRetention(idleTimeoutNanos))

@@ -1,0 +1,24 @@
+# Random runs that lose records
+
+`LossBudget` leaves every record a copy, so no random run checked how a loss is reported (K38). The seeds from 30,000,000 on now
+[lose records and restore whole clusters](../docs/simulation.md#loss-runs).
+
+## Design
+
+`ClusterModel` and its checkers assume one history: a stream ID means one stream, and committed metadata only grows. Exempting losses and restores
+there would have weakened them for all seeds. The loss runs therefore have their own driver, and observe only the storage calls and the clients.
+
+## What they found
+
+- [Empty brokers each led a root group](bug-empty-brokers-lead-root-alone.md).
+- Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bug-forgotten-topics.md) then gave up forgotten open streams that two disks held intact.
+- Health names no broker for a shard that has lost all its members.
+
+## Failures that were errors of the checker
+
+| Failure | Why the product is right |
+|---|---|
+| `STALE_SEQUENCE` for a resent record | The scenario drew a limit of as little as one span per producer. Loss runs now keep the default. |
+| A reader "skipped" a record after a restore | The backup held a send in flight, which the restore committed at its first position. The reader had received its retry at a later one. Only that case is allowed. |
+| `DUPLICATE` for a destroyed record | It came before the acceptance, from a leader that could not know of the loss. It is allowed until health is `ok`, and the record must lie in a reported loss. |
+| Four of five restored disks lost records silently | The fifth broker had stopped at the time of their backups, so this was a restore of the whole cluster. That broker now runs for at least 3 s longer. |

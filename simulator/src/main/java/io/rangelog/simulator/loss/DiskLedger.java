@@ -1,0 +1,84 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.StorageObserver;
+import io.rangelog.storage.RecoveredStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Where each record was appended, and how much of each stream each disk holds durably. */
+final class DiskLedger implements StorageObserver {
+  private final History history;
+  private final LongSupplier clock;
+  private final Map<SentRecord, List<StoredRecord>> appearancesByRecord = new HashMap<>();
+  private final Map<Integer, Map<Long, Long>> durablePositionsByBrokerId = new HashMap<>();
+  private long latestStreamId;
+
+  DiskLedger(History history, LongSupplier clock) {
+    this.history = history;
+    this.clock = clock;
+  }
+
+  /** Returns the appearances of {@code record} in the order of their first append. */
+  List<StoredRecord> getAppearances(SentRecord record) {
+    return appearancesByRecord.getOrDefault(record, List.of());
+  }
+
+  /** Returns the broker's durable position of each stream, by stream ID. */
+  Map<Long, Long> getDurablePositions(int brokerId) {
+    return durablePositionsByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
+  }
+
+  /** Returns whether the broker has a copy of the stream that got the latest record. */
+  boolean holdsLatestStream(int brokerId) {
+    return getDurablePositions(brokerId).containsKey(latestStreamId);
+  }
+
+  void addAppearance(SentRecord record, long streamId, long position) {
+    List<StoredRecord> appearances =
+        appearancesByRecord.computeIfAbsent(record, _ -> new ArrayList<>(1));
+    if (appearances.stream()
+        .noneMatch(known -> known.streamId() == streamId && known.position() == position)) {
+      appearances.add(new StoredRecord(record, streamId, position, clock.getAsLong()));
+      latestStreamId = streamId;
+    }
+  }
+
+  @Override
+  public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
+    Map<Long, Long> positions = getDurablePositions(brokerId);
+    positions.clear();
+    recoveredStreams.forEach(stream -> positions.put(stream.streamId(), stream.lastPosition()));
+  }
+
+  @Override
+  public void recordAppend(int brokerId, Block encoded) {
+    RecordView view = new RecordView();
+    for (int index = 0; index < encoded.getRecordCount(); index++) {
+      int offset = encoded.getRecordOffset(index);
+      view.read(
+          new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
+      addAppearance(
+          history.getRecordByValue(view.getArray(), view.getValueOffset(), view.getValueLength()),
+          encoded.getStreamId(),
+          encoded.getRecordPosition(index));
+    }
+  }
+
+  @Override
+  public void recordDurable(int brokerId, long streamId, long position) {
+    getDurablePositions(brokerId).put(streamId, position);
+  }
+
+  @Override
+  public void recordDelete(int brokerId, long streamId) {
+    getDurablePositions(brokerId).remove(streamId);
+  }
+}

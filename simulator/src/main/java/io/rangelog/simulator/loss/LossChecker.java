@@ -1,0 +1,122 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Judges one topic after its incidents. A record that was acknowledged or delivered may be missing
+ * only if a restore dropped it, or if no disk held it after an accepted loss. In the second case,
+ * every application that has not received it must have been told.
+ *
+ * @param finalRead a read from earliest to the end, after the last incident
+ * @param runningReads the consumers and groups that ran through the incidents
+ */
+record LossChecker(
+    DiskLedger ledger, List<Incident> incidents, ReadLog finalRead, List<ReadLog> runningReads) {
+
+  /** Returns whether the running reads have all records and reports that the final read has. */
+  boolean haveReadsCaughtUp(List<SentRecord> records) {
+    return runningReads.stream()
+            .allMatch(
+                read -> finalRead.getDeliveries().stream().noneMatch(each -> isSkipped(read, each)))
+        && records.stream()
+            .filter(SentRecord::isAcknowledged)
+            .flatMap(record -> ledger.getAppearances(record).stream())
+            .filter(stored -> !finalRead.hasReceived(stored) && finalRead.isReportedLost(stored))
+            .allMatch(stored -> listUninformedReads(stored).isEmpty());
+  }
+
+  /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
+  int checkRecords(List<SentRecord> records) {
+    for (ReadLog read : runningReads) {
+      for (ReadLog.Delivery delivery : finalRead.getDeliveries()) {
+        if (isSkipped(read, delivery)) {
+          throw new Violation(Property.P3, "%s skipped the surviving %s", read, delivery);
+        }
+      }
+    }
+    int missingCount = 0;
+    for (SentRecord record : records) {
+      missingCount += checkRecord(record) ? 1 : 0;
+    }
+    return missingCount;
+  }
+
+  /**
+   * A backup can hold a send that was still in flight, which the restore then commits. An
+   * application that has received its retry at a later position has not missed the record.
+   */
+  private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {
+    return ledger.getAppearances(delivery.record()).stream()
+        .noneMatch(stored -> stored.position() >= delivery.position() && read.hasReceived(stored));
+  }
+
+  /** Returns whether an acknowledged or delivered appearance of {@code record} is missing. */
+  private boolean checkRecord(SentRecord record) {
+    List<StoredRecord> appearances = ledger.getAppearances(record);
+    List<StoredRecord> surviving = appearances.stream().filter(finalRead::hasReceived).toList();
+    if (surviving.size() > 1) {
+      throw new Violation(Property.P4, "a record is stored twice: %s", surviving);
+    }
+    if (!surviving.isEmpty()
+        && record.getSends().stream()
+            .allMatch(send -> send.outcome() == SentRecord.Outcome.NOT_STORED)) {
+      throw new Violation(Property.P5, "%s was read, but no send stored it", record);
+    }
+    boolean missing = false;
+    for (StoredRecord stored : appearances) {
+      if (!surviving.contains(stored)
+          && runningReads.stream().anyMatch(read -> read.hasReceived(stored))) {
+        checkMissing(List.of(stored), stored.appendNanos(), "delivered");
+        missing = true;
+      }
+    }
+    for (SentRecord.Send send : record.getSends()) {
+      // A deposed leader may have appended the record too, so any of these may be the stored one.
+      List<StoredRecord> candidates =
+          appearances.stream().filter(stored -> stored.appendNanos() <= send.endNanos()).toList();
+      if (send.outcome().isAcknowledgement()
+          && candidates.stream().noneMatch(surviving::contains)) {
+        checkMissing(candidates, send.startNanos(), "acknowledged by " + send);
+        missing = true;
+      }
+    }
+    return missing;
+  }
+
+  /** Requires that an incident after {@code storedNanos} explains the lack of one candidate. */
+  private void checkMissing(List<StoredRecord> candidates, long storedNanos, String evidence) {
+    List<Incident> laterIncidents =
+        incidents.stream().filter(incident -> incident.getEndNanos() >= storedNanos).toList();
+    String reason = "no restore dropped it, and each later loss left it on a disk";
+    for (StoredRecord stored : candidates) {
+      for (Incident incident : laterIncidents) {
+        if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
+          return;
+        }
+        if (incident instanceof Incident.DiskLoss loss && loss.hasDestroyed(stored)) {
+          List<ReadLog> uninformedReads = listUninformedReads(stored);
+          if (loss.isAccepted() && uninformedReads.isEmpty()) {
+            return;
+          }
+          reason =
+              loss.isAccepted()
+                  ? "no DATA_LOST covered it for " + uninformedReads
+                  : "no operator accepted the loss at %d ns".formatted(loss.getNanos());
+          break;
+        }
+      }
+    }
+    throw new Violation(
+        Property.P1, "%s lacks a record, but %s: %s, %s", finalRead, reason, candidates, evidence);
+  }
+
+  private List<ReadLog> listUninformedReads(StoredRecord stored) {
+    return Stream.concat(Stream.of(finalRead), runningReads.stream())
+        .filter(read -> !read.hasReceived(stored) && !read.isReportedLost(stored))
+        .toList();
+  }
+}

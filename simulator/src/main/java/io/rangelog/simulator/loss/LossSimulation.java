@@ -1,0 +1,164 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.RunResult;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.SimulationScenario;
+import io.rangelog.simulator.trace.LogCapture;
+import io.rangelog.simulator.trace.TraceHash;
+import io.rangelog.simulator.trace.Tracer;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One loss run: up to three incidents under a workload, each with its recovery, and the checks. */
+public final class LossSimulation {
+  /** Exceeds the send timeout, the longest pause of a client and the longest lag of a reader. */
+  private static final long STAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(150);
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final SimulationScenario scenario;
+  private final Scheduler scheduler;
+  private final History history = new History();
+  private final DiskLedger ledger;
+  private final SimulatedCluster cluster;
+  private final LossWorkload workload;
+  private final TraceHash traceHash;
+  private final @Nullable Tracer tracer;
+  private final List<Incident> incidents = new ArrayList<>();
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+
+  /** Prepares a run, which prints its trace to {@code traceOutput} unless that is null. */
+  public LossSimulation(SimulationScenario scenario, @Nullable PrintWriter traceOutput) {
+    this.scenario = scenario;
+    scheduler = new Scheduler(scenario.seed());
+    SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+    tracer = traceOutput == null ? null : new Tracer(scheduler, traceOutput);
+    if (tracer != null) {
+      network.addObserver(tracer);
+    }
+    traceHash = new TraceHash(scheduler);
+    network.addObserver(traceHash);
+    ledger = new DiskLedger(history, scheduler::getNowNanos);
+    cluster =
+        new SimulatedCluster(
+            scheduler, network, new ClusterModel(history, scheduler::getNowNanos), scenario);
+    cluster.observeOnlyStorage(ledger);
+    workload = new LossWorkload(scheduler, network, history, scenario);
+  }
+
+  /** Runs once. A violation or an exception in a broker or client becomes the result's failure. */
+  public RunResult run() {
+    LogCapture.setSink(tracer == null ? null : tracer::printLine);
+    Throwable failure = null;
+    try {
+      runIncidents();
+      checkTopics();
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    history.getRecords().stream()
+        .flatMap(record -> record.getSends().stream())
+        .forEach(send -> addCount("send " + send.outcome(), 1));
+    return new RunResult(
+        scenario.seed(), traceHash.getHash(), scheduler.getNowNanos(), counts, failure);
+  }
+
+  private void runIncidents() {
+    printTrace(scenario.toString());
+    // Each incident has its own generator, so a change of the product keeps a seed's incidents.
+    SplittableRandom random = new SplittableRandom(~scenario.seed());
+    RecoveryOperator operator =
+        new RecoveryOperator(workload.getAdminSession(), cluster, history, random.split());
+    for (int index = 0; index < scenario.brokerCount(); index++) {
+      cluster.addBroker();
+    }
+    waitUntil("formation", () -> cluster.findClusterId() != 0);
+    for (int count = Draws.drawCount(random, 1, 8); count > 0; count--) {
+      workload.addTopic();
+    }
+    operator.waitForHealth();
+    for (int count = Draws.drawCount(random, 1, 3); count > 0; count--) {
+      waitUntil("topic creation", () -> !workload.hasPendingCreations());
+      scheduler.runFor(Draws.drawNanos(random, 100, 10_000));
+      IncidentInjector injector =
+          new IncidentInjector(
+              scheduler, cluster, workload, ledger, random.split(), this::handleFault);
+      if (Draws.drawChance(random, 0.3)) {
+        incidents.add(injector.restoreCluster());
+        operator.waitForHealth();
+      } else {
+        Incident.DiskLoss loss = injector.loseDisks();
+        incidents.add(loss);
+        operator.recoverFromLoss(loss);
+        addCount("acceptances of loss", loss.isAccepted() ? 1 : 0);
+      }
+      printTrace("HEALTHY");
+    }
+    waitUntil("topic creation", () -> !workload.hasPendingCreations());
+    scheduler.runFor(Draws.drawNanos(random, 3_000, 15_000));
+    workload.stop();
+    waitUntil("sends", () -> !workload.hasPendingSends());
+  }
+
+  private void checkTopics() {
+    printTrace("FINAL READS");
+    workload.getReadsByTopic().forEach(this::checkTopic);
+  }
+
+  private void checkTopic(HistoryTopic topic, List<ReadLog> runningReads) {
+    ReadLog finalRead = new ReadLog(topic, "the final read", /* atLeastOnce= */ false);
+    waitUntil(finalRead.toString(), workload.startFinalRead(finalRead)::isFinished);
+    LossChecker checker = new LossChecker(ledger, incidents, finalRead, runningReads);
+    List<SentRecord> records =
+        history.getRecords().stream().filter(record -> record.getTopic().equals(topic)).toList();
+    // The running applications may still have to receive records, or the report of a loss.
+    long deadlineNanos = scheduler.getNowNanos() + STAGE_TIMEOUT_NANOS;
+    while (scheduler.getNowNanos() < deadlineNanos && !checker.haveReadsCaughtUp(records)) {
+      scheduler.runFor(POLL_INTERVAL_NANOS);
+    }
+    addCount("records lost or dropped", checker.checkRecords(records));
+    addCount("topics lost or dropped", finalRead.isTopicMissing() ? 1 : 0);
+    addCount("reports of DATA_LOST", runningReads.stream().mapToInt(ReadLog::getReportCount).sum());
+  }
+
+  private void waitUntil(String stage, BooleanSupplier condition) {
+    long deadlineNanos = scheduler.getNowNanos() + STAGE_TIMEOUT_NANOS;
+    while (!condition.getAsBoolean()) {
+      if (scheduler.getNowNanos() >= deadlineNanos) {
+        throw new Violation(Property.CONVERGENCE, "%s did not finish", stage);
+      }
+      scheduler.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  private void handleFault(String description) {
+    printTrace("FAULT " + description);
+    addCount("fault " + description.substring(0, description.indexOf(':')), 1);
+  }
+
+  private void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  private void printTrace(String text) {
+    if (tracer != null) {
+      tracer.printLine(text);
+    }
+  }
+}

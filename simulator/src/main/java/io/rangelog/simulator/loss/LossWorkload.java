@@ -1,0 +1,175 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.SimulationScenario;
+import io.rangelog.simulator.scenario.TopicPlan;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.simulator.workload.MemoryCheckpointStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The topics of a loss run, and the applications that keep running through its incidents. */
+final class LossWorkload {
+  private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(7);
+  private static final List<ForceOperations.Kind> OPERATION_KINDS =
+      List.of(ForceOperations.Kind.SPLIT, ForceOperations.Kind.MERGE, ForceOperations.Kind.HANDOFF);
+
+  private final RandomGenerator random;
+  private final History history;
+  private final ClientSession adminSession;
+  private final List<ClientHost> clientHosts;
+  private final Map<HistoryTopic, List<ReadLog>> readsByTopic = new LinkedHashMap<>();
+  private final List<RetryingWriter> writers = new ArrayList<>();
+  private final List<ResumingReader> readers = new ArrayList<>();
+  private int topicCount;
+  private int pendingCreationCount;
+  private boolean stopped;
+
+  LossWorkload(
+      Scheduler scheduler, SimulatedNetwork network, History history, SimulationScenario scenario) {
+    this.random = scheduler.splitRandom();
+    this.history = history;
+    ClientConfig.Builder config = ClientConfig.createBuilder(scenario.getSeedAddresses());
+    this.adminSession = new ClientHost(scheduler, network, "admin", config).getSession();
+    this.clientHosts =
+        IntStream.range(0, scenario.clientCount())
+            .mapToObj(index -> new ClientHost(scheduler, network, "client" + index, config))
+            .toList();
+  }
+
+  /** Returns the session of a client that is never paused. */
+  ClientSession getAdminSession() {
+    return adminSession;
+  }
+
+  List<ClientHost> getClientHosts() {
+    return clientHosts;
+  }
+
+  Map<HistoryTopic, List<ReadLog>> getReadsByTopic() {
+    return readsByTopic;
+  }
+
+  /** Creates a topic, and starts its applications once it exists. */
+  void addTopic() {
+    pendingCreationCount++;
+    createTopic(
+        new TopicPlan(
+            new HistoryTopic("topic" + topicCount++, RETENTION_NANOS),
+            Draws.drawCount(random, 1, 4),
+            /* autoscale= */ Draws.drawChance(random, 0.3),
+            /* splitRecordsPerSecond= */ Draws.drawLogUniform(random, 2, 100),
+            /* keyCount= */ Draws.drawCount(random, 2, 100)));
+  }
+
+  /** Starts no more sends, forced operations or lag. */
+  void stop() {
+    stopped = true;
+    writers.forEach(RetryingWriter::stop);
+    readers.forEach(ResumingReader::stopLagging);
+  }
+
+  boolean hasPendingCreations() {
+    return pendingCreationCount > 0;
+  }
+
+  boolean hasPendingSends() {
+    return writers.stream().anyMatch(RetryingWriter::hasPendingSends);
+  }
+
+  /** Starts a read from earliest to the end. */
+  ResumingReader startFinalRead(ReadLog log) {
+    ResumingReader reader = new ResumingReader(adminSession, random, history, log, true, 0);
+    reader.start();
+    return reader;
+  }
+
+  private void createTopic(TopicPlan plan) {
+    adminSession.handleResult(
+        adminSession
+            .client()
+            .getAdmin()
+            .createTopicAsync(plan.topic().name(), plan.rangeCount(), plan.createSettings()),
+        _ -> startApplications(plan),
+        failure -> {
+          if (ClientSession.hasCode(failure, ErrorCode.TOPIC_ALREADY_EXISTS)) {
+            startApplications(plan);
+          } else {
+            ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
+            createTopic(plan);
+          }
+        });
+  }
+
+  private void startApplications(TopicPlan plan) {
+    pendingCreationCount--;
+    HistoryTopic topic = plan.topic();
+    List<ReadLog> reads = new ArrayList<>();
+    readsByTopic.put(topic, reads);
+    for (int index = random.nextInt(2); index >= 0; index--) {
+      ClientSession session = random.nextBoolean() ? adminSession : drawSession();
+      writers.add(new RetryingWriter(session, random, history, plan, "writer" + index));
+      session.loop().execute(writers.getLast()::start);
+    }
+    for (long maxLagNanos : List.of(0L, Draws.drawNanos(random, 1_000, 30_000))) {
+      ClientSession session = drawSession();
+      reads.add(new ReadLog(topic, "reader" + reads.size(), /* atLeastOnce= */ false));
+      readers.add(
+          new ResumingReader(session, random, history, reads.getLast(), false, maxLagNanos));
+      session.loop().execute(readers.getLast()::start);
+    }
+    if (random.nextBoolean()) {
+      MemoryCheckpointStore store = random.nextBoolean() ? new MemoryCheckpointStore() : null;
+      reads.add(new ReadLog(topic, store == null ? "group" : "group with a store", store == null));
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        ClientSession session = drawSession();
+        session
+            .loop()
+            .execute(new RejoiningWorker(session, history, reads.getLast(), store)::joinGroup);
+      }
+    }
+    if (random.nextBoolean()) {
+      scheduleOperation(topic, Draws.drawNanos(random, 2_000, 30_000));
+    }
+  }
+
+  private ClientSession drawSession() {
+    return Draws.drawElement(random, clientHosts).getSession();
+  }
+
+  private void scheduleOperation(HistoryTopic topic, long maxGapNanos) {
+    adminSession
+        .loop()
+        .schedule(random.nextLong(maxGapNanos), () -> forceOperation(topic, maxGapNanos));
+  }
+
+  private void forceOperation(HistoryTopic topic, long maxGapNanos) {
+    if (stopped) {
+      return;
+    }
+    adminSession.handleResult(
+        adminSession
+            .client()
+            .getAdmin()
+            .forceOperationsAsync(topic.name(), Draws.drawElement(random, OPERATION_KINDS), 1),
+        _ -> scheduleOperation(topic, maxGapNanos),
+        failure -> {
+          ClientSession.requireCode(
+              failure, ErrorCode.TIMEOUT, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOPIC_NOT_FOUND);
+          scheduleOperation(topic, maxGapNanos);
+        });
+  }
+}

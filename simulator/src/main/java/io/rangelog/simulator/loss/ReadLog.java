@@ -1,0 +1,121 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.Violation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The records and the reports of loss that one application received, starting from earliest. */
+final class ReadLog {
+  /** A record with the append time that the client reported. */
+  record Delivery(SentRecord record, long position) {}
+
+  /** One {@code DATA_LOST}, which skips each key's positions in (start, end]. */
+  private record LossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
+    boolean covers(long keyHash, long position) {
+      Long start = startPositions.get(keyHash);
+      Long end = endPositions.get(keyHash);
+      return end != null && position <= end && (start == null || start < position);
+    }
+  }
+
+  private final HistoryTopic topic;
+  private final String name;
+  private final boolean atLeastOnce;
+  private final Set<Delivery> deliveries = new LinkedHashSet<>();
+  private final Set<SentRecord> records = new HashSet<>();
+  private final Map<String, Long> lastPositionsByKey = new HashMap<>();
+  private final List<LossReport> reports = new ArrayList<>();
+  private boolean topicMissing;
+
+  /** An {@code atLeastOnce} application may receive a record again. */
+  ReadLog(HistoryTopic topic, String name, boolean atLeastOnce) {
+    this.topic = topic;
+    this.name = name;
+    this.atLeastOnce = atLeastOnce;
+  }
+
+  void addRecord(History history, ConsumerRecord received) {
+    byte[] value = received.getValue();
+    SentRecord record = history.getRecordByValue(value, 0, value.length);
+    if (!Arrays.equals(received.getKey(), record.encodeKey())
+        || !Arrays.equals(value, record.encodeValue())) {
+      throw new Violation(Property.P5, "%s received a damaged %s", this, record);
+    }
+    addDelivery(new Delivery(record, received.getAppendTimeNanos()));
+  }
+
+  void addDelivery(Delivery delivery) {
+    if (!delivery.record().getTopic().equals(topic)) {
+      throw new Violation(Property.P5, "%s received %s of another topic", this, delivery);
+    }
+    deliveries.add(delivery);
+    boolean isNew = records.add(delivery.record());
+    if (isNew || !atLeastOnce) {
+      Long lastPosition = lastPositionsByKey.put(delivery.record().getKey(), delivery.position());
+      if (lastPosition != null && delivery.position() <= lastPosition) {
+        throw new Violation(
+            Property.P3, "%s received %s after position %d", this, delivery, lastPosition);
+      }
+    }
+  }
+
+  /** A key that is missing from {@code startPositions} has an unknown start. */
+  void addLossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
+    reports.add(new LossReport(startPositions, endPositions));
+  }
+
+  static IntervalMap<Long> decodePositions(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes()).positions();
+  }
+
+  /** Logs that the application was told that its topic does not exist. */
+  void markTopicMissing() {
+    topicMissing = true;
+  }
+
+  boolean isTopicMissing() {
+    return topicMissing;
+  }
+
+  /** Returns whether the application was told that it may have missed {@code stored}. */
+  boolean isReportedLost(StoredRecord stored) {
+    return topicMissing
+        || reports.stream()
+            .anyMatch(report -> report.covers(stored.record().getKeyHash(), stored.position()));
+  }
+
+  boolean hasReceived(StoredRecord stored) {
+    return deliveries.contains(new Delivery(stored.record(), stored.position()));
+  }
+
+  Set<Delivery> getDeliveries() {
+    return deliveries;
+  }
+
+  int getReportCount() {
+    return reports.size();
+  }
+
+  HistoryTopic getTopic() {
+    return topic;
+  }
+
+  @Override
+  public String toString() {
+    return "%s of %s%s".formatted(name, topic.name(), topicMissing ? " (topic not found)" : "");
+  }
+}

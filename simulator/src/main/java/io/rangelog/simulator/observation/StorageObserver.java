@@ -1,0 +1,28 @@
+package io.rangelog.simulator.observation;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.storage.Lineage;
+import io.rangelog.storage.RecoveredStream;
+import io.rangelog.storage.StateLog;
+import java.util.List;
+
+/** Receives the calls that an {@link ObservedStorage} forwards. */
+public interface StorageObserver {
+  default void recordProcess(int brokerId, long diskId, Lineage lineage) {}
+
+  /** Takes what a restarted broker found on its disk. */
+  void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams);
+
+  void recordAppend(int brokerId, Block encoded);
+
+  void recordDurable(int brokerId, long streamId, long position);
+
+  void recordDelete(int brokerId, long streamId);
+
+  default void recordBlockRepair(int brokerId) {}
+
+  /** Returns the log that the broker uses in place of {@code log}. */
+  default StateLog observeStateLog(int brokerId, String name, StateLog log) {
+    return log;
+  }
+}

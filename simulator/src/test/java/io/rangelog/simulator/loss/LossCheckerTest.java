@@ -1,0 +1,152 @@
+package io.rangelog.simulator.loss;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.history.SentRecord.Outcome;
+import io.rangelog.simulator.history.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with one record, acknowledged at time 10 at position 100 of stream 1. */
+class LossCheckerTest {
+  private static final HistoryTopic TOPIC = new HistoryTopic("topic", Long.MAX_VALUE);
+
+  private final History history = new History();
+  private long nowNanos = 10;
+  private final DiskLedger ledger = new DiskLedger(history, () -> nowNanos);
+  private final List<Incident> incidents = new ArrayList<>();
+  private final ReadLog finalRead = new ReadLog(TOPIC, "final", /* atLeastOnce= */ false);
+  private final ReadLog runningRead = new ReadLog(TOPIC, "running", /* atLeastOnce= */ false);
+  private final SentRecord record = history.createRecord(TOPIC, "producer", "key", 4);
+
+  LossCheckerTest() {
+    ledger.addAppearance(record, 1, 100);
+    addSend(Outcome.APPENDED);
+  }
+
+  @Test
+  void acceptsADestroyedRecordInsideAReportedLoss() {
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    reportLoss(99, 100, finalRead, runningRead);
+    assertThat(checkRecords()).isOne();
+  }
+
+  @Test
+  void detectsALossWithoutAnAcceptance() {
+    addLoss(/* survivingPosition= */ 99);
+    reportLoss(99, 100, finalRead, runningRead);
+    assertViolation("no operator accepted");
+  }
+
+  @Test
+  void detectsReportsThatDoNotCoverTheRecord() {
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    reportLoss(0, 99, finalRead, runningRead);
+    reportLoss(100, 200, finalRead, runningRead);
+    assertViolation("no DATA_LOST covered it");
+  }
+
+  @Test
+  void detectsARunningReadThatWasNotTold() {
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    reportLoss(99, 100, finalRead);
+    assertViolation("no DATA_LOST covered it for [running");
+  }
+
+  @Test
+  void detectsAReportedLossOfARecordThatADiskHolds() {
+    addLoss(/* survivingPosition= */ 100).markAccepted();
+    reportLoss(99, 100, finalRead, runningRead);
+    assertViolation("left it on a disk");
+  }
+
+  @Test
+  void detectsADuplicateOfALostRecordAfterTheRecovery() {
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    reportLoss(99, 100, finalRead, runningRead);
+    nowNanos = 30;
+    addSend(Outcome.DUPLICATE);
+    assertViolation("acknowledged by Send[startNanos=30");
+  }
+
+  @Test
+  void acceptsADroppedRecordFromAfterTheBackup() {
+    incidents.add(new Incident.ClusterRestore(9, 20));
+    assertThat(checkRecords()).isOne();
+  }
+
+  @Test
+  void detectsADroppedRecordFromBeforeTheBackup() {
+    incidents.add(new Incident.ClusterRestore(11, 20));
+    assertViolation("no restore dropped it");
+  }
+
+  @Test
+  void detectsASkippedRecord() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    assertViolation("skipped the surviving");
+  }
+
+  @Test
+  void detectsARecordThatIsStoredTwice() {
+    ledger.addAppearance(record, 2, 200);
+    for (ReadLog read : List.of(finalRead, runningRead)) {
+      read.addDelivery(new ReadLog.Delivery(record, 100));
+      read.addDelivery(new ReadLog.Delivery(record, 200));
+    }
+    assertViolation("stored twice");
+  }
+
+  @Test
+  void detectsRepeatedAndForeignDeliveries() {
+    runningRead.addDelivery(new ReadLog.Delivery(record, 100));
+    SentRecord foreign = history.createRecord(new HistoryTopic("other", 1), "producer", "key", 4);
+
+    assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(record, 100)))
+        .hasMessageContaining("after position 100");
+    assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(foreign, 200)))
+        .hasMessageContaining("of another topic");
+  }
+
+  private void addSend(Outcome outcome) {
+    record.finishSend(record.startSend(nowNanos), nowNanos, outcome);
+  }
+
+  private Incident.DiskLoss addLoss(long survivingPosition) {
+    Incident.DiskLoss loss = new Incident.DiskLoss(20);
+    loss.addSurvivingCopies(Map.of(1L, survivingPosition));
+    incidents.add(loss);
+    return loss;
+  }
+
+  private static void reportLoss(long startPosition, long endPosition, ReadLog... reads) {
+    for (ReadLog read : reads) {
+      read.addLossReport(createPositions(startPosition), createPositions(endPosition));
+    }
+  }
+
+  private static IntervalMap<Long> createPositions(long position) {
+    IntervalMap<Long> positions = new IntervalMap<>();
+    positions.put(HashInterval.ALL, position);
+    return positions;
+  }
+
+  private int checkRecords() {
+    return new LossChecker(ledger, incidents, finalRead, List.of(runningRead))
+        .checkRecords(List.of(record));
+  }
+
+  private void assertViolation(String expectedText) {
+    assertThatThrownBy(this::checkRecords)
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining(expectedText);
+  }
+}
