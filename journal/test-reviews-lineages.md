@@ -144,3 +144,14 @@ This restructuring remains:
 - `SealChanges` applies handoffs and recoveries, which share almost nothing.
 - `LeaderOperations.applyOperation` and `AdmissionQueue.addRequest` throw directly instead of calling `checkInvariant`.
 - Stream, topic and operation IDs are still bare `long`s in the coordinator.
+
+## Tightened later (K39)
+
+| Check | Now | Still allowed |
+|---|---|---|
+| `LossDemandChecker` | A topic justifies a demand only through a stream of the declared broker. Demands amid faults are judged, with stopped brokers as silent. | Any demand within 15 s of a fault that can silence any broker. |
+| `AvailabilityChecker` | A rebooted broker excuses only the keys of its streams. | All keys, if it has ever held a Raft log, as most brokers of a small cluster have. |
+| `SealChecker` | A tile may not be divided below a position that a consumer reached. | |
+| The audit's random schedule | It runs `declare-lost` only if `cluster status` proposes it, and the command must succeed. This change was not run. | |
+
+The three checkers each have a new test that makes them fail. With them, 301 seeds passed, which had 170 acceptances.

@@ -67,8 +67,8 @@ def end_faults(cluster, damaged=None):
             cluster.wait_until_healthy(timeout_seconds=30)
         except AssertionError:
             # A replaced disk may be awaited. For a running broker, this retires only earlier disks.
-            cluster.run_command("cluster", "status")
-            cluster.run_command("broker", "declare-lost", damaged.id)
+            if f"declare-lost {damaged.id}" in cluster.run_command("cluster", "status").stdout:
+                cluster.declare_lost(damaged)
     cluster.wait_until_healthy()
 
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promise 5, second half: keys keep flowing unless their own replicas are impaired. It judges the
@@ -75,7 +76,7 @@ public final class AvailabilityChecker {
           && completionNanos.applyAsLong(previous) < sendNanos
           && isStreamUntouched(previous, sendNanos + UNTOUCHED_DEADLINE_NANOS)) {
         limitNanos = UNTOUCHED_DEADLINE_NANOS;
-      } else if (isFailoverDue(sendNanos)) {
+      } else if (isFailoverDue(record, previous)) {
         limitNanos = FAILOVER_DEADLINE_NANOS;
       } else {
         continue;
@@ -124,7 +125,8 @@ public final class AvailabilityChecker {
     return false;
   }
 
-  private boolean isFailoverDue(long sendNanos) {
+  private boolean isFailoverDue(SentRecord record, @Nullable SentRecord previous) {
+    long sendNanos = record.getFirstSendNanos();
     Set<String> brokerHosts = new HashSet<>();
     for (Impairment impairment :
         findImpairments(sendNanos - RECOVERY_NANOS, sendNanos + FAILOVER_DEADLINE_NANOS)) {
@@ -140,8 +142,30 @@ public final class AvailabilityChecker {
     }
     unverifiedPeriods.stream()
         .filter(period -> period.overlaps(sendNanos, sendNanos + FAILOVER_DEADLINE_NANOS))
-        .forEach(period -> brokerHosts.addAll(period.hosts()));
+        .map(period -> period.hosts().getFirst())
+        .filter(host -> holdsLogOfKey(Hosts.parseBrokerId(host), record, previous))
+        .forEach(brokerHosts::add);
     return brokerHosts.size() <= (replicated ? 1 : 0);
+  }
+
+  /**
+   * Returns whether the broker has held metadata, or a stream that owned the key of {@code record}
+   * at or after the position of {@code previous}. Its other unverified copies delay nothing.
+   */
+  private boolean holdsLogOfKey(int brokerId, SentRecord record, @Nullable SentRecord previous) {
+    if (model.getRaftLogs().wasMember(brokerId)) {
+      return true;
+    }
+    Occurrence last = previous == null ? null : model.findValidOccurrence(previous);
+    long minPosition = last == null ? 0 : last.position();
+    return model.getStreams().stream()
+        .filter(stream -> stream.getInitialBrokerIds().contains(brokerId))
+        .filter(
+            stream -> model.getTopic(stream.getTopicId()).name().equals(record.getTopic().name()))
+        .flatMap(stream -> stream.getMetadata().tiles().stream())
+        .anyMatch(
+            tile ->
+                tile.endPosition() >= minPosition && tile.interval().contains(record.getKeyHash()));
   }
 
   /**

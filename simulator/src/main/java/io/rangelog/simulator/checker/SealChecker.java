@@ -88,6 +88,7 @@ final class SealChecker implements ClusterListener {
   @Override
   public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
     checkSealedEnds(stream, previous);
+    checkLostParts(stream, previous);
     for (Acknowledgement acknowledgement : getAcknowledgements(stream)) {
       if (!acknowledgement.occurrence().isValid()) {
         throw new Violation(
@@ -128,6 +129,26 @@ final class SealChecker implements ClusterListener {
                 && previous.endPosition() != current.endPosition());
     if (changed) {
       throw new Violation(Property.I4, "a sealed end changed from %s to %s", previous, current);
+    }
+  }
+
+  /** A copy of each committed block survives, so no consumer was in a tile's divided-off part. */
+  private void checkLostParts(StreamModel stream, TopicView.Stream previous) {
+    IntervalMap<Long> reached =
+        reachedByStream.getOrDefault(stream.getStreamId(), new IntervalMap<>());
+    for (Tile tile : previous.tiles()) {
+      if (tile.isSealed()
+          && tile.endPosition() > stream.getEndPosition()
+          && !stream.getMetadata().tiles().contains(tile)
+          && reached.getEntries(tile.interval()).stream()
+              .anyMatch(entry -> entry.value() > stream.getEndPosition())) {
+        throw new Violation(
+            Property.I4,
+            "%s was divided at %d, below a position that a consumer reached: %s",
+            tile,
+            stream.getEndPosition(),
+            reached.getEntries(tile.interval()));
+      }
     }
   }
 

@@ -5,12 +5,18 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.consensus.proto.RaftMembership;
 import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.scenario.FaultKind;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,9 +27,30 @@ import java.util.stream.Stream;
  * state, because {@link LossBudget} leaves its blocks a listed copy.
  */
 final class LossDemandChecker {
+  /** By this time after a fault, every running broker is known to be alive and has replied. */
+  static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** These make only their own hosts silent. After other faults, any broker may seem to be. */
+  private static final Set<FaultKind> LOCAL_FAULTS =
+      EnumSet.of(
+          FaultKind.CRASH,
+          FaultKind.POWER_LOSS,
+          FaultKind.RACK_POWER_LOSS,
+          FaultKind.LONG_OUTAGE,
+          FaultKind.REPEATED_RESTART,
+          FaultKind.GRACEFUL_STOP,
+          FaultKind.EMPTY_DISK,
+          FaultKind.OLD_DISK,
+          FaultKind.BIT_FLIP,
+          FaultKind.TRUNCATED_FILE,
+          FaultKind.BROKER_LOSS,
+          FaultKind.CLIENT_CRASH,
+          FaultKind.CLIENT_PAUSE);
+
   private final SimulatedCluster cluster;
   private final ClusterModel model;
   private final LossBudget budget;
+  private long settledNanos = History.NEVER;
 
   LossDemandChecker(SimulatedCluster cluster, ClusterModel model, LossBudget budget) {
     this.cluster = cluster;
@@ -31,11 +58,28 @@ final class LossDemandChecker {
     this.budget = budget;
   }
 
-  /** Lists the topics and shards that justify a demand now, in the words of the refusal. */
-  List<String> listJustifiedSubjects() {
+  /** Takes the start of a period of faults, which all end by {@code endNanos}. */
+  void onFaultsStarted(long endNanos) {
+    settledNanos = endNanos + SETTLE_NANOS;
+  }
+
+  /** Returns whether the last period of faults has ended, and every running broker has replied. */
+  boolean isSettled() {
+    return model.getNowNanos() >= settledNanos;
+  }
+
+  /**
+   * Lists the topics and shards that justify a demand for {@code brokerId} now, in the words of the
+   * refusal. A topic does so only through a stream of that broker.
+   */
+  List<String> listJustifiedSubjects(int brokerId) {
     Stream<String> topics =
         model.getStreams().stream()
             .filter(stream -> !stream.isRemoved())
+            .filter(
+                stream ->
+                    stream.getInitialBrokerIds().contains(brokerId)
+                        || stream.getMetadata().brokerIds().contains(brokerId))
             .filter(
                 stream -> stream.isClosed() ? mayLackProducerState(stream) : mayLackBlocks(stream))
             .map(stream -> "topic '%s',".formatted(model.getTopic(stream.getTopicId()).name()));
@@ -53,12 +97,24 @@ final class LossDemandChecker {
   /**
    * Fails unless {@code refusal} is justified now, or by the subjects at the time of the request.
    */
-  void checkRefusal(String refusal, List<String> subjectsAtRequest) {
-    if (Stream.concat(subjectsAtRequest.stream(), listJustifiedSubjects().stream())
+  void checkRefusal(int brokerId, String refusal, List<String> subjectsAtRequest) {
+    if (Stream.concat(subjectsAtRequest.stream(), listJustifiedSubjects(brokerId).stream())
         .noneMatch(refusal::contains)) {
       throw new Violation(
           Property.P5, "only %s may have lost data, but %s", subjectsAtRequest, refusal);
     }
+  }
+
+  /** Returns whether a recent fault may have kept the broker's reply from a coordinator. */
+  private boolean mayBeSilent(int brokerId) {
+    long nowNanos = model.getNowNanos();
+    return !isSettled()
+        && model.getHistory().getImpairments().stream()
+            .filter(impairment -> impairment.overlaps(nowNanos - SETTLE_NANOS, nowNanos))
+            .anyMatch(
+                impairment ->
+                    !LOCAL_FAULTS.contains(FaultKind.valueOf(impairment.description()))
+                        || impairment.hosts().contains(Hosts.formatBrokerHost(brokerId)));
   }
 
   private boolean hasFailedMajority(RaftMembership membership) {
@@ -66,9 +122,10 @@ final class LossDemandChecker {
         membership.getVotersList().stream()
             .filter(
                 voter ->
-                    hasLostData(
-                        new ReplicaId(voter.getBrokerId(), voter.getDiskId()),
-                        voter.getLineageId()))
+                    mayBeSilent(voter.getBrokerId())
+                        || hasLostData(
+                            new ReplicaId(voter.getBrokerId(), voter.getDiskId()),
+                            voter.getLineageId()))
             .count();
     return 2 * failedCount > membership.getVotersCount();
   }
@@ -79,7 +136,9 @@ final class LossDemandChecker {
    */
   private boolean mayLackProducerState(StreamModel source) {
     long failedCount =
-        source.getInitialBrokerIds().stream().filter(id -> hasLostDataSince(source, id)).count();
+        source.getInitialBrokerIds().stream()
+            .filter(id -> mayBeSilent(id) || hasLostDataSince(source, id))
+            .count();
     return failedCount >= source.getMajoritySize()
         && model.getTopic(source.getTopicId()).pendingOperationCount() > 0
         && model.findStreams(source.getTopicId()).stream().anyMatch(StreamModel::isRemoved);
@@ -102,7 +161,9 @@ final class LossDemandChecker {
       if (incarnation == OpenStream.NO_INCARNATION) {
         continue;
       }
-      if (hasLostData(replica, incarnation) || budget.isDamaged(brokerId)) {
+      if (hasLostData(replica, incarnation)
+          || budget.isDamaged(brokerId)
+          || mayBeSilent(brokerId)) {
         failedIds.add(brokerId);
       } else {
         unverifiedCount += model.isInCurrentLineage(brokerId, incarnation) ? 0 : 1;

@@ -23,11 +23,6 @@ import java.util.random.RandomGenerator;
 public final class LossOperator {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * By this time after the last fault, every running broker is known to be alive and has replied.
-   */
-  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(15);
-
   private static final int MIN_BROKER_COUNT = 3;
 
   private final ClientSession session;
@@ -44,7 +39,6 @@ public final class LossOperator {
   private final boolean eager;
 
   private final Set<BrokerHost> drawnBrokers = new HashSet<>();
-  private long settledNanos = History.NEVER;
   private int declarationCount;
   private int acceptanceCount;
 
@@ -62,7 +56,7 @@ public final class LossOperator {
 
   /** Takes the start of a period of faults, which all end within {@code durationNanos}. */
   public void onFaultsStarted(long durationNanos) {
-    settledNanos = session.scheduler().getNowNanos() + durationNanos + SETTLE_NANOS;
+    demandChecker.onFaultsStarted(session.scheduler().getNowNanos() + durationNanos);
   }
 
   /**
@@ -71,11 +65,12 @@ public final class LossOperator {
    */
   public boolean runUntilDeclarations(int count) {
     Scheduler scheduler = session.scheduler();
-    scheduler.runUntil(() -> isSettled() || budget.getDamagedBrokerCount() == 0, SETTLE_NANOS);
+    scheduler.runUntil(
+        () -> isSettled() || budget.getDamagedBrokerCount() == 0, LossDemandChecker.SETTLE_NANOS);
     int expectedCount = declarationCount + count;
     scheduler.runUntil(
         () -> declarationCount == expectedCount || budget.getDamagedBrokerCount() == 0,
-        2 * SETTLE_NANOS);
+        2 * LossDemandChecker.SETTLE_NANOS);
     return declarationCount == expectedCount;
   }
 
@@ -88,7 +83,7 @@ public final class LossOperator {
   }
 
   private boolean isSettled() {
-    return session.scheduler().getNowNanos() >= settledNanos;
+    return demandChecker.isSettled();
   }
 
   private void schedulePoll() {
@@ -182,7 +177,7 @@ public final class LossOperator {
 
   private void declareLost(BrokerHost broker, boolean acceptDataLoss) {
     history.addDeclarationRequest(broker.getHost(), acceptDataLoss);
-    List<String> justifiedSubjects = demandChecker.listJustifiedSubjects();
+    List<String> justifiedSubjects = demandChecker.listJustifiedSubjects(broker.getBrokerId());
     boolean settled = isSettled();
     session.handleResult(
         session.client().getAdmin().declareBrokerLostAsync(broker.getBrokerId(), acceptDataLoss),
@@ -207,9 +202,8 @@ public final class LossOperator {
             history.endDestruction(broker.getHost(), session.scheduler().getNowNanos());
           }
           boolean refused = ClientSession.hasCode(failure, ErrorCode.DATA_LOSS_NOT_ACCEPTED);
-          // Amid faults, a coordinator cannot tell an unreachable disk from a missing one.
-          if (refused && settled) {
-            demandChecker.checkRefusal(failure.toString(), justifiedSubjects);
+          if (refused) {
+            demandChecker.checkRefusal(broker.getBrokerId(), failure.toString(), justifiedSubjects);
           }
           if (refused && (settled || eager)) {
             acceptanceCount++;

@@ -117,6 +117,12 @@ public final class RaftLogs {
         .toList();
   }
 
+  /** Returns whether the broker has ever stored a record of any Raft group. */
+  public boolean wasMember(int brokerId) {
+    return groupsByName.values().stream()
+        .anyMatch(group -> group.maxByBrokerId.containsKey(brokerId));
+  }
+
   void recordDurable(int brokerId, String groupName, StoredRecord record) {
     Group group = getGroup(groupName);
     Log log = group.logsByBrokerId.computeIfAbsent(brokerId, _ -> new Log());

@@ -367,6 +367,42 @@ class InvariantCheckerTest {
     assertViolation(Property.P5, () -> checkStalledProbe("broker0"));
   }
 
+  @Test
+  void detectsAMissingFailoverWhileTheUnverifiedBrokerHoldsNoLogOfTheKey() {
+    addEndedOutage("broker3", -20 * SECOND);
+    history.addReboot("broker3", -20 * SECOND);
+    addEndedOutage("broker0", -10 * SECOND);
+    assertViolation(Property.P5, () -> checkStalledProbe("broker0"));
+  }
+
+  @Test
+  void acceptsATileThatIsDividedAtTheLastDeliveredPosition() {
+    divideSealedTileAt(20);
+    assertThat(model.getStream(1).getEndPosition()).isEqualTo(20);
+  }
+
+  @Test
+  void detectsATileThatIsDividedBelowADeliveredPosition() {
+    assertViolation(Property.I4, () -> divideSealedTileAt(10));
+  }
+
+  /** Delivers stream 1 through 20, seals it at 30, and accepts the loss above {@code position}. */
+  private void divideSealedTileAt(long position) {
+    SentRecord first = storeRecord(sendRecord(), 1, 10, 3);
+    SentRecord second = storeRecord(sendRecord(), 1, 20, 3);
+    deliverThrough(1, 20, new DeliveredRecord(first, 10), new DeliveredRecord(second, 20));
+    TopicView.Stream sealed = createStream(1, 0, 30, OPEN);
+    TopicView.Stream successor = createStream(2, 30, OPEN, OPEN);
+    commitStreams(sealed, successor);
+    history.addDeclarationRequest("broker3", /* acceptDataLoss= */ true);
+    List<Tile> tiles =
+        List.of(
+            new Tile(1, HashInterval.ALL, 0, position),
+            new Tile(1, HashInterval.ALL, position, 30));
+    commitStreams(
+        new TopicView.Stream(1, sealed.replicas(), List.of(), position, tiles), successor);
+  }
+
   private void addEndedOutage(String host, long nanos) {
     history.addImpairment(new Impairment("CRASH", List.of(host), List.of(), nanos, nanos));
   }

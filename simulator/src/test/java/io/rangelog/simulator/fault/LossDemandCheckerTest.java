@@ -9,9 +9,11 @@ import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.TopicView;
+import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.workload.Workload;
@@ -58,13 +60,41 @@ class LossDemandCheckerTest {
     cluster.getBroker(1).losePower();
     cluster.getBroker(1).start();
     for (String refusal : List.of(TOPIC_REFUSAL, SHARD_REFUSAL)) {
-      assertThatThrownBy(() -> checker.checkRefusal(refusal, List.of()))
+      assertThatThrownBy(() -> checker.checkRefusal(0, refusal, List.of()))
           .isInstanceOf(Violation.class);
     }
 
     cluster.getBroker(1).destroy();
-    checker.checkRefusal(TOPIC_REFUSAL, List.of());
-    checker.checkRefusal(SHARD_REFUSAL, List.of());
+    checker.checkRefusal(0, TOPIC_REFUSAL, List.of());
+    checker.checkRefusal(0, SHARD_REFUSAL, List.of());
+  }
+
+  @Test
+  void streamJustifiesNoDemandForABrokerThatIsNotItsReplica() {
+    cluster.getBroker(0).destroy();
+    cluster.getBroker(1).destroy();
+
+    checker.checkRefusal(0, TOPIC_REFUSAL, List.of());
+    assertThatThrownBy(() -> checker.checkRefusal(3, TOPIC_REFUSAL, List.of()))
+        .isInstanceOf(Violation.class);
+  }
+
+  @Test
+  void demandAmidFaultsIsJustifiedOnlyIfASecondReplicaMayBeSilent() {
+    cluster.getBroker(0).destroy();
+    addImpairment(FaultKind.CRASH, "broker3");
+    assertThatThrownBy(() -> checker.checkRefusal(0, TOPIC_REFUSAL, List.of()))
+        .isInstanceOf(Violation.class);
+
+    addImpairment(FaultKind.CRASH, "broker1");
+    checker.checkRefusal(0, TOPIC_REFUSAL, List.of());
+  }
+
+  private void addImpairment(FaultKind kind, String host) {
+    long nowNanos = model.getNowNanos();
+    model
+        .getHistory()
+        .addImpairment(new Impairment(kind.name(), List.of(host), List.of(), nowNanos, nowNanos));
   }
 
   @Test
@@ -74,11 +104,11 @@ class LossDemandCheckerTest {
     cluster.getBroker(1).destroy();
 
     updateTopic(/* pendingOperationCount= */ 1, List.of(-1L, -2L));
-    assertThat(checker.listJustifiedSubjects()).doesNotContain(subject);
+    assertThat(checker.listJustifiedSubjects(0)).doesNotContain(subject);
     updateTopic(/* pendingOperationCount= */ 0, List.of(-2L));
-    assertThat(checker.listJustifiedSubjects()).doesNotContain(subject);
+    assertThat(checker.listJustifiedSubjects(0)).doesNotContain(subject);
     updateTopic(/* pendingOperationCount= */ 1, List.of(-2L));
-    assertThat(checker.listJustifiedSubjects()).contains(subject);
+    assertThat(checker.listJustifiedSubjects(0)).contains(subject);
   }
 
   private void updateTopic(int pendingOperationCount, List<Long> closedStreamIds) {
