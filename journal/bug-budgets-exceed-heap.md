@@ -4,6 +4,7 @@
 
 **How it showed.** One of three default brokers held a topic of 340,000 ranges, 130 incomplete requests of 2 MB from two addresses, 480 incomplete HTTP heads, 100 long polls
 of 1 MB records, 8 HTTP producers and a description with ranges. Each is within its documented limit. The broker exited with `OutOfMemoryError` within 15 s. Restarted under the same load, it survived one run.
+With the fix it survived both, and its resident memory peaked at 2.2 GB.
 
 **Cause.** Each budget was a fraction of `-Xmx`, and the fractions added up to almost five, beside fixed budgets of 0.6 GiB. The documented advice to raise `-Xmx` could not help, because it raised every limit too.
 
@@ -19,5 +20,10 @@ The sizes per item in the sum are estimates, and only those of topics, ranges an
 **Cost.**
 
 - A broker can take 4 GiB of heap and as much direct memory, where it used to halt at 512 MiB.
-- A heap above 512 MiB allows less than before: `-Xmx4g` has the limits that `-Xmx512m` had. An operator who relies on raised limits must multiply `-Xmx` by eight.
-- A heap below 4 GiB keeps its limits up to those of 512 MiB, and can still be exhausted by several at once. That includes the default on a machine with less than 6.7 GiB, where the heap is 60% of the memory.
+- With `-Xmx` above 512 MiB, the buffers of clients and the limits of the HTTP API are smaller than before, but never below the defaults.
+
+**A first version** derived the limits on stored state from the base size also with `-Xmx`. The sum then fitted every heap from 4 GiB, but a cluster with `-Xmx2g` and 6,000 topics would have been over its limit
+after the upgrade, against R4, R5, U6 and U8. With `-Xmx`, those limits therefore follow the whole heap, as they always did (`limitsOnStoredStateFollowOnlyAnExplicitHeapSize`).
+
+**What remains open.** With any `-Xmx`, and on a machine with less than 6.7 GiB, several full budgets can still exhaust the heap. `allBudgetsFitAnExplicitHeapSize` shows it, and is expected to fail.
+`-XX:ErgoHeapSizeLimit` raises the heap and the limits so that the sum still fits. The limits on closed streams, producer IDs and consumer groups were added up, but not filled together on real processes.

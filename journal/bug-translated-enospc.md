@@ -11,6 +11,9 @@ The fallback on usable bytes is gone: it also took any write error for a full di
 
 L19 also said that `cp -al` links the reserve files, so that releasing them frees nothing. The space monitor now replaces a reserve file that has another link.
 
+The third part of L19, by reading: `MappedMemory` allocates its page at the start, so a later store needs no space on a file system that overwrites in place. A failed sync of the state directory still stops the broker,
+as a failed sync of the data directory does.
+
 **Tests.** `ChannelFileTest#writeErrorIsNoFullDiskAlthoughTheFreeSpaceCannotBeMeasured`, `SystemMessagesTest`, which needs the C library's German messages, and `FileStorageTest#hardLinkedReserveFileIsReplaced`.
 
 **Cost.** System errors in a broker's log are in English. A hard-linked backup keeps its own copy of the reserve, up to 96 MiB.

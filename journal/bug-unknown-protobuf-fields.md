@@ -25,3 +25,5 @@ random known ones, found nothing in 6,900 inputs, because most of its requests w
 processes: brokers of ab1abc30 committed the command and halted, and the fixed ones started on their disks and served.
 
 **Cost.** A second scan of each control request and subscription. A broker no longer relays a field that only a later release knows.
+
+**A second run of the fuzz test** on ab1abc30, with another random seed, found the exception in `TopicShard.apply` after 4.5 minutes and about 7,000 inputs. Without the branch for unknown fields, 14,500 inputs found nothing.

@@ -1,5 +1,7 @@
 package io.rangelog.runtime;
 
+import java.lang.management.ManagementFactory;
+
 /**
  * The <i>base size</i>, of which a broker's memory budgets are fractions. The budgets add up to
  * several times the base size, so it must be smaller than the heap (docs/capacity.md).
@@ -16,6 +18,18 @@ public final class HeapBudget {
   /** Returns the base size of this process. */
   public static long getBaseBytes() {
     return computeBaseBytes(Runtime.getRuntime().maxMemory());
+  }
+
+  /**
+   * Returns the size of which the limits on topics, ranges, seals, producer IDs and spans are
+   * fractions. With {@code -Xmx} it is the whole heap, because operators have sized their heaps by
+   * these limits, and stored state cannot be evicted to meet lower ones.
+   */
+  public static long getStoredStateBaseBytes() {
+    boolean isHeapSizeExplicit =
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .anyMatch(option -> option.startsWith("-Xmx") || option.startsWith("-XX:MaxHeapSize="));
+    return isHeapSizeExplicit ? Runtime.getRuntime().maxMemory() : getBaseBytes();
   }
 
   public static long computeBaseBytes(long heapBytes) {

@@ -122,7 +122,7 @@ public final class RangeBudget {
   }
 
   public static RangeBudget createDefault() {
-    return new RangeBudget(HeapBudget.getBaseBytes() / HEAP_BYTES_PER_RANGE);
+    return new RangeBudget(HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_RANGE);
   }
 
   /** Lets the coordinators of this broker ask the others for their reservations. */

@@ -61,9 +61,10 @@ public record DataPlaneConfig(
         /* maxReadBytes= */ 256 << 10,
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
-        /* maxProducerCount= */ (int) (HeapBudget.getBaseBytes() / HEAP_BYTES_PER_PRODUCER),
+        /* maxProducerCount= */ (int)
+            (HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_PRODUCER),
         /* producerIdleTimeoutNanos= */ TimeUnit.DAYS.toNanos(7),
-        /* maxSpanCount= */ (int) (HeapBudget.getBaseBytes() / HEAP_BYTES_PER_SPAN),
+        /* maxSpanCount= */ (int) (HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_SPAN),
         /* maxResolvedSpanCount= */ 1 << 21,
         /* producerPageBytes= */ 64 << 10);
   }

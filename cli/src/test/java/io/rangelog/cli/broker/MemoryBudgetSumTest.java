@@ -13,13 +13,17 @@ import io.rangelog.protocol.Limits;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Adds up the budgets that a JVM with the broker's options derives, each at its hard limit. Private
@@ -48,21 +52,56 @@ final class MemoryBudgetSumTest {
   private static final int STALLED_PEER_COUNT = 30;
 
   @ParameterizedTest
-  @ValueSource(strings = {"-XX:MaxRAM=8g", "-Xmx6g", "-Xmx32g"})
-  void allBudgetsFitAtOnce(String memoryOption) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@../packaging/broker-jvm.options",
-                memoryOption,
-                "-cp",
-                System.getProperty("java.class.path"),
-                BudgetPrinter.class.getName())
-            .redirectErrorStream(true)
-            .start();
-    List<String> lines = process.inputReader().lines().toList();
+  @ValueSource(strings = {"-XX:MaxRAM=8g", "-XX:MaxRAM=64g -XX:ErgoHeapSizeLimit=32g"})
+  void allBudgetsFitAtOnce(String memoryOptions) throws IOException, InterruptedException {
+    requireBudgetsFit(printBudgets(memoryOptions));
+  }
 
-    assertThat(process.waitFor()).as("%s", lines).isZero();
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-budgets-exceed-heap.md",
+      withExceptions = AssertionError.class)
+  void allBudgetsFitAnExplicitHeapSize() throws IOException, InterruptedException {
+    requireBudgetsFit(printBudgets("-Xmx4g"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-XX:MaxRAM=64g, 512",
+    "-XX:MaxRAM=1g, 512",
+    "-Xmx256m, 256",
+    "-Xmx2g, 2048",
+    "-Xmx1001m, 1002",
+    "-XX:MaxHeapSize=4g, 4096"
+  })
+  void limitsOnStoredStateFollowOnlyAnExplicitHeapSize(String memoryOption, long expectedMebibytes)
+      throws IOException, InterruptedException {
+    List<String> lines = printBudgets(memoryOption);
+
+    long expectedBytes = expectedMebibytes << 20;
+    assertThat(sumValues(lines, "count of ranges")).isEqualTo(expectedBytes / 1536);
+    assertThat(sumValues(lines, "count of topics")).isEqualTo(expectedBytes / (224 << 10));
+    assertThat(sumValues(lines, "count of producer IDs")).isEqualTo(expectedBytes / 512);
+    assertThat(sumValues(lines, "count of spans")).isEqualTo(expectedBytes / 256);
+  }
+
+  private static List<String> printBudgets(String memoryOptions)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@../packaging/broker-jvm.options");
+    command.addAll(List.of(memoryOptions.split(" ", -1)));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), BudgetPrinter.class.getName()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    List<String> lines = process.inputReader().lines().toList();
+    if (process.waitFor() != 0) {
+      throw new IOException("BudgetPrinter failed: " + lines);
+    }
+    return lines;
+  }
+
+  private static void requireBudgetsFit(List<String> lines) {
     for (String area : List.of("heap", "direct")) {
       long limitBytes = sumValues(lines, "limit of " + area);
       assertThat(sumValues(lines, area))
@@ -98,15 +137,19 @@ final class MemoryBudgetSumTest {
     private void printBudgets() throws ReflectiveOperationException {
       bytesByName.put("limit of heap", limits.heapBytes());
       bytesByName.put("limit of direct memory", limits.directBytes());
-      addMetadataBudgets();
+      RangeBudget budget = RangeBudget.createDefault();
+      IO.println("count of ranges=" + budget.getMaxRangeCount());
+      IO.println("count of topics=" + readField(RangeBudget.class, "maxStreamCount", budget));
+      IO.println("count of producer IDs=" + config.dataPlane().maxProducerCount());
+      IO.println("count of spans=" + config.dataPlane().maxSpanCount());
+      addMetadataBudgets(budget);
       addDataPlaneBudgets();
       addNetworkBudgets();
       addGatewayBudgets();
       bytesByName.forEach((name, bytes) -> IO.println(name + "=" + bytes.longValue()));
     }
 
-    private void addMetadataBudgets() throws ReflectiveOperationException {
-      RangeBudget budget = RangeBudget.createDefault();
+    private void addMetadataBudgets(RangeBudget budget) throws ReflectiveOperationException {
       double rangeBytes =
           readNumber(RangeBudget.class, "maxRangeCount", budget)
               * readLimit("broker.coordinator.RangeBudget.HEAP_BYTES_PER_RANGE");
