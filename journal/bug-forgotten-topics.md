@@ -69,7 +69,7 @@ space, because its ID is a skipped one, and so does a stale copy of a deleted to
 
 ## What remains
 
-These come from reading, and have no test.
+The first two have tests in `HistoryBuilderTest` and `MetadataRebuildTest` that are expected to fail. The others come from reading.
 
 - An end marker counts as committed. If a leader failed with an uncommitted end marker, and only its copy survives, and no other descriptor
   names its closed end, the unacknowledged records before the marker are served, possibly beside their retries.

@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,6 +133,22 @@ class MetadataRebuildTest {
     awaitResult(admin.deleteTopicAsync(TOPIC_NAME));
 
     destroyBrokers(memberIds, List.of());
+
+    assertThat(awaitResult(admin.listTopicsAsync())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
+  void deletedTopicIsNotRebuiltIfEveryTombstoneIsDestroyed() {
+    startCluster(1);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    // These may hold the topic's first stream, and would be told of the deletion.
+    secondIds.forEach(this::crashBroker);
+    crashBroker(firstIds.getLast());
+    awaitResult(admin.deleteTopicAsync(TOPIC_NAME));
+
+    destroyBrokers(memberIds, firstIds.subList(0, 2));
 
     assertThat(awaitResult(admin.listTopicsAsync())).isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.rebuild;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -33,6 +34,21 @@ class HistoryBuilderTest {
                   createOpenCopy(3, laterStart, 200)))
           .containsExactly(tuple(1L, 0L, 40L), tuple(3L, laterStart, 200L));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
+  void endMarkerThatNoRunContinuesProvesNoCommit() {
+    Copy.Builder copy = createOpenCopy(1, 0, 80).setCommittedPosition(40);
+    copy.getMarkersBuilder()
+        .addEntriesBuilder()
+        .setPosition(80)
+        .getMarkerBuilder()
+        .setKind(Marker.Kind.END)
+        .setInterval(HashInterval.ALL.toProto());
+
+    assertThat(buildRuns(copy, createOpenCopy(3, 100, 200)))
+        .containsExactly(tuple(1L, 0L, 40L), tuple(3L, 100L, 200L));
   }
 
   @Test
