@@ -1,7 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,8 +33,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The shard loses committed log entries, and rebuilds its topic from the copies of the streams. The
@@ -259,8 +259,13 @@ class MetadataRebuildTest {
     destroyBrokers(firstIds, List.of());
     handOff(Keys.UPPER, secondIds);
     sendRecord(0, Keys.UPPER);
+    // The first loss has changed the shard's members.
+    List<Integer> addedIds =
+        awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList().stream()
+            .filter(id -> !memberIds.contains(id))
+            .toList();
 
-    destroyBrokers(memberIds, List.of());
+    destroyBrokers(memberIds, addedIds);
 
     assertThat(sendRecord(0, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(readSequences(Keys.UPPER)).containsExactly(DATA_LOST, 0, DATA_LOST);
