@@ -1,7 +1,16 @@
-# The console's rate of a topic drops to 0 after a broker returns
+# The console's rate of a topic dropped to 0 after a broker returned
 
-**This bug is open, and has no test.** An independent model tester saw it in a browser, under steady load.
+An independent model tester saw it in a browser, under steady load.
 
-**Probable cause, by reading.** The returning broker takes its shards back, and a new coordinator's `LoadEstimator` starts at 0.
+**Cause.** The returning broker takes its shards back. A new coordinator has no load report for up to a second, and its moving average
+then counted the time before its start as idle: 28% of the true rate after one report, and 95% only after nine.
 
-**State.** No fix was tried yet.
+**Fix.** `LoadEstimator` tracks the share of the average that was not observed, and the reported rate leaves it out. Until each open stream has reported, or for at most 3 s
+because an idle stream reports nothing, the topic has `ratesPending`, and the console shows "unknown".
+
+**Merges were not affected.** `Autoscaler` already merges nothing in a coordinator's first 15 s, by when the average is within 1% of the rate.
+The policies still use the uncorrected average, which at worst delays a split by a few seconds.
+
+**Test.** `ReportedRateTest`, which also covers the merges, and `ConsoleIT` for the display.
+
+**Cost.** An idle topic's rate is unknown for 3 s after a change of coordinator. A stream whose first report comes later than that still starts from 0.

@@ -165,7 +165,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private void readLoad(LeaderStatus status) {
     OpenStream stream = metadata.findOpenStream(status.getStreamId());
     if (stream != null) {
-      planner.onLoad(stream.getTopic(), status.getLoad());
+      planner.onLoad(stream, status.getLoad());
     }
   }
 

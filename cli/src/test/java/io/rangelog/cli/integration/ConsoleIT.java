@@ -41,6 +41,7 @@ class ConsoleIT {
       assertOldFiguresFadeWhenThePageReturns(browser);
       assertFiguresFadeInTheDelayAfterASlowResponse(browser);
       assertKeyCannotReverseItsFigure(browser);
+      assertPendingRateIsNotShownAsZero(browser);
       assertEmptyListNamesItsTopic(browser);
       assertFailureIsNotShownAsAnEmptyList(browser);
       CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
@@ -122,6 +123,18 @@ class ConsoleIT {
             Boolean.TRUE.equals(
                 browser.driver.executeScript(
                     "return slowRequestCount === 1 && slowPanel.textContent.includes('not current')")));
+  }
+
+  private static void assertPendingRateIsNotShownAsZero(Browser browser) {
+    Object text =
+        browser.driver.executeScript(
+            """
+            return import(new URL("panels.js", document.scripts[0].src)).then(async (panels) => {
+              const keySpace = await (await fetch("v1/topics/deleted/key-space")).json();
+              return panels.createCounters({ ...keySpace, ratesPending: true }, false)[0].textContent;
+            });
+            """);
+    assertThat(text).isEqualTo("Records/sunknown");
   }
 
   /** With more than 50 topics, the page starts with this checkbox cleared. */

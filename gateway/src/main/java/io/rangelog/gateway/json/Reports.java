@@ -104,6 +104,9 @@ public final class Reports {
             .put("recoveryCount", topic.getRecoveryCount())
             .put("pendingOperationCount", topic.getPendingOperationCount())
             .put("openStreamCount", topic.getOpenStreamCount());
+    if (topic.getRatesPending()) {
+      report.put("ratesPending", true);
+    }
     ArrayNode losses = report.putArray("possibleLosses");
     topic.getLostRunsList().forEach(run -> losses.add(describeRun(run)));
     if (includeRanges) {

@@ -20,7 +20,7 @@
  *   handoffCount: number, recoveryCount: number, interval: string, startMillis: number,
  *   columnMillis: number, rowCount: number, columnCount: number, firstKnownColumn: number,
  *   recordsPerSecond: number[], rangeCounts: number[], runs: Run[], boundaries: Boundary[],
- *   seals: Seal[], creationColumn: number}} KeySpace
+ *   seals: Seal[], creationColumn: number, ratesPending?: boolean}} KeySpace
  * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
  *   commandsIfLost: string[]}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],

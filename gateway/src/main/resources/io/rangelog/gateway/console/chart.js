@@ -168,6 +168,9 @@ export class KeySpaceChart {
   }
 
   #drawRates() {
+    if (this.#data.ratesPending) {
+      return;
+    }
     const rates = this.#data.recordsPerSecond;
     const maxRate = Math.max(1, ...rates);
     const left = this.#plot.left + this.#plot.width + RATE_CHART_GAP;

@@ -33,10 +33,9 @@ function createElement(tagName, ...children) {
  * @param {boolean} isZoomed the rate then covers only the visible keys
  */
 export function createCounters(keySpace, isZoomed) {
+  const totalRate = keySpace.recordsPerSecond.reduce((sum, rate) => sum + rate);
   const counters = {
-    [isZoomed ? "Records/s in view" : "Records/s"]: keySpace.recordsPerSecond.reduce(
-      (sum, rate) => sum + rate,
-    ),
+    [isZoomed ? "Records/s in view" : "Records/s"]: keySpace.ratesPending ? null : totalRate,
     Ranges: keySpace.rangeCount,
     Splits: keySpace.splitCount,
     Merges: keySpace.mergeCount,
@@ -44,7 +43,11 @@ export function createCounters(keySpace, isZoomed) {
     Recoveries: keySpace.recoveryCount,
   };
   return Object.entries(counters).map(([name, value]) =>
-    createElement("div", createElement("dt", name), createElement("dd", formatCount(value))),
+    createElement(
+      "div",
+      createElement("dt", name),
+      createElement("dd", value === null ? "unknown" : formatCount(value)),
+    ),
   );
 }
 

@@ -18,21 +18,35 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Interval;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the policies to the metadata: it provides their input, and proposes their plans. */
 public final class Planner {
+  /** Three report intervals. A stream without load sends no report, so its silence must count. */
+  private static final long FIRST_REPORT_TIMEOUT_NANOS = 3_000_000_000L;
+
   private final Services services;
   private final AssignmentDriver assignments;
   private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
   private final Map<Long, Integer> proposalCountsByTopicId = new HashMap<>();
+  private final long startNanos;
+
+  /** The reporting streams of each topic that this coordinator took over, until the timeout. */
+  private final Map<Long, Set<Long>> reportedStreamIdsByTopicId = new HashMap<>();
 
   public Planner(Services services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
+    this.startNanos = services.getElapsedNanos();
+    for (Topic topic : services.metadata().getTopics()) {
+      reportedStreamIdsByTopicId.put(topic.getTopicId(), new HashSet<>());
+    }
   }
 
   /** Returns whether the stream is still open, and can be expected to commit a marker. */
@@ -45,8 +59,29 @@ public final class Planner {
     return services.brokers().getView();
   }
 
-  public void onLoad(Topic topic, LeaderStatus.Load load) {
-    getEstimator(topic).addReport(topic, load, services.getElapsedNanos());
+  public void onLoad(OpenStream stream, LeaderStatus.Load load) {
+    Topic topic = stream.getTopic();
+    Set<Long> reportedIds = findReportedStreamIds(topic);
+    boolean isFirstReport = reportedIds != null && load.getDurationNanos() > 0 && reportedIds.add(stream.getStreamId());
+    getEstimator(topic).addReport(topic, load, isFirstReport, services.getElapsedNanos());
+  }
+
+  /** Returns whether a new coordinator has yet to learn the load of some of the topic's streams. */
+  public boolean isLoadPending(Topic topic) {
+    Set<Long> reportedIds = findReportedStreamIds(topic);
+    return reportedIds != null
+        && !topic.getOpenStreams().stream().map(OpenStream::getStreamId).allMatch(reportedIds::contains);
+  }
+
+  public double getObservedRate(Topic topic, Range range) {
+    return getEstimator(topic).getObservedRate(range.interval(), services.getElapsedNanos());
+  }
+
+  private @Nullable Set<Long> findReportedStreamIds(Topic topic) {
+    if (services.getElapsedNanos() - startNanos >= FIRST_REPORT_TIMEOUT_NANOS) {
+      reportedStreamIdsByTopicId.clear();
+    }
+    return reportedStreamIdsByTopicId.get(topic.getTopicId());
   }
 
   public void onTopicDeleted(long topicId) {
@@ -60,11 +95,6 @@ public final class Planner {
 
   boolean isIdle(Topic topic) {
     return getEstimator(topic).isIdle();
-  }
-
-  public RangeLoad getLoad(Topic topic, Range range) {
-    OpenStream owner = topic.getOwner(range.interval().first());
-    return getEstimator(topic).getLoad(range.interval(), owner, services.getElapsedNanos());
   }
 
   /** Returns, in hash order, the ranges on available streams that have no pending operation. */

@@ -11,7 +11,6 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -85,6 +84,7 @@ public final class TopicDescriber {
         state.addRanges(description);
       }
       addStreams(topic, state);
+      state.setRatesPending(planner.isLoadPending(topic));
     }
     ControlResponse response = ControlResponse.newBuilder().setTopicState(state).build();
     return response.getSerializedSize() > MAX_RESPONSE_BYTES ? createSizeFailure(topic) : response;
@@ -104,13 +104,12 @@ public final class TopicDescriber {
   }
 
   private TopicState.Range describeRange(Topic topic, Range range) {
-    RangeLoad load = planner.getLoad(topic, range);
     return TopicState.Range.newBuilder()
         .setInterval(range.interval().toProto())
         .addAllParents(range.parents().stream().map(HashInterval::toProto).toList())
         .setSegmentStartPosition(range.segmentStartPosition())
-        .setStreamId(load.streamId())
-        .setRecordsPerSecond(load.recordsPerSecond())
+        .setStreamId(topic.getOwner(range.interval().first()).getStreamId())
+        .setRecordsPerSecond(planner.getObservedRate(topic, range))
         .build();
   }
 
