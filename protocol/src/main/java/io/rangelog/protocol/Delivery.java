@@ -2,6 +2,7 @@ package io.rangelog.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The DELIVERY payload: every record of some intervals, from the subscriber's position through a
@@ -14,6 +15,9 @@ import java.util.List;
  * <p>An instance iterates over the records of a received payload.
  */
 public final class Delivery {
+  /** The bits of a key hash that {@link #writeFirstPosition} ignores: all but the first 16. */
+  private static final long IGNORED_HASH_MASK = -1L >>> 16;
+
   private final WireReader reader;
   private final IntervalSet intervals;
   private final long throughPosition;
@@ -79,6 +83,34 @@ public final class Delivery {
           block.getArray(), block.getRecordOffset(slice.fromIndex), slice.getSizeBytes());
     }
     return recordCount;
+  }
+
+  /**
+   * As {@link #write}, but encodes only an empty record at the position of the first one. The
+   * intervals match by hash prefix, so that a series of narrower ones cannot reveal a key's hash.
+   */
+  public static int writeFirstPosition(WireWriter writer, IntervalSet intervals, Part part) {
+    List<Slice> slices = new ArrayList<>();
+    addSlices(
+        IntervalSet.copyOf(intervals.getIntervals().stream().map(Delivery::widenToPrefix).toList()),
+        part,
+        slices);
+    OptionalLong firstPosition =
+        slices.stream().mapToLong(slice -> slice.block.getRecordPosition(slice.fromIndex)).min();
+    int recordCount = firstPosition.isPresent() ? 1 : 0;
+    intervals.write(writer);
+    writer.writeLong(part.throughPosition()).writeInt(recordCount);
+    if (firstPosition.isPresent()) {
+      writer.writeVarint(part.throughPosition() - firstPosition.getAsLong()).writeVarint(1);
+      RecordView.write(writer, new byte[0], new byte[0], new byte[0]);
+    }
+    return recordCount;
+  }
+
+  /** Returns the hashes that {@link #writeFirstPosition} matches for {@code interval}. */
+  public static HashInterval widenToPrefix(HashInterval interval) {
+    return new HashInterval(
+        interval.first() & ~IGNORED_HASH_MASK, interval.last() | IGNORED_HASH_MASK);
   }
 
   public IntervalSet getIntervals() {

@@ -61,6 +61,9 @@ final class ConsumeConnection implements ConnectionHandler {
   private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
   private boolean drainCheckScheduled;
 
+  /** Never reset: the token may lack the consume right for any stream that it has subscribed. */
+  private boolean positionsOnly;
+
   ConsumeConnection(
       DeliveryWorker worker,
       DeliveryWorker.SocketMeter meter,
@@ -110,6 +113,10 @@ final class ConsumeConnection implements ConnectionHandler {
 
   boolean acceptsCompression() {
     return acceptsCompression;
+  }
+
+  boolean isPositionsOnly() {
+    return positionsOnly;
   }
 
   long getCreditBytes() {
@@ -162,6 +169,7 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   private void onSubscribe(Subscribe request) {
+    positionsOnly |= request.getPositionsOnly();
     Map<Long, List<HashInterval>> intervalsByPosition = new TreeMap<>();
     for (IntervalPosition entry : request.getPositionsList()) {
       if (entry.getPosition() < 0 || entry.getPosition() > SpanSet.MAX_VALUE) {

@@ -202,12 +202,16 @@ final class StreamSubscribers {
       Subscription subscription, long afterPosition, long readablePosition, long maxPosition) {
     IntervalSet intervals = subscription.intervals;
     boolean compresses = subscription.consumer.acceptsCompression();
+    boolean positionsOnly = subscription.consumer.isPositionsOnly();
     return blocks -> {
       if (blocks.isEmpty()) {
         return Optional.empty();
       }
       long throughPosition = findThroughPosition(blocks, readablePosition, maxPosition);
-      DeliveryFrame frame = encodeFrame(intervals, afterPosition, throughPosition, blocks);
+      DeliveryFrame frame =
+          positionsOnly
+              ? encodeFirstPosition(intervals, afterPosition, throughPosition, blocks)
+              : encodeFrame(intervals, afterPosition, throughPosition, blocks);
       if (compresses) {
         var _ = frame.getCompressedPayload();
       }
@@ -256,7 +260,14 @@ final class StreamSubscribers {
   }
 
   private void deliverRead(Subscription subscription, Read read) {
-    DeliveryFrame frame = read.frames().get(subscription.intervals);
+    DeliveryFrame frame =
+        subscription.consumer.isPositionsOnly()
+            ? encodeFirstPosition(
+                subscription.intervals,
+                subscription.position,
+                read.throughPosition(),
+                read.blocks())
+            : read.frames().get(subscription.intervals);
     if (frame == null) {
       frame =
           encodeFrame(
@@ -287,10 +298,20 @@ final class StreamSubscribers {
     return new DeliveryFrame(payload, recordCount);
   }
 
+  private static DeliveryFrame encodeFirstPosition(
+      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
+    WireWriter payload = new WireWriter();
+    Delivery.Part part = new Delivery.Part(afterPosition, throughPosition, blocks);
+    return new DeliveryFrame(payload, Delivery.writeFirstPosition(payload, intervals, part));
+  }
+
   /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
   private void checkOwnership(Subscription subscription) {
     OwnershipCheck check = new OwnershipCheck(subscription, view);
-    if (!check.redirected.isEmpty() && tryFollowHandoffs(subscription, check)) {
+    // The frames of a chain of handoffs have whole records.
+    if (!check.redirected.isEmpty()
+        && !subscription.consumer.isPositionsOnly()
+        && tryFollowHandoffs(subscription, check)) {
       return;
     }
     subscription.followedHandoffs = false;

@@ -138,10 +138,15 @@ public final class AccessControl {
   }
 
   private boolean allowsFrame(Grant grant, FrameType type, long topicId) {
-    Right right = AccessRules.findTopicRight(type);
-    if (right == null) {
-      return false;
+    for (Right right : AccessRules.getTopicRights(type)) {
+      if (allowsTopic(grant, right, topicId)) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  private boolean allowsTopic(Grant grant, Right right, long topicId) {
     if (grant.allowsAllTopics(right)) {
       return true;
     }

@@ -4,16 +4,19 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.protocol.proto.TopicList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The right that each request and frame needs, and what each response may show. The switches have
  * no default, so that a new request, response or frame type does not compile without a rule.
  */
 final class AccessRules {
+  /** Whoever may describe a group may learn the positions that measure its lag. */
+  private static final List<Right> LAG_RIGHTS = List.of(Right.CONSUME, Right.ADMIN);
+
   private AccessRules() {}
 
   static Requirement getRequirement(ControlRequest request) {
@@ -28,7 +31,10 @@ final class AccessRules {
       case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, FORCE_OPERATIONS ->
           requireOnTarget(request, Right.ADMIN);
       case DESCRIBE_TOPIC, LIST_SEALS -> requireOnTarget(request, Right.values());
-      case LOCATE -> requireOnTarget(request, Right.CONSUME);
+      case LOCATE ->
+          request.getLocate().getPositionsOnly()
+              ? requireOnTarget(request, Right.CONSUME, Right.ADMIN)
+              : requireOnTarget(request, Right.CONSUME);
       case GET_ROUTES ->
           switch (request.getGetRoutes().getPurpose()) {
             case PRODUCE -> requireOnTarget(request, Right.PRODUCE);
@@ -77,11 +83,17 @@ final class AccessRules {
     };
   }
 
-  /** Returns the right on its topic that a client's frame needs, or null if it names no topic. */
-  static @Nullable Right findTopicRight(FrameType type) {
+  /** Returns the rights on the stream's topic, any of which allows {@code request}. */
+  static List<Right> getTopicRights(Subscribe request) {
+    return request.getPositionsOnly() ? LAG_RIGHTS : getTopicRights(FrameType.SUBSCRIBE);
+  }
+
+  /** Returns the rights on a frame's topic, any of which allows it; none if it names no topic. */
+  static List<Right> getTopicRights(FrameType type) {
     return switch (type) {
-      case PRODUCE, LEADER_PROBE -> Right.PRODUCE;
-      case BARRIER_REQUEST, SUBSCRIBE -> Right.CONSUME;
+      case PRODUCE, LEADER_PROBE -> List.of(Right.PRODUCE);
+      case BARRIER_REQUEST -> LAG_RIGHTS;
+      case SUBSCRIBE -> List.of(Right.CONSUME);
       // The handler of each connection kind closes the connection on a type that is not its own.
       case HELLO,
           HELLO_RESPONSE,
@@ -108,7 +120,7 @@ final class AccessRules {
           STREAM_NOTICE,
           TRANSFER_REQUEST,
           TRANSFER_RESPONSE ->
-          null;
+          List.of();
     };
   }
 

@@ -128,11 +128,15 @@ final class GuardedConnection implements Connection, ConnectionHandler {
 
   /** A stream that is about to open has no topic yet, so its subscription waits here. */
   private void checkSubscription(byte[] payload, long recheckDelayNanos) {
-    Right right = Objects.requireNonNull(AccessRules.findTopicRight(FrameType.SUBSCRIBE));
     Subscribe request =
         Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload);
     String topicName = control.getNames().findNameOfStream(request.getStreamId());
-    if (topicName == null ? grant.allowsAllTopics(right) : grant.allowsTopic(right, topicName)) {
+    if (AccessRules.getTopicRights(request).stream()
+        .anyMatch(
+            right ->
+                topicName == null
+                    ? grant.allowsAllTopics(right)
+                    : grant.allowsTopic(right, topicName))) {
       Objects.requireNonNull(handler).onFrame(FrameType.SUBSCRIBE, payload);
     } else if (topicName == null
         && recheckDelayNanos <= MAX_RECHECK_DELAY_NANOS

@@ -13,10 +13,12 @@ import io.rangelog.cli.CommandResult;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.Consumer;
+import io.rangelog.client.GroupDescription;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.localcluster.LocalCredentials;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
@@ -41,6 +43,8 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +81,8 @@ class SecurityIT {
     createToken("reader", "--consume=secret,bulk");
     createToken("writer", "--produce=secret");
     createToken("greedy");
+    createToken("ops", "--admin=*", "--cluster-admin");
+    createToken("lag-admin", "--admin=lag");
     CLUSTER.startCluster(
         directory,
         3,
@@ -164,6 +170,47 @@ class SecurityIT {
     runAs("writer", "group describe secret g").requireFailure("PERMISSION_DENIED", "consume");
     runAs("reader", "group delete secret g").requireFailure("PERMISSION_DENIED", "admin right");
     runAs("admin", "group delete secret g").requireSuccess();
+  }
+
+  @Test
+  void adminRightShowsTheExactLag() throws Exception {
+    runAs("admin", "topic create lag --ranges=2 --no-autoscale").requireSuccess();
+    runAs("admin", "consume lag --group=idle --max-records=0").requireSuccess();
+    assertLag("idle", /* isBehind= */ false);
+
+    runAs("admin", "produce lag").requireSuccess();
+    runAs("admin", "topic handoff lag --count=2").requireSuccess();
+    runAs("admin", "consume lag --group=current --until-end").requireSuccess();
+    runAs("admin", "topic handoff lag --count=2").requireSuccess();
+
+    assertLag("current", /* isBehind= */ false);
+    assertLag("idle", /* isBehind= */ true);
+  }
+
+  @Test
+  void adminRightReadsNoRecord() throws IOException {
+    runAs("admin", "topic create private --ranges=1 --no-autoscale").requireSuccess();
+    runAs("admin", "produce private").requireSuccess();
+    runAs("admin", "produce private").requireSuccess();
+    runAs("ops", "consume private").requireFailure("PERMISSION_DENIED", "consume right");
+    TopicState topic = admin.getAdmin().describeTopic("private", true);
+    String leader = getLeaderAddress(topic);
+    TopicState.Range range = topic.getRanges(0);
+    subscribe(leader, "ops", range).readFrame(FrameType.REDIRECT);
+    for (String tokenName : List.of("writer", "lag-admin")) {
+      subscribe(leader, tokenName, range, /* positionsOnly= */ true).readFrame(FrameType.REDIRECT);
+    }
+
+    Delivery delivery =
+        new Delivery(
+            subscribe(leader, "ops", range, /* positionsOnly= */ true)
+                .readFrame(FrameType.DELIVERY));
+
+    assertThat(delivery.readRecord()).isTrue();
+    RecordView record = delivery.getRecord();
+    assertThat(record.getKeyLength() + record.getValueLength() + record.getHeadersLength())
+        .isZero();
+    assertThat(delivery.readRecord()).isFalse();
   }
 
   @Test
@@ -352,7 +399,31 @@ class SecurityIT {
     }
   }
 
+  /** Retries, because a probe that takes over 2 s gives only an upper bound. */
+  private void assertLag(String group, boolean isBehind) throws Exception {
+    for (String tokenName : List.of("ops", "lag-admin")) {
+      try (RangelogClient client = openClient(tokenName)) {
+        AtomicReference<GroupDescription.Lag> lag = new AtomicReference<>();
+        waitUntil(
+            "token " + tokenName + " gets an exact lag",
+            () ->
+                lag.updateAndGet(_ -> client.getGroupAdmin().describeGroup("lag", group).lag())
+                    .exact());
+        assertThat(lag.get().duration()).isLessThan(Duration.ofMinutes(5));
+        assertThat(lag.get().duration().isPositive()).isEqualTo(isBehind);
+        assertThat(lag.get().timeUntilExpiry().map(Duration::toDays))
+            .isEqualTo(isBehind ? Optional.of(6L) : Optional.empty());
+      }
+    }
+  }
+
   private TlsFrameSocket subscribe(String address, String tokenName, TopicState.Range range)
+      throws IOException {
+    return subscribe(address, tokenName, range, /* positionsOnly= */ false);
+  }
+
+  private TlsFrameSocket subscribe(
+      String address, String tokenName, TopicState.Range range, boolean positionsOnly)
       throws IOException {
     TlsFrameSocket socket = openSocket(address, CLIENT_CONSUME, tokenName);
     socket.sendFrame(
@@ -361,6 +432,7 @@ class SecurityIT {
         FrameType.SUBSCRIBE,
         Subscribe.newBuilder()
             .setStreamId(range.getStreamId())
+            .setPositionsOnly(positionsOnly)
             .addPositions(
                 IntervalPosition.newBuilder()
                     .setInterval(range.getInterval())

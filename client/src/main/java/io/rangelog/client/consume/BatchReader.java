@@ -14,7 +14,6 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
-import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,15 +39,12 @@ final class BatchReader {
   private CursorHistory cursor;
   private @Nullable RangelogException failure;
 
-  BatchReader(
-      PrefetchQueue queue,
-      TopicCursor start,
-      @Nullable IntervalMap<Long> endLine,
-      @Nullable ByteString key) {
+  BatchReader(PrefetchQueue queue, ResolvedStart start, @Nullable ByteString key) {
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
-    this.endLine = endLine;
-    this.cursor = new CursorHistory(start, endLine);
+    // Without its key, a record cannot be compared with the end line.
+    this.endLine = start.positionsOnly() ? null : start.endLine();
+    this.cursor = new CursorHistory(start.cursor(), start.endLine());
   }
 
   synchronized RecordBatch readBatch(int maxRecordCount) {

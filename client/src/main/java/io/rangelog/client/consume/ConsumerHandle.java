@@ -41,7 +41,7 @@ public final class ConsumerHandle implements Consumer {
     this.loop = context.loop();
     this.queue = new PrefetchQueue(loop, halfBytes);
     this.start = start;
-    this.reader = new BatchReader(queue, start.cursor(), start.endLine(), options.key());
+    this.reader = new BatchReader(queue, start, options.key());
     this.fetcher =
         new Fetcher(context, control, start, endResolver, queue, halfBytes, options.compression());
     this.onClose = onClose;

@@ -58,6 +58,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final PrefetchQueue queue;
   private final long totalCreditBytes;
   private final boolean compression;
+  private final boolean positionsOnly;
   private final FetchProgress progress;
   private final Locator locator;
   private final LossTracker losses;
@@ -84,6 +85,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     this.queue = queue;
     this.totalCreditBytes = Math.min(totalCreditBytes, Limits.MAX_CREDIT_BYTES / 2);
     this.compression = compression;
+    this.positionsOnly = start.positionsOnly();
     this.progress = new FetchProgress(start, queue);
     this.losses = new LossTracker(start, progress);
     this.selector =
@@ -168,7 +170,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
         .forEach(
             (source, intervals) ->
                 connection.sendSubscription(
-                    source.route().getStreamId(), progress.getPositions(intervals)));
+                    source.route().getStreamId(), progress.getPositions(intervals), positionsOnly));
     grantCredit(connection, Math.max(MIN_INITIAL_SHARE_COUNT, connections.size()));
   }
 
@@ -258,7 +260,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     nowTriedAddresses.add(selected.get());
     sources.put(unfinished, new Source(connection, route, nowTriedAddresses));
     if (connection.isOpen()) {
-      connection.sendSubscription(route.getStreamId(), progress.getPositions(unfinished));
+      connection.sendSubscription(
+          route.getStreamId(), progress.getPositions(unfinished), positionsOnly);
     }
   }
 

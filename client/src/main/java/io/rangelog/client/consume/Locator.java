@@ -120,8 +120,10 @@ final class Locator {
     }
     IntervalMap<Long> requested = progress.getPositions(intervals);
     requested.getEntries().forEach(entry -> locatedPositions.put(entry.interval(), entry.value()));
+    ControlRequest.Builder request = createRequest(start.cursor().topicId(), requested);
+    request.getLocateBuilder().setPositionsOnly(start.positionsOnly());
     control.sendRequest(
-        createRequest(start.cursor().topicId(), requested),
+        request,
         response -> {
           if (!stopped) {
             applyLocations(requested, response.getLocations());

@@ -82,12 +82,13 @@ final class ReplicaConnection implements ConnectionHandler {
     return open;
   }
 
-  void sendSubscription(long streamId, IntervalMap<Long> positions) {
+  void sendSubscription(long streamId, IntervalMap<Long> positions, boolean positionsOnly) {
     sendRequest(
         FrameType.SUBSCRIBE,
         Subscribe.newBuilder()
             .setStreamId(streamId)
             .addAllPositions(FetchProgress.toProto(positions))
+            .setPositionsOnly(positionsOnly)
             .build());
   }
 

@@ -9,9 +9,18 @@ import org.jspecify.annotations.Nullable;
  * The fixed bounds of a consumer.
  *
  * @param endLine null to read forever; otherwise at or above the cursor, over the same keys
+ * @param positionsOnly whether each delivery has only its first record, without key and value. That
+ *     record may lie above the end line.
  */
 public record ResolvedStart(
-    String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine) {
+    String topicName,
+    TopicCursor cursor,
+    @Nullable IntervalMap<Long> endLine,
+    boolean positionsOnly) {
+  public ResolvedStart(String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine) {
+    this(topicName, cursor, endLine, /* positionsOnly= */ false);
+  }
+
   public @Nullable Cursor getEndCursor() {
     return endLine == null ? null : CursorHistory.toCursor(cursor.withPositions(endLine));
   }

@@ -1,9 +1,11 @@
 package io.rangelog.client.group;
 
 import io.rangelog.client.Cursor;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.group.LagProbe.Measurement;
+import io.rangelog.client.group.LagProbe.TopicEnd;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
@@ -32,7 +34,7 @@ final class GroupDescriber {
           Collections.nCopies(MAX_CONCURRENT_PROBES, CompletableFuture.completedFuture(null)));
 
   private int probeCount;
-  private @Nullable CompletableFuture<Optional<IntervalMap<Long>>> endLine;
+  private @Nullable CompletableFuture<Optional<TopicEnd>> endLine;
 
   /** A group with workers whose cursor is younger than {@code minProbedAgeNanos} is not probed. */
   GroupDescriber(GroupContext context, TopicState topic, long minProbedAgeNanos) {
@@ -91,18 +93,40 @@ final class GroupDescriber {
   }
 
   /** The line is empty if some keys are unavailable, which must not hide the groups. */
-  private CompletableFuture<Optional<IntervalMap<Long>>> resolveEndLine() {
+  private CompletableFuture<Optional<TopicEnd>> resolveEndLine() {
     if (endLine == null) {
-      CompletableFuture<Optional<IntervalMap<Long>>> future = new CompletableFuture<>();
+      CompletableFuture<Optional<TopicEnd>> future = new CompletableFuture<>();
       endLine = future;
       context.getLoop().schedule(LagProbe.TIMEOUT_NANOS, () -> future.complete(Optional.empty()));
       context.resolveStart(
           topic.getName(),
           StartPosition.latest(),
-          end -> future.complete(Optional.of(end.cursor().positions())),
-          error -> future.complete(Optional.empty()));
+          end ->
+              future.complete(
+                  Optional.of(new TopicEnd(end.cursor().positions(), /* positionsOnly= */ false))),
+          error -> {
+            if (error.getCode() == ErrorCode.PERMISSION_DENIED) {
+              resolveEndLineAsAdmin(future);
+            } else {
+              future.complete(Optional.empty());
+            }
+          });
     }
     return endLine;
+  }
+
+  private void resolveEndLineAsAdmin(CompletableFuture<Optional<TopicEnd>> future) {
+    context
+        .barriers()
+        .resolvePartialLineForLag(
+            topic.getTopicId(),
+            LagProbe.TIMEOUT_NANOS,
+            line ->
+                future.complete(
+                    PositionLines.getKeys(line).equals(IntervalSet.ALL)
+                        ? Optional.of(new TopicEnd(line, /* positionsOnly= */ true))
+                        : Optional.empty()),
+            error -> future.complete(Optional.empty()));
   }
 
   private GroupDescription createDescription(

@@ -9,6 +9,7 @@ import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Finds the oldest record after a group's cursor by reading from it. The cursor's own age would
@@ -43,7 +45,15 @@ final class LagProbe {
    */
   record Measurement(Lag lag, IntervalMap<Long> unreadLine) {}
 
+  /**
+   * Where a probe ends.
+   *
+   * @param positionsOnly whether the token lacks the consume right, and so gets no record's key
+   */
+  record TopicEnd(IntervalMap<Long> line, boolean positionsOnly) {}
+
   private final EventLoop loop;
+  private final boolean positionsOnly;
   private final long nowNanos;
   private final TopicSettings settings;
 
@@ -61,16 +71,18 @@ final class LagProbe {
   private Consumer consumer;
   private long oldestRecordNanos = Long.MAX_VALUE;
 
-  /** Starts reading between {@code line} and {@code endLine}; {@code nowNanos} is Unix time. */
+  /** Starts reading between {@code line} and {@code topicEnd}; {@code nowNanos} is Unix time. */
   LagProbe(
       GroupContext context,
       GroupId group,
       IntervalMap<Long> line,
-      IntervalMap<Long> endLine,
+      TopicEnd topicEnd,
       List<IntervalSet> workerSlices,
       long nowNanos,
       TopicSettings settings) {
+    IntervalMap<Long> endLine = topicEnd.line();
     this.loop = context.getLoop();
+    this.positionsOnly = topicEnd.positionsOnly();
     this.line = line;
     workerSlices.forEach(slice -> slices.put(slice, slice));
     this.nowNanos = nowNanos;
@@ -85,7 +97,8 @@ final class LagProbe {
                     new ResolvedStart(
                         group.topic(),
                         group.toTopicCursor(startLine),
-                        PositionLines.raiseLine(startLine, endLine)),
+                        PositionLines.raiseLine(startLine, endLine),
+                        positionsOnly),
                     OPTIONS);
     this.consumer = consumerFactory.apply(line);
   }
@@ -149,8 +162,7 @@ final class LagProbe {
     }
     for (ConsumerRecord record : batch) {
       oldestRecordNanos = Math.min(oldestRecordNanos, record.getAppendTimeNanos());
-      IntervalSet slice = slices.get(Hashes.hashKey(record.getKey()));
-      if (slice != null) {
+      for (IntervalSet slice : findSlices(batch, record)) {
         oldestNanosBySlice.merge(slice, record.getAppendTimeNanos(), Math::min);
       }
     }
@@ -162,8 +174,27 @@ final class LagProbe {
       result.complete(
           new Lag(Duration.ZERO, /* exact= */ true, Optional.empty(), /* expired= */ false));
     } else {
-      result.complete(createLag(oldestRecordNanos, nowNanos, settings, /* exact= */ true));
+      result.complete(createLag(oldestRecordNanos, nowNanos, settings, matchesKeysExactly()));
     }
+  }
+
+  /** Returns the slices that may hold {@code record}: without a key, all of its delivery. */
+  private List<IntervalSet> findSlices(RecordBatch batch, ConsumerRecord record) {
+    if (!positionsOnly) {
+      return Stream.ofNullable(slices.get(Hashes.hashKey(record.getKey()))).toList();
+    }
+    return GroupId.toLine(batch.getCursorAfter(record)).getEntries().stream()
+        .filter(entry -> entry.value() == record.getAppendTimeNanos())
+        .flatMap(entry -> slices.getEntries(entry.interval()).stream())
+        .map(IntervalMap.Entry::value)
+        .toList();
+  }
+
+  /** Returns false if a position may be that of a committed record with the same hash prefix. */
+  private boolean matchesKeysExactly() {
+    return !positionsOnly
+        || line.getEntries().stream()
+            .allMatch(entry -> Delivery.widenToPrefix(entry.interval()).equals(entry.interval()));
   }
 
   /** A cursor does not advance on an idle stream, so its age alone would blame an idle worker. */

@@ -80,10 +80,43 @@ public final class BarrierRequester {
       long timeoutNanos,
       Consumer<IntervalMap<Long>> onResolved,
       Consumer<RangelogException> onFailure) {
-    BarrierRequest request = createRequest(routes.getTopicId());
-    Barrier barrier = new Barrier(request, intervals, timeoutNanos, onResolved, onFailure);
+    createBarrier(
+            routes.getTopicId(),
+            GetRoutes.Purpose.CONSUME,
+            intervals,
+            timeoutNanos,
+            onResolved,
+            onFailure)
+        .sendRequests(routes);
+  }
+
+  /** As {@link #resolvePartialLine} for all keys, but the admin right also allows it. */
+  public void resolvePartialLineForLag(
+      long topicId,
+      long timeoutNanos,
+      Consumer<IntervalMap<Long>> onResolved,
+      Consumer<RangelogException> onFailure) {
+    createBarrier(
+            topicId,
+            GetRoutes.Purpose.PURPOSE_UNSPECIFIED,
+            IntervalSet.ALL,
+            timeoutNanos,
+            onResolved,
+            onFailure)
+        .refreshRoutes();
+  }
+
+  private Barrier createBarrier(
+      long topicId,
+      GetRoutes.Purpose purpose,
+      IntervalSet intervals,
+      long timeoutNanos,
+      Consumer<IntervalMap<Long>> onResolved,
+      Consumer<RangelogException> onFailure) {
+    BarrierRequest request = createRequest(topicId);
+    Barrier barrier = new Barrier(request, purpose, intervals, timeoutNanos, onResolved, onFailure);
     barriers.put(request.getRequestId(), barrier);
-    barrier.sendRequests(routes);
+    return barrier;
   }
 
   /**
@@ -132,6 +165,7 @@ public final class BarrierRequester {
   /** All retries share one request ID: each was sent after the call, so any answer is valid. */
   private final class Barrier {
     private final BarrierRequest request;
+    private final GetRoutes.Purpose purpose;
     private final Consumer<IntervalMap<Long>> onResolved;
     private final Consumer<RangelogException> onFailure;
     private final IntervalMap<Long> line = new IntervalMap<>();
@@ -144,11 +178,13 @@ public final class BarrierRequester {
 
     Barrier(
         BarrierRequest request,
+        GetRoutes.Purpose purpose,
         IntervalSet intervals,
         long timeoutNanos,
         Consumer<IntervalMap<Long>> onResolved,
         Consumer<RangelogException> onFailure) {
       this.request = request;
+      this.purpose = purpose;
       this.unanswered = intervals;
       this.onResolved = onResolved;
       this.onFailure = onFailure;
@@ -185,11 +221,11 @@ public final class BarrierRequester {
       deadlineTimer.cancel();
     }
 
-    private void refreshRoutes() {
+    void refreshRoutes() {
       control.sendRequest(
           ControlRequest.newBuilder()
               .setTopicId(request.getTopicId())
-              .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+              .setGetRoutes(GetRoutes.newBuilder().setPurpose(purpose)),
           response -> sendRequests(response.getRoutes()),
           this::failBarrier);
     }

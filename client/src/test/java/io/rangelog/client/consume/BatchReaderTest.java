@@ -35,7 +35,10 @@ class BatchReaderTest {
     queue.addRecords(new Delivery(writer.toByteArray()), writer.getSize(), /* crossesEnd= */ false);
 
     RecordBatch batch =
-        new BatchReader(queue, createCursor(0), null, ByteString.copyFromUtf8("parcel-1"))
+        new BatchReader(
+                queue,
+                new ResolvedStart("parcels", createCursor(0), null),
+                ByteString.copyFromUtf8("parcel-1"))
             .readBatch(10);
 
     assertThat(batch).map(ConsumerRecord::getAppendTimeNanos).containsExactly(1L, 4L);

@@ -44,7 +44,13 @@ final class LoadEstimator {
       long holdUntilNanos) {
     Estimate halve(HashInterval half) {
       return new Estimate(
-          half, rate / 2, hottestKeyRate / 2, peakRate / 2, unobservedWeight, timeNanos, holdUntilNanos);
+          half,
+          rate / 2,
+          hottestKeyRate / 2,
+          peakRate / 2,
+          unobservedWeight,
+          timeNanos,
+          holdUntilNanos);
     }
 
     Estimate add(Estimate other) {

@@ -62,7 +62,8 @@ public final class Planner {
   public void onLoad(OpenStream stream, LeaderStatus.Load load) {
     Topic topic = stream.getTopic();
     Set<Long> reportedIds = findReportedStreamIds(topic);
-    boolean isFirstReport = reportedIds != null && load.getDurationNanos() > 0 && reportedIds.add(stream.getStreamId());
+    boolean isFirstReport =
+        reportedIds != null && load.getDurationNanos() > 0 && reportedIds.add(stream.getStreamId());
     getEstimator(topic).addReport(topic, load, isFirstReport, services.getElapsedNanos());
   }
 
@@ -70,7 +71,9 @@ public final class Planner {
   public boolean isLoadPending(Topic topic) {
     Set<Long> reportedIds = findReportedStreamIds(topic);
     return reportedIds != null
-        && !topic.getOpenStreams().stream().map(OpenStream::getStreamId).allMatch(reportedIds::contains);
+        && !topic.getOpenStreams().stream()
+            .map(OpenStream::getStreamId)
+            .allMatch(reportedIds::contains);
   }
 
   public double getObservedRate(Topic topic, Range range) {
