@@ -72,14 +72,24 @@ final class StreamEvidence {
 
   /**
    * Returns the highest position that is known to be committed: by a process that saw the commit,
-   * or because an end marker is at one of the {@code startPositions} of the topic's runs.
+   * because a majority holds it, or because an end marker is at one of the {@code startPositions} of the topic's runs.
    */
   long computeCommittedPosition(Set<Long> startPositions) {
     return LongStream.concat(
             copiesByBrokerId.values().stream().mapToLong(Copy::getCommittedPosition),
             listSpans().stream().mapToLong(Run::endPosition).filter(startPositions::contains))
-        .max()
-        .orElse(0);
+        .reduce(computeMajorityPosition(), Math::max);
+  }
+
+  /** Every recovery includes a block that a majority holds, also if no process saw its commit. */
+  private long computeMajorityPosition() {
+    int replicaCount = listDescriptors().mapToInt(StreamDescriptor::getReplicasCount).max().orElse(0);
+    return copiesByBrokerId.values().stream()
+        .map(Copy::getLastPosition)
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(1, replicaCount / 2))
+        .findFirst()
+        .orElse(0L);
   }
 
   /** Returns what the stream has owned, whether or not the blocks survive. */
