@@ -11,8 +11,21 @@ there would have weakened them for all seeds. The loss runs therefore have their
 ## What they found
 
 - [Empty brokers each led a root group](bug-empty-brokers-lead-root-alone.md).
-- Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bug-forgotten-topics.md) then gave up forgotten open streams that two disks held intact.
-- Health names no broker for a shard that has lost all its members.
+- Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bug-forgotten-topics.md) then gave up forgotten open streams that two disks held intact. Such copies now read their markers from their blocks.
+- [A rebuild gave up a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md), and still does if one copy is left.
+- [Health names no broker for a shard that has lost all its members](bug-memberless-shard-names-no-broker.md). This is open.
+
+## Known bugs that they find by themselves
+
+Each patch `mutations/loss-run-*.patch` puts one rule of ab1abc30 back into today's code. No seed was written for these bugs.
+
+| Case | Seeds after 30,000,000 that fail | How |
+|---|---|---|
+| `storage/11` | 38 and 41, of the first 53 | The shard forgets its entries without an acceptance, and keys then wait forever, as in the case's variant. |
+| `operator/01` | 181, 212, 226 and two more, of about 340 | A running consumer receives a record of another topic. |
+| `operator/11` | 17 and 24, of the first 66 | Records are missing, and no `DATA_LOST` covers them. |
+
+A change of the product can shift these schedules. If `bin/check-mutations` no longer catches a patch, run a few hundred seeds with it and replace them.
 
 ## Failures that were errors of the checker
 

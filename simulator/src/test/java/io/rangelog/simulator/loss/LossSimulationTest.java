@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss runs of the build. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -21,6 +22,29 @@ class LossSimulationTest {
         List.of("records lost or dropped", "reports of DATA_LOST", "fault CLUSTER_RESTORE")) {
       assertThat(results).as(event).anyMatch(each -> each.counts().getOrDefault(event, 0L) > 0);
     }
+  }
+
+  @Test
+  void damagedMajorityOfAShardLosesNothingSilently() {
+    runCleanSeeds(38, 41);
+  }
+
+  @Test
+  void consumersThatOutliveARestoreGetNoForeignRecord() {
+    runCleanSeeds(181, 212, 226);
+  }
+
+  @Test
+  void rolledBackReplicasOfAStreamLoseNothingSilently() {
+    runCleanSeeds(17, 24);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rebuild-gives-up-undecided-stream.md",
+      withExceptions = AssertionError.class)
+  void rebuildKeepsTheOnlyCopyOfAStreamWithAnUnknownEnd() {
+    runCleanSeeds(199, 277);
   }
 
   private static List<RunResult> runCleanSeeds(long... offsets) {

@@ -72,7 +72,8 @@ final class StreamEvidence {
 
   /**
    * Returns the highest position that is known to be committed: by a process that saw the commit,
-   * because a majority holds it, or because an end marker is at one of the {@code startPositions} of the topic's runs.
+   * because a majority holds it, or because an end marker is at one of the {@code startPositions}
+   * of the topic's runs.
    */
   long computeCommittedPosition(Set<Long> startPositions) {
     return LongStream.concat(
@@ -83,7 +84,8 @@ final class StreamEvidence {
 
   /** Every recovery includes a block that a majority holds, also if no process saw its commit. */
   private long computeMajorityPosition() {
-    int replicaCount = listDescriptors().mapToInt(StreamDescriptor::getReplicasCount).max().orElse(0);
+    int replicaCount =
+        listDescriptors().mapToInt(StreamDescriptor::getReplicasCount).max().orElse(0);
     return copiesByBrokerId.values().stream()
         .map(Copy::getLastPosition)
         .sorted(Comparator.reverseOrder())
