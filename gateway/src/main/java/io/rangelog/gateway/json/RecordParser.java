@@ -79,6 +79,8 @@ public final class RecordParser {
         case RecordJson.SEQUENCE -> sequence = readSequence(parser, hasSequence, sequence);
         // Printed by consume; the broker assigns a new one.
         case RecordJson.APPEND_TIME -> readString(parser, name, null);
+        // Printed by consume in place of the headers.
+        case RecordJson.HEADERS_ERROR -> readString(parser, name, null);
         default -> throw new MalformedDataException("unknown field \"" + name + "\"");
       }
     }

@@ -25,6 +25,14 @@ class RecordParserTest {
     assertThat(record.headers).containsExactly(new Header("n", new byte[] {'v'}));
   }
 
+  @Test
+  void acceptsTheOutputOfARecordWithUndecodableHeaders() {
+    InputRecord record =
+        parseLine("{\"key\":\"k\",\"value\":\"v\",\"headersError\":\"truncated\"}".getBytes(UTF_8));
+    assertThat(record.value).containsExactly('v');
+    assertThat(record.headers).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
