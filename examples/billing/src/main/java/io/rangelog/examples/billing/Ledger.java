@@ -80,8 +80,8 @@ final class Ledger {
       statement.setBytes(1, record.getKey());
       statement.setBytes(2, record.getValue());
       statement.setObject(3, record.getAppendTime().atOffset(ZoneOffset.UTC));
-      // The message can quote the record, and PostgreSQL refuses NUL in text.
-      statement.setString(4, reason.toString().replace('\0', ' '));
+      // The message can quote the record, and only printable ASCII is valid in every database.
+      statement.setString(4, reason.toString().replaceAll("[^ -~]", "?"));
       statement.executeUpdate();
     }
   }

@@ -138,6 +138,22 @@ class BillingIT {
     assertThat(queryColumn(jdbcUrl, "SELECT reason FROM dead_letters")).isEmpty();
   }
 
+  @Test
+  void badRecordBecomesADeadLetterInADatabaseThatCannotEncodeIt() throws Exception {
+    String latinUrl = POSTGRES.createDatabase("LATIN1");
+    executeStatement(latinUrl, Files.readString(Path.of("schema.sql")));
+    try (Producer producer = client.createProducer("charges")) {
+      // These bytes are not UTF-8, so the error message quotes them as U+FFFD.
+      sendRecord(producer, "account-0", "\u00ff");
+      sendRecord(producer, "account-0", "5");
+    }
+    fixture.startProcess(BillingWorker.class, bootstrap, latinUrl);
+    waitUntil(
+        "the charge is billed",
+        () -> queryColumn(latinUrl, "SELECT total_cents FROM account_totals").contains("5"));
+    assertThat(queryColumn(latinUrl, "SELECT reason FROM dead_letters")).hasSize(1);
+  }
+
   private void produceBadRecords() {
     try (Producer producer = client.createProducer("charges")) {
       sendRecord(producer, "maximum", Long.toString(Long.MAX_VALUE));

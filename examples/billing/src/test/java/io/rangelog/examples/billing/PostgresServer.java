@@ -84,6 +84,15 @@ final class PostgresServer implements BeforeAllCallback, AfterAllCallback {
     return createUrl("billing") + "&currentSchema=" + schema;
   }
 
+  /** Returns the JDBC URL of a new, empty database that stores text in {@code encoding}. */
+  String createDatabase(String encoding) throws SQLException {
+    String database = "test_" + ++schemaCount;
+    executeStatement(
+        createUrl("postgres"),
+        "CREATE DATABASE %s OWNER billing TEMPLATE template0 ENCODING '%s'".formatted(database, encoding));
+    return createUrl("billing").replace("/postgres?", "/" + database + "?");
+  }
+
   /** Ends all connections without a checkpoint, so that the server starts with crash recovery. */
   void crashAndRestart() throws IOException, InterruptedException {
     runProgram("pg_ctl restart -D data -l server.log -m immediate");
