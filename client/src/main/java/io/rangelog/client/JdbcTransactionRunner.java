@@ -119,20 +119,27 @@ final class JdbcTransactionRunner {
   /** As {@link #runTransaction}, for a commit, which may wait for the output rows of any group. */
   boolean runCommit(String topic, String group, TransactionBody body) throws SQLException {
     BlockedGroup key = new BlockedGroup(topic, group);
-    AtomicBoolean isOpen = new AtomicBoolean(true);
     try {
-      return runTransaction(
-          connection -> {
-            if (blockedGroups.remove(key)) {
-              scheduleBlockerCheck(queryProcessId(connection), isOpen);
-            }
-            return body.executeStatements(connection);
-          });
+      return runWatchedTransaction(blockedGroups.remove(key), body);
     } catch (SQLException e) {
       if (isTimeout(e)) {
         blockedGroups.add(key);
       }
       throw e;
+    }
+  }
+
+  /** If {@code terminatesBlockers}, ends the stalled transactions for which {@code body} waits. */
+  private boolean runWatchedTransaction(boolean terminatesBlockers, TransactionBody body) throws SQLException {
+    AtomicBoolean isOpen = new AtomicBoolean(true);
+    try {
+      return runTransaction(
+          connection -> {
+            if (terminatesBlockers) {
+              scheduleBlockerCheck(queryProcessId(connection), isOpen);
+            }
+            return body.executeStatements(connection);
+          });
     } finally {
       isOpen.set(false);
     }
@@ -153,9 +160,12 @@ final class JdbcTransactionRunner {
   /** Repeats {@code body} while it returns false or conflicts with another transaction. */
   void runUntilCommitted(TransactionBody body, TransactionBody onLockTimeout) throws SQLException {
     SQLException lastConflict = null;
+    int timeoutCount = 0;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
-        if (runTransaction(body)) {
+        // A row that was locked under a released savepoint does not name its session, so
+        // onLockTimeout can miss the blocker.
+        if (runWatchedTransaction(timeoutCount >= 2, body)) {
           return;
         }
       } catch (SQLException e) {
@@ -164,6 +174,7 @@ final class JdbcTransactionRunner {
         }
         lastConflict = e;
         if (isTimeout(e)) {
+          timeoutCount++;
           runTransaction(onLockTimeout);
         }
       }

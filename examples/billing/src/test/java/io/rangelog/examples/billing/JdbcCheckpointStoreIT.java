@@ -198,6 +198,20 @@ class JdbcCheckpointStoreIT {
     assertState(createCheckpoint(2, 10), "unrelated");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimTerminatesAPausedWorkerWhoseDriverSetsSavepoints(boolean releasesSavepoints) throws Exception {
+    dataSource.setUrl(jdbcUrl + "&autosave=always&cleanupSavepoints=" + releasesSavepoints);
+    JdbcCheckpointStore pausedStore = new JdbcCheckpointStore(dataSource, Duration.ofSeconds(1));
+    Future<Boolean> commit = startPausedCommit(pausedStore, this::pauseInsideStatementBatch);
+
+    JdbcCheckpointStore successorStore = new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT);
+    assertThatCode(() -> claimAllKeys(successorStore)).doesNotThrowAnyException();
+
+    assertFailsAfterPause(commit);
+    assertState(createCheckpoint(2, 10));
+  }
+
   @Test
   void claimTerminatesACopyOnlyOnceItReceivesNoData() throws Exception {
     AtomicBoolean isSending = new AtomicBoolean(true);

@@ -1,0 +1,26 @@
+# A claim could not terminate a stalled worker whose driver releases savepoints
+
+**Found by** a model that read the code (lead L26).
+
+**How it showed.** With pgjdbc's `autosave=always&cleanupSavepoints=true`, a worker that was paused inside a statement batch kept its
+rows locked, and its successor's claim failed after ten lock timeouts. `autosave` alone did no harm.
+
+**Cause.** A claim finds the blocker by the `xmax` of the locked row. That is the ID of a subtransaction, which leaves `pg_locks` when its
+savepoint is released.
+
+**Fix.** After two lock timeouts, a claim does what a blocked commit already did: a second connection asks `pg_blocking_pids` while it
+waits. The first method stays, because it works with a pool of one connection.
+
+**Test.** `JdbcCheckpointStoreIT.claimTerminatesAPausedWorkerWhoseDriverSetsSavepoints`.
+
+**Cost.** Such a claim takes two stall timeouts instead of one, and briefly a second connection.
+
+## The rest of the lead (read, not run)
+
+- `Worker.mustLeave` counts from the last poll, and a commit does not restart it. That is what `processingTimeout` is documented to be for
+  Java workers. The HTTP manual says "no request", so an HTTP worker that commits and then stays idle can lose its keys earlier than it
+  says. It has nothing uncommitted then, and joins again at its next poll.
+- A worker leaves if a move of its keys is still unfinished after its processing timeout, also when an outage of the shard delays its commit.
+  Its uncommitted records then come again, as after any replacement.
+
+Neither was changed.
