@@ -28,21 +28,18 @@ final class ThreadPriorities {
   /** The JVM and the disk queues start threads on demand, and those inherit their parameters. */
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(2);
 
-  private static final int MAX_NICE = 19;
-
   /** The parameters of the threads whose Linux names, cut to 15 characters, have a prefix. */
-  private record Rule(List<String> namePrefixes, int policy, int niceIncrement, long sliceNanos) {}
+  private record Rule(List<String> namePrefixes, int policy, long sliceNanos) {}
 
   /** The first rule that matches applies. */
   private static final List<Rule> RULES =
       List.of(
-          new Rule(List.of("broker-data", "disk-commit", "disk-fsync"), SCHED_OTHER, 0, 100_000),
-          new Rule(List.of("broker-delivery"), SCHED_OTHER, 0, 500_000),
-          // Keeps a tenth of a contended core, so that a saturated broker still gets compiled code.
-          new Rule(List.of("C1 Compiler", "C2 Compiler"), SCHED_BATCH, 10, 100_000_000),
-          // Keeps its full share, because a late collection stalls every thread that allocates.
-          new Rule(List.of("ZWorker"), SCHED_BATCH, 0, 100_000_000),
-          new Rule(List.of(""), SCHED_OTHER, 0, 0));
+          new Rule(List.of("broker-data", "disk-commit", "disk-fsync"), SCHED_OTHER, 100_000),
+          new Rule(List.of("broker-delivery"), SCHED_OTHER, 500_000),
+          // Any thread may have to wait for these. On contended cores, a higher nice value or a far
+          // longer slice therefore pauses the whole process (journal/bug-election-storm.md).
+          new Rule(List.of("C1 Compiler", "C2 Compiler", "ZWorker"), SCHED_BATCH, 5_000_000),
+          new Rule(List.of(""), SCHED_OTHER, 0));
 
   private final LinuxScheduler scheduler = new LinuxScheduler();
   private final long processId;
@@ -73,7 +70,7 @@ final class ThreadPriorities {
           // Linux may have truncated the name within a UTF-8 sequence.
           String name = Files.readString(task.resolve("comm"), StandardCharsets.ISO_8859_1);
           if (threadId != processId && !name.equals(namesByThreadId.get(threadId))) {
-            updateThread(threadId, findRule(name), base.nice());
+            updateThread(threadId, findRule(name));
           }
           names.put(threadId, name);
         } catch (IOException e) {
@@ -86,11 +83,8 @@ final class ThreadPriorities {
     namesByThreadId = names;
   }
 
-  private void updateThread(long threadId, Rule rule, int baseNice) throws IOException {
-    // Lowering a nice value would need a privilege.
-    int nice =
-        Math.clamp(
-            baseNice + rule.niceIncrement(), scheduler.getAttributes(threadId).nice(), MAX_NICE);
+  private void updateThread(long threadId, Rule rule) throws IOException {
+    int nice = scheduler.getAttributes(threadId).nice();
     scheduler.setAttributes(threadId, new Attributes(rule.policy(), nice, rule.sliceNanos()));
   }
 

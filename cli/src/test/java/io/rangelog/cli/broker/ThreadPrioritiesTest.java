@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** Uses a second JVM, because an unprivileged process cannot undo a higher nice value. */
+/** Uses a second JVM, so that the threads of the tests keep their parameters. */
 @EnabledOnOs(OS.LINUX)
 final class ThreadPrioritiesTest {
   private final LinuxScheduler scheduler = new LinuxScheduler();
@@ -45,13 +45,13 @@ final class ThreadPrioritiesTest {
   }
 
   @Test
-  void lowersOnlyTheCompilersRelativeToTheProcess() throws IOException {
+  void backgroundThreadsKeepTheNiceValueOfTheProcess() throws IOException {
     startThread("broker-data");
     int baseNice = scheduler.getAttributes(process.pid()).nice();
 
     priorities.updateThreads();
 
-    assertThat(getAttributes("C2 CompilerThre").nice()).isEqualTo(Math.min(19, baseNice + 10));
+    assertThat(getAttributes("C2 CompilerThre").nice()).isEqualTo(baseNice);
     assertThat(getAttributes("C2 CompilerThre").policy()).isEqualTo(SCHED_BATCH);
     assertThat(getAttributes("ZWorkerYoung#0").nice()).isEqualTo(baseNice);
     assertThat(getAttributes("ZWorkerYoung#0").policy()).isEqualTo(SCHED_BATCH);
