@@ -33,7 +33,22 @@ takes more than 5 s to reach all brokers causes handoffs, and health is not `ok`
 
 **What remains.** A link that passes 4 Mbit/s, but less than the load, counts as overload. A fault that affects only the clients' network, such as a
 certificate that brokers trust and clients do not, leaves no evidence among brokers. The checks need three live brokers.
-In one of three runs with the slow link, the keys moved after 21 s, but about half of the sends then stayed unacknowledged for the remaining 50 s. That is not diagnosed.
+
+## Sends that stayed on the slow link
+
+In one of three runs with the slow link, the keys moved after 21 s, but about half of the sends then stayed unacknowledged for the remaining 50 s.
+Three more runs did not repeat that in full. In one, most sends were acknowledged 40 s after the fault began, and the rest 15 s later.
+
+**Cause,** from reading and from the simulator. A producer learned of a move only from a rejection, and a broker rejects one interval when a record of that interval reaches it.
+The old leader is now a follower, whose replication fills the link, so few records do. Each byte that arrives keeps the connection from timing out.
+
+**Fix.** A producer whose connection holds a record for 3 s looks up the topic's routes, and repeats that every 3 s. If two lookups in a row
+name another leader for the same record, it replaces the connection (`OutdatedRouteDetector`). One lookup would also replace the connections of an
+overloaded broker whose rejection is merely queued, and resend their whole windows.
+
+**Test.** `SlowLinkTest.producerLeavesASlowLinkOnceItsKeysHaveMoved`.
+
+**Cost.** One lookup per topic and 3 s for each connection that is that far behind.
 
 ## Resumed TLS sessions (lead L16)
 

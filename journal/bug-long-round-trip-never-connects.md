@@ -8,7 +8,7 @@
 
 **Fix.** `ClientNetwork` measures each handshake, and a handshake may take twice the estimate. The estimate is the lower of the latest
 samples of two brokers, so one paused broker does not raise it. Control connections supply the first samples, because they stay open
-for 5 s after they are given up. Round trips of more than about 1.5 s therefore still fail.
+for 5 s after they are given up. Round trips of more than about 1.5 s therefore still failed; see below.
 
 The test, at 1.4 s, showed three more places with the same mistake:
 
@@ -23,3 +23,20 @@ The test, at 1.4 s, showed three more places with the same mistake:
 **Test.** `SlowLinkTest.clientsWorkAtARoundTripAboveTheSilenceTimeout`.
 
 **Cost.** None while handshakes take less than half of the silence timeout, apart from fallbacks that start two handshake times later.
+
+## Round trips of several seconds
+
+**Cause.** `ControlClient` gave a handshake at most 1.8 s, so every attempt used a new connection. It closed that after 5 s, before the three
+round trips to a response had passed. A refusal such as `TOPIC_NOT_FOUND` counts only on the current attempt's connection, so none ever counted.
+
+**Fix.** Its timeouts grow by twice the lowest of the last 16 handshake times. While calls wait, a replaced connection stays open
+for two handshakes more, and the oldest may finish its handshake within the request timeout, which supplies the first sample.
+
+**Rejected, by reasoning.** The estimate from two samples would also follow a pause or a healed partition, and delay the next failover.
+
+**Test.** `SlowLinkTest.clientsWorkAtARoundTripOfSeveralSeconds`, at 2, 3 and 4.5 s.
+
+**Cost.** A client that reaches no broker keeps one more socket open.
+
+**What remains.** A handshake must end within the transport's limit of 10 s, which allows a round trip of just under 5 s, or 3.3 s with TLS.
+Only the simulator ran these round trips, and without groups, whose default session timeout is 3 s.

@@ -37,6 +37,14 @@ public interface EventLoop {
   /** Returns the usage since the loop was created. */
   LoopUsage getUsage();
 
+  /**
+   * Returns the time to add to a timeout that detects the failure of a peer. It is 0 unless this
+   * loop's timers are repeatedly late, in which case the peer is probably short of CPU time too.
+   */
+  default long getTimeoutExtensionNanos() {
+    return getUsage().timeoutExtensionNanos();
+  }
+
   /** Adds {@code sampleCount} samples to the stage's histogram, if the runtime keeps one. */
   default void recordLatency(LatencyStage stage, long latencyNanos, int sampleCount) {}
 

@@ -19,7 +19,11 @@ public final class TickDeadline {
   }
 
   public boolean hasExpired() {
-    return elapsedNanos >= timeoutNanos;
+    return hasExpired(0);
+  }
+
+  public boolean hasExpired(long extensionNanos) {
+    return elapsedNanos >= timeoutNanos + extensionNanos;
   }
 
   public void restart() {

@@ -1,5 +1,6 @@
 package io.rangelog.simulated;
 
+import io.rangelog.runtime.StarvationEstimator;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class SimulatedLoop implements EventLoop {
   private long busyNanos;
   private long timerCount;
   private long timerDelayNanos;
+  private final StarvationEstimator starvation = new StarvationEstimator(0);
 
   SimulatedLoop(SimulatedProcess process, String name) {
     this.process = process;
@@ -78,7 +80,7 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public LoopUsage getUsage() {
     return new LoopUsage(
-        scheduler.getNowNanos() - createdNanos, busyNanos, timerCount, timerDelayNanos);
+        scheduler.getNowNanos() - createdNanos, busyNanos, timerCount, timerDelayNanos, starvation.getExtensionNanos());
   }
 
   /** Charges CPU time to the running task. */
@@ -165,6 +167,7 @@ public final class SimulatedLoop implements EventLoop {
       if (!cancelled) {
         timerCount++;
         timerDelayNanos += scheduler.getNowNanos() - dueNanos;
+        starvation.addTimerDelay(scheduler.getNowNanos() - dueNanos, scheduler.getNowNanos());
         task.run();
       }
     }

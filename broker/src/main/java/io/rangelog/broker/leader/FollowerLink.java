@@ -101,14 +101,14 @@ final class FollowerLink implements ConnectionHandler {
   }
 
   boolean isSilent() {
-    return silenceDeadline.hasExpired();
+    return silenceDeadline.hasExpired(context.loop().getTimeoutExtensionNanos());
   }
 
   void onTick() {
     silenceDeadline.onTick();
     redialDeadline.onTick();
     unusedNanos = progressByStreamId.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
-    if (redialDeadline.hasExpired()) {
+    if (redialDeadline.hasExpired(context.loop().getTimeoutExtensionNanos())) {
       // TCP backs off during a partition, so a new connection recovers sooner than the old one.
       disconnect();
     }

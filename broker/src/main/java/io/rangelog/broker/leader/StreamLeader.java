@@ -508,7 +508,7 @@ public final class StreamLeader implements ReplicaRole {
     return Math.clamp(
         STALL_DELAY_FACTOR * lastCommitDelayNanos,
         minTimeoutNanos,
-        MAX_STALL_TIMEOUT_FACTOR * minTimeoutNanos);
+        MAX_STALL_TIMEOUT_FACTOR * minTimeoutNanos) + context.loop().getTimeoutExtensionNanos();
   }
 
   private void setStalled(boolean value) {

@@ -38,6 +38,14 @@ public final class ClientNetwork implements Network {
     return 2 * handshakeTimes.getEstimateNanos();
   }
 
+  /**
+   * Returns a duration that all recent handshakes took. Unlike {@link #getMaxUsualHandshakeNanos},
+   * it ignores the few handshakes that a pause or a partition has delayed.
+   */
+  public long getMinHandshakeNanos() {
+    return handshakeTimes.getRecentMinNanos();
+  }
+
   @Override
   public void listen(String address, Function<Hello, Admission> acceptor) {
     network.listen(address, acceptor);

@@ -40,6 +40,7 @@ public final class ControlClient {
   /** A replaced link stays open this long, so that a slow response still completes its call. */
   private static final long LINK_LINGER_NANOS = 5_000_000_000L;
 
+  private static final long LINGER_CHECK_INTERVAL_NANOS = 500_000_000;
   private static final long SLOW_REFUSAL_NANOS = 200_000_000;
 
   /** After this, no broker is likely to have a coordinator, and new connections only add load. */
@@ -130,6 +131,11 @@ public final class ControlClient {
       links.add(currentLink);
     }
     return currentLink;
+  }
+
+  /** Returns the time that a slow network adds to a handshake and the request that follows it. */
+  private long getNetworkDelayNanos() {
+    return 2 * context.network().getMinHandshakeNanos() + loop.getTimeoutExtensionNanos();
   }
 
   private static RangelogException toException(Failure failure) {
@@ -262,7 +268,7 @@ public final class ControlClient {
     /** Returns whether the broker has waited for a coordinator that other brokers may reach. */
     boolean isBrokerCutOff() {
       long nowNanos = loop.getMonotonicNanos();
-      return nowNanos - attemptStartNanos >= SLOW_REFUSAL_NANOS
+      return nowNanos - attemptStartNanos >= SLOW_REFUSAL_NANOS + getNetworkDelayNanos()
           && nowNanos - startNanos < BROKER_SEARCH_NANOS;
     }
 
@@ -288,7 +294,8 @@ public final class ControlClient {
       boolean isLookup =
           request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
-          * Math.min(3, 1 + silentAttemptCount / 4);
+          * Math.min(3, 1 + silentAttemptCount / 4)
+          + getNetworkDelayNanos();
     }
 
     private void failWithTimeout() {
@@ -322,7 +329,7 @@ public final class ControlClient {
       // The timeout grows, so that an overloaded cluster does not receive ever more connections.
       long timeoutNanos = HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4);
       loop.schedule(
-          context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos,
+          (context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos) + getNetworkDelayNanos(),
           this::checkHandshake);
     }
 
@@ -380,7 +387,27 @@ public final class ControlClient {
           context.brokers().markSuspected(address);
         }
         stopNewAttempts();
-        loop.schedule(LINK_LINGER_NANOS, this::close);
+        long retirementNanos = loop.getMonotonicNanos();
+        loop.schedule(LINK_LINGER_NANOS, () -> closeAfterLinger(retirementNanos));
+      }
+    }
+
+    /**
+     * While calls wait, the oldest link may finish its handshake within the request timeout. A
+     * network that is slower than {@link #LINK_LINGER_NANOS} would otherwise never be measured.
+     */
+    private void closeAfterLinger(long retirementNanos) {
+      if (!links.contains(this)) {
+        return;
+      }
+      long lingerNanos =
+          !open && links.iterator().next() == this
+              ? context.config().requestTimeout().toNanos()
+              : LINK_LINGER_NANOS + context.network().getMaxUsualHandshakeNanos();
+      if (!calls.isEmpty() && loop.getMonotonicNanos() - retirementNanos < lingerNanos) {
+        loop.schedule(LINGER_CHECK_INTERVAL_NANOS, () -> closeAfterLinger(retirementNanos));
+      } else {
+        close();
       }
     }
 

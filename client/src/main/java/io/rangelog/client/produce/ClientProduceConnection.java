@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import java.util.stream.Stream;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -55,6 +56,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   /** A channel that waits for answers asks for a heartbeat after each such silence. */
   private static final long HEARTBEAT_INTERVAL_NANOS = 2 * Ticker.INTERVAL_NANOS;
 
+  /** The routes of records that are older than this are looked up once per such interval. */
+  private static final long ROUTE_CHECK_INTERVAL_NANOS = 3_000_000_000L;
+
   private static final int TIMEOUT_EXTENSION_FACTOR = 4;
   private static final byte[] EMPTY_PAYLOAD = {};
 
@@ -96,6 +100,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private long checkedProgressCount;
   private long unsentBytes;
   private long lastRequestNanos;
+  private long lastRouteCheckNanos;
   private boolean pacingTimerScheduled;
   private long attempt;
   private int handshakeTickCount;
@@ -126,6 +131,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         new CongestionWindow(
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
     this.startNanos = context.loop().getMonotonicNanos();
+    this.lastRouteCheckNanos = startNanos;
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     // Heartbeats reveal the start and the end of this time up to one interval late each.
@@ -197,6 +203,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     flushTask.request();
   }
 
+  /** Returns the transmitted records, and then the queued ones. */
+  Stream<PendingRecord> streamRecords() {
+    return Stream.concat(window.streamRecords(), unsentRecords.values().stream().flatMap(ArrayDeque::stream));
+  }
+
   /** Must follow the failure of queued records, before the next loop task. */
   void removeFailedRecords() {
     removeUnsentRecords(record -> record.resolved, record -> {});
@@ -207,6 +218,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       return;
     }
     checkLinkProgress();
+    checkRoutesOfLateRecords();
     if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
       countTransferFailure();
@@ -287,6 +299,16 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
   }
 
+  private void checkRoutesOfLateRecords() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos - lastRouteCheckNanos >= ROUTE_CHECK_INTERVAL_NANOS) {
+      lastRouteCheckNanos = nowNanos;
+      streamRecords()
+          .filter(record -> !record.resolved && nowNanos - record.sendNanos >= ROUTE_CHECK_INTERVAL_NANOS)
+          .forEach(record -> record.producer.topic.requestRouteCheck());
+    }
+  }
+
   /** The frames of a channel wait behind the batch that its link is transmitting. */
   private void checkLinkProgress() {
     if (channel != null && checkedProgressCount != channel.getLink().getProgressCount()) {
@@ -322,7 +344,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (channel != null && silence.getSilentNanos() % HEARTBEAT_INTERVAL_NANOS == 0) {
       connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
     }
-    return silence.getSilentNanos() > silence.getTimeoutNanos() + computeTimeoutExtensionNanos();
+    return silence.getSilentNanos() > silence.getTimeoutNanos() + computeTimeoutExtensionNanos() + context.loop().getTimeoutExtensionNanos();
   }
 
   /** Counts one tick, and returns whether the handshake has timed out. */
@@ -353,7 +375,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
   }
 
-  private void changePath() {
+  /** Closes the connection, and returns its records to their topics. */
+  void changePath() {
     close();
     listener.onPathChange(this);
   }

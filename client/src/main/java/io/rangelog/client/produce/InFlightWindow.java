@@ -1,5 +1,8 @@
 package io.rangelog.client.produce;
 
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.SpanSet;
 import java.util.HashMap;
@@ -57,6 +60,13 @@ final class InFlightWindow {
       sizeBytes += record.encodedLength;
       topicBytes.sizeBytes += record.encodedLength;
     }
+  }
+
+  /** Returns the records in transmission order. */
+  Stream<PendingRecord> streamRecords() {
+    return requestsByLastSerial.values().stream()
+        .flatMap(request -> Arrays.stream(request.records))
+        .filter(Objects::nonNull);
   }
 
   long getSizeBytes() {

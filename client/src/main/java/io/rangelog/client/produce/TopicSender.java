@@ -49,6 +49,8 @@ final class TopicSender {
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
   private final WaitingRecords waitingRecords = new WaitingRecords();
+  private final OutdatedRouteDetector outdatedRoutes = new OutdatedRouteDetector();
+  private boolean routeCheckDue;
   private long lossEpoch;
   private int reportEpoch;
   private boolean refreshing;
@@ -308,6 +310,12 @@ final class TopicSender {
     return route.phase() == Phase.READY && connections.isOpen(route.address());
   }
 
+  /** Compares the records on all connections with fresh routes. */
+  void requestRouteCheck() {
+    routeCheckDue = true;
+    scheduleRefresh();
+  }
+
   /** Fetches the routes and the brokers' time. */
   void scheduleRefresh() {
     if (refreshing) {
@@ -334,6 +342,10 @@ final class TopicSender {
     if (freshRoutes.getLossEpoch() > lossEpoch) {
       lossEpoch = freshRoutes.getLossEpoch();
       reportEpoch++;
+    }
+    if (routeCheckDue) {
+      routeCheckDue = false;
+      outdatedRoutes.replaceOutdatedConnections(this, freshRoutes, connections.listConnections(), loop.getMonotonicNanos());
     }
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();

@@ -79,7 +79,8 @@ final class Election {
     boolean soleVoter =
         log.listQuorumMemberships().stream()
             .allMatch(membership -> membership.voters().equals(List.of(context.self())));
-    return context.getNanos() >= deadlineNanos || (soleVoter && voteBallot == null);
+    long extensionNanos = expedited ? 0 : context.host().getTimeoutExtensionNanos();
+    return context.getNanos() >= deadlineNanos + extensionNanos || (soleVoter && voteBallot == null);
   }
 
   /** Any member with a log may campaign, since it may hold the only one that can win. */

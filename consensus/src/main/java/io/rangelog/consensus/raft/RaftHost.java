@@ -14,6 +14,14 @@ public interface RaftHost extends DiskRegistry {
   /** Asks for one call of {@link RaftNode#flush} soon. Requests may be coalesced. */
   void requestFlush();
 
+  /**
+   * Returns how much longer than configured this member waits for a silent leader, vote or
+   * majority. It does not delay the member's votes, so any timely member can start an election.
+   */
+  default long getTimeoutExtensionNanos() {
+    return 0;
+  }
+
   /** This member leads in {@code term}, and has applied all commands of earlier terms. */
   void onLeadershipStarted(long term);
 

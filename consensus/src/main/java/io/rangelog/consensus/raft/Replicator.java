@@ -67,7 +67,7 @@ final class Replicator {
   }
 
   boolean isTimedOut() {
-    return getSilenceNanos() > context.config().maxElectionTimeoutNanos();
+    return getSilenceNanos() > context.config().maxElectionTimeoutNanos() + context.host().getTimeoutExtensionNanos();
   }
 
   boolean isResponsive() {

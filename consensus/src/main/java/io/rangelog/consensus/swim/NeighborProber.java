@@ -75,8 +75,8 @@ final class NeighborProber {
     this.probeCount = random.nextInt(1 << 16);
   }
 
-  void tick() {
-    expireProbes();
+  void tick(long timeoutExtensionNanos) {
+    expireProbes(timeoutExtensionNanos);
     expireRelays();
     if (clock.getNanos() >= nextProbeNanos) {
       nextProbeNanos = clock.getNanos() + health.scale(config.probeIntervalNanos());
@@ -144,12 +144,12 @@ final class NeighborProber {
     }
   }
 
-  private void expireProbes() {
+  private void expireProbes(long timeoutExtensionNanos) {
     Iterator<Map.Entry<Long, Probe>> entries = probes.entrySet().iterator();
     while (entries.hasNext()) {
       Map.Entry<Long, Probe> entry = entries.next();
       Probe probe = entry.getValue();
-      if (clock.getNanos() < probe.deadlineNanos) {
+      if (clock.getNanos() < probe.deadlineNanos + timeoutExtensionNanos) {
         continue;
       }
       if (!probe.indirect) {

@@ -7,6 +7,11 @@ public interface SwimHost {
   /** Sends to another broker. The message may be lost, duplicated or reordered. */
   void send(int brokerId, SwimMessage message);
 
+  /** Returns how much longer than configured a probe waits for its ack. */
+  default long getTimeoutExtensionNanos() {
+    return 0;
+  }
+
   /**
    * The state or the payload of another member has changed.
    *

@@ -97,7 +97,7 @@ public final class SwimNode {
   /** Drives all timeouts. A gap between calls counts as at most two tick intervals. */
   public void tick() {
     clock.updateTime();
-    detector.tick();
+    detector.tick(host.getTimeoutExtensionNanos());
     // An old suspicion stops spreading at members that already hold it, and might not reach its
     // subject in time for a refutation.
     table.adoptDueVerdicts().forEach(id -> detector.sendPing(id, NeighborProber.NO_PROBE));

@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import io.rangelog.runtime.StarvationEstimator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.IoEventLoop;
@@ -39,6 +40,7 @@ final class NettyLoop implements EventLoop {
   private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicLong timerCount = new AtomicLong();
   private final AtomicLong timerDelayNanos = new AtomicLong();
+  private final StarvationEstimator starvation = new StarvationEstimator(createdNanos);
   private long passStartNanos;
   private boolean inPass;
   private volatile boolean stopping;
@@ -95,6 +97,7 @@ final class NettyLoop implements EventLoop {
           long lateNanos = System.nanoTime() - dueNanos;
           timerCount.incrementAndGet();
           timerDelayNanos.addAndGet(lateNanos);
+          starvation.addTimerDelay(lateNanos, dueNanos + lateNanos);
           recordLatency(LatencyStage.LOOP_DELAY, lateNanos, 1);
           runGuarded(task);
         };
@@ -110,7 +113,7 @@ final class NettyLoop implements EventLoop {
   @Override
   public LoopUsage getUsage() {
     return new LoopUsage(
-        System.nanoTime() - createdNanos, busyNanos.get(), timerCount.get(), timerDelayNanos.get());
+        System.nanoTime() - createdNanos, busyNanos.get(), timerCount.get(), timerDelayNanos.get(), starvation.getExtensionNanos());
   }
 
   /** Netty does not say when its wait ends, so the first input or task starts the pass. */

@@ -1,5 +1,9 @@
 package io.rangelog.simulator.scripted;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -105,6 +109,46 @@ class SlowLinkTest {
 
     assertThat(producer.getRecords()).allMatch(SentRecord::isAcknowledged);
     assertThat(consumer.getRecords()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 3000, 4500})
+  void clientsWorkAtARoundTripOfSeveralSeconds(int roundTripMillis) {
+    ScriptedRun run = new RunBuilder(1).useDefaultStorage().start();
+    ClientHost host = run.createClient(config -> config);
+    run.getNetwork().setExtraLatency(host.getHost(), Duration.ofMillis(roundTripMillis / 2).toNanos());
+    TestProducer producer = run.startProducer(host, "producer");
+    TestConsumer consumer = startConsumer(run, host);
+
+    SentRecord record = producer.sendAndWait(KEY);
+    run.waitUntil("the record is delivered", () -> consumer.hasReceived(record));
+
+    assertThat(record.isAcknowledged()).isTrue();
+    Admin admin = host.getSession().client().getAdmin();
+    Throwable failure = run.await(admin.describeTopicAsync("absent", false).handle((_, error) -> error));
+    assertThat(ClientSession.hasCode(failure, ErrorCode.TOPIC_NOT_FOUND)).isTrue();
+  }
+
+  /** The record would take 50 s to reach its first leader, which could reject it only then. */
+  @SeededTest
+  void producerLeavesASlowLinkOnceItsKeysHaveMoved(long seed) {
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    List<Integer> slowReplicaIds = run.selectReplicas(1);
+    run.handOff(Keys.UPPER, slowReplicaIds);
+    run.getNetwork().setIncomingBandwidth(Hosts.formatBrokerHost(slowReplicaIds.getFirst()), 20_000);
+    TestProducer producer = run.startProducer("producer");
+    producer.sendAndWait(Keys.UPPER);
+    producer.setValueBytes(1_000_000);
+    producer.send(Keys.UPPER);
+    producer.setValueBytes(32);
+    producer.send(Keys.UPPER);
+    run.runFor(Duration.ofSeconds(1));
+
+    run.handOff(Keys.UPPER, run.selectReplicas(2));
+    producer.waitForSends();
+
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofSeconds(15));
+    assertThat(run.finish()).containsExactlyElementsOf(producer.getRecords());
   }
 
   @SeededTest

@@ -152,6 +152,11 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public long getTimeoutExtensionNanos() {
+    return environment.local().getLoop().getTimeoutExtensionNanos();
+  }
+
+  @Override
   public void send(MemberId recipient, RaftMessage message) {
     GroupMessage.Builder envelope =
         GroupMessage.newBuilder()

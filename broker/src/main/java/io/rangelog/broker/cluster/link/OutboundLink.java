@@ -84,7 +84,7 @@ final class OutboundLink implements ConnectionHandler {
       }
     } else if (waitingSinceNanos != NOT_WAITING) {
       long waitedNanos = now - waitingSinceNanos;
-      long timeoutNanos = local.getTimeouts().peerTimeoutNanos();
+      long timeoutNanos = getTimeoutNanos();
       if (waitedNanos >= timeoutNanos + SILENT_REDIAL_NANOS) {
         dialAndProbe();
       }
@@ -98,7 +98,7 @@ final class OutboundLink implements ConnectionHandler {
   void onPeerConnected() {
     // A recent attempt is kept: two links would otherwise abort each other's handshakes forever.
     boolean attemptIsOld =
-        local.getUptimeNanos() - dialNanos >= local.getTimeouts().peerTimeoutNanos();
+        local.getUptimeNanos() - dialNanos >= getTimeoutNanos();
     if (down && (channel == null || attemptIsOld)) {
       dialAndProbe();
     }
@@ -141,6 +141,10 @@ final class OutboundLink implements ConnectionHandler {
     redialNanos = local.getUptimeNanos() + (hasFailed ? backoff.computeNextDelayNanos() : 0);
     hasFailed = true;
     setDown(true);
+  }
+
+  private long getTimeoutNanos() {
+    return local.getTimeouts().peerTimeoutNanos() + local.getLoop().getTimeoutExtensionNanos();
   }
 
   private void dialAndProbe() {

@@ -106,6 +106,11 @@ public final class SwimDriver implements SwimHost {
   }
 
   @Override
+  public long getTimeoutExtensionNanos() {
+    return local.getLoop().getTimeoutExtensionNanos();
+  }
+
+  @Override
   public void onMemberChanged(SwimMember member, boolean urgent) {
     BrokerGossip gossip = Messages.parse(BrokerGossip.parser(), member.payload().toByteArray());
     BrokerGossip.Load load = gossip.getLoad();

@@ -39,8 +39,8 @@ public final class AssignmentDriver {
     /** Counting polls, not time, keeps a pause of this process from looking like a timeout. */
     int unansweredPollCount;
 
-    LeaderState(OpenStream stream, SealConfig config) {
-      this.health = new StreamHealth(stream, config);
+    LeaderState(OpenStream stream, Services services) {
+      this.health = new StreamHealth(stream, services.config().seal(), services.loop());
       this.stream = stream;
     }
   }
@@ -146,7 +146,7 @@ public final class AssignmentDriver {
 
   private LeaderState getState(OpenStream stream) {
     return statesByStreamId.computeIfAbsent(
-        stream.getStreamId(), id -> new LeaderState(stream, config));
+        stream.getStreamId(), id -> new LeaderState(stream, services));
   }
 
   private static boolean isIncomplete(PendingOperation operation) {

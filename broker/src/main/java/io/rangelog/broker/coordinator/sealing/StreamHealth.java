@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver.Cause;
@@ -32,6 +33,7 @@ final class StreamHealth {
 
   private final OpenStream stream;
   private final SealConfig config;
+  private final EventLoop loop;
   private final Map<Integer, Long> suspicionNanosByFollowerId = new HashMap<>(0);
   private LeaderStatus status = INITIAL_STATUS;
   private long statusNanos;
@@ -41,7 +43,8 @@ final class StreamHealth {
   private long unansweredNanos;
   private boolean replicaStopped;
 
-  StreamHealth(OpenStream stream, SealConfig config) {
+  StreamHealth(OpenStream stream, SealConfig config, EventLoop loop) {
+    this.loop = loop;
     this.stream = stream;
     this.config = config;
   }
@@ -69,7 +72,7 @@ final class StreamHealth {
       return Optional.of(Cause.LEADER_ISOLATED);
     }
     int timeoutFactor = isLeaderMonitored(cluster, nowNanos) ? MONITORED_TIMEOUT_FACTOR : 1;
-    return unansweredNanos >= timeoutFactor * config.responseTimeoutNanos()
+    return unansweredNanos >= timeoutFactor * config.responseTimeoutNanos() + loop.getTimeoutExtensionNanos()
         ? Optional.of(Cause.LEADER_SILENT)
         : Optional.empty();
   }
@@ -103,7 +106,7 @@ final class StreamHealth {
     quorumDeadlineNanos =
         status.getHasQuorum() || !hasLiveMajority(cluster)
             ? NEVER
-            : Math.min(quorumDeadlineNanos, nowNanos + config.quorumTimeoutNanos());
+            : Math.min(quorumDeadlineNanos, nowNanos + config.quorumTimeoutNanos() + loop.getTimeoutExtensionNanos());
   }
 
   void recordSuspicion(int followerId, long nowNanos) {
@@ -121,7 +124,7 @@ final class StreamHealth {
    */
   long recordLeaderDown(PlacementView cluster, long nowNanos) {
     int delayFactor = isLeaderMonitored(cluster, nowNanos) ? MONITORED_TIMEOUT_FACTOR - 1 : 0;
-    long delayNanos = delayFactor * config.responseTimeoutNanos();
+    long delayNanos = delayFactor * config.responseTimeoutNanos() + loop.getTimeoutExtensionNanos();
     gossipDeadlineNanos = Math.min(gossipDeadlineNanos, nowNanos + delayNanos);
     return delayNanos;
   }
