@@ -130,7 +130,8 @@ final class JdbcTransactionRunner {
   }
 
   /** If {@code terminatesBlockers}, ends the stalled transactions for which {@code body} waits. */
-  private boolean runWatchedTransaction(boolean terminatesBlockers, TransactionBody body) throws SQLException {
+  private boolean runWatchedTransaction(boolean terminatesBlockers, TransactionBody body)
+      throws SQLException {
     AtomicBoolean isOpen = new AtomicBoolean(true);
     try {
       return runTransaction(

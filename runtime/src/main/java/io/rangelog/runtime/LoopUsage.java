@@ -7,14 +7,20 @@ package io.rangelog.runtime;
  * @param timerDelayNanos the sum of the times by which timers ran late
  * @param timeoutExtensionNanos the latest result of the loop's {@link StarvationEstimator}
  */
-public record LoopUsage(long elapsedNanos, long busyNanos, long timerCount, long timerDelayNanos, long timeoutExtensionNanos) {
+public record LoopUsage(
+    long elapsedNanos,
+    long busyNanos,
+    long timerCount,
+    long timerDelayNanos,
+    long timeoutExtensionNanos) {
   /** Returns the usage between {@code earlier} and this reading of the same loop. */
   public LoopUsage subtract(LoopUsage earlier) {
     return new LoopUsage(
         elapsedNanos - earlier.elapsedNanos,
         busyNanos - earlier.busyNanos,
         timerCount - earlier.timerCount,
-        timerDelayNanos - earlier.timerDelayNanos, timeoutExtensionNanos);
+        timerDelayNanos - earlier.timerDelayNanos,
+        timeoutExtensionNanos);
   }
 
   /** Returns a value from 0 to 1. A pass counts when it ends, so it may predate the interval. */

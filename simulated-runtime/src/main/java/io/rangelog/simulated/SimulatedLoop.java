@@ -1,8 +1,8 @@
 package io.rangelog.simulated;
 
-import io.rangelog.runtime.StarvationEstimator;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
+import io.rangelog.runtime.StarvationEstimator;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
@@ -80,7 +80,11 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public LoopUsage getUsage() {
     return new LoopUsage(
-        scheduler.getNowNanos() - createdNanos, busyNanos, timerCount, timerDelayNanos, starvation.getExtensionNanos());
+        scheduler.getNowNanos() - createdNanos,
+        busyNanos,
+        timerCount,
+        timerDelayNanos,
+        starvation.getExtensionNanos());
   }
 
   /** Charges CPU time to the running task. */

@@ -53,7 +53,9 @@ final class PeerLink extends Link {
       silence.onTick(ForwardingService.TICK_NANOS);
     }
     unusedNanos = getChannelCount() > 0 ? 0 : unusedNanos + ForwardingService.TICK_NANOS;
-    long timeoutNanos = (isOpen() ? silence.getTimeoutNanos() : HANDSHAKE_TIMEOUT_NANOS) + service.getLoop().getTimeoutExtensionNanos();
+    long timeoutNanos =
+        (isOpen() ? silence.getTimeoutNanos() : HANDSHAKE_TIMEOUT_NANOS)
+            + service.getLoop().getTimeoutExtensionNanos();
     if (silence.getSilentNanos() > timeoutNanos) {
       fail("broker " + brokerId + " was silent for " + timeoutNanos / 1_000_000 + " ms");
     } else if (unusedNanos > UNUSED_TIMEOUT_NANOS) {

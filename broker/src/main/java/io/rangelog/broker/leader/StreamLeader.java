@@ -506,9 +506,10 @@ public final class StreamLeader implements ReplicaRole {
   private long getStallTimeoutNanos() {
     long minTimeoutNanos = context.config().stallTimeoutNanos();
     return Math.clamp(
-        STALL_DELAY_FACTOR * lastCommitDelayNanos,
-        minTimeoutNanos,
-        MAX_STALL_TIMEOUT_FACTOR * minTimeoutNanos) + context.loop().getTimeoutExtensionNanos();
+            STALL_DELAY_FACTOR * lastCommitDelayNanos,
+            minTimeoutNanos,
+            MAX_STALL_TIMEOUT_FACTOR * minTimeoutNanos)
+        + context.loop().getTimeoutExtensionNanos();
   }
 
   private void setStalled(boolean value) {

@@ -98,7 +98,9 @@ public final class LeaderConnection implements ConnectionHandler {
   }
 
   boolean isSilent() {
-    return closed || silence.getSilentNanos() >= silence.getTimeoutNanos() + context.loop().getTimeoutExtensionNanos();
+    return closed
+        || silence.getSilentNanos()
+            >= silence.getTimeoutNanos() + context.loop().getTimeoutExtensionNanos();
   }
 
   void refuseStream(long streamId) {

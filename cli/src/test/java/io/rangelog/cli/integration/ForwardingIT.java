@@ -45,18 +45,14 @@ class ForwardingIT {
 
     try (RangelogClient client = CLUSTER.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
-      waitUntil(
-          "each rack has a forwarder",
-          () -> listForwarders(brokerIds).size() >= RACK_COUNT);
+      waitUntil("each rack has a forwarder", () -> listForwarders(brokerIds).size() >= RACK_COUNT);
       int killedId = listForwarders(brokerIds).getFirst();
       CLUSTER.getBroker(killedId).kill();
       brokerIds.removeIf(id -> id == killedId);
       traffic.waitForProgress();
       List<Integer> rackIds =
           brokerIds.stream().filter(id -> id % RACK_COUNT == killedId % RACK_COUNT).toList();
-      waitUntil(
-          "its standby forwards",
-          () -> !listForwarders(rackIds).isEmpty());
+      waitUntil("its standby forwards", () -> !listForwarders(rackIds).isEmpty());
 
       assertThat(traffic.stopAndVerify()).isPositive();
     }

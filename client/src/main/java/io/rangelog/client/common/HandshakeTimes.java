@@ -27,7 +27,9 @@ final class HandshakeTimes {
     nextSampleIndex = (nextSampleIndex + 1) % RECENT_SAMPLE_COUNT;
   }
 
-  /** Returns the lowest of the last {@link #RECENT_SAMPLE_COUNT} samples, or 0 if there are fewer. */
+  /**
+   * Returns the lowest of the last {@link #RECENT_SAMPLE_COUNT} samples, or 0 if there are fewer.
+   */
   synchronized long getRecentMinNanos() {
     return Arrays.stream(recentNanos).min().orElseThrow();
   }

@@ -56,7 +56,8 @@ public record LoopContext(
    */
   public boolean exceedsSilenceTimeout(int silentTickCount, boolean open) {
     int factor = !open && network.usesTls() ? TLS_HANDSHAKE_SILENCE_FACTOR : 1;
-    long timeoutNanos = factor * config.silenceTimeout().toNanos() + loop.getTimeoutExtensionNanos();
+    long timeoutNanos =
+        factor * config.silenceTimeout().toNanos() + loop.getTimeoutExtensionNanos();
     return silentTickCount * Ticker.INTERVAL_NANOS
         > Math.max(timeoutNanos, open ? 0 : network.getMaxUsualHandshakeNanos());
   }

@@ -294,7 +294,7 @@ public final class ControlClient {
       boolean isLookup =
           request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
-          * Math.min(3, 1 + silentAttemptCount / 4)
+              * Math.min(3, 1 + silentAttemptCount / 4)
           + getNetworkDelayNanos();
     }
 
@@ -329,7 +329,8 @@ public final class ControlClient {
       // The timeout grows, so that an overloaded cluster does not receive ever more connections.
       long timeoutNanos = HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4);
       loop.schedule(
-          (context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos) + getNetworkDelayNanos(),
+          (context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos)
+              + getNetworkDelayNanos(),
           this::checkHandshake);
     }
 

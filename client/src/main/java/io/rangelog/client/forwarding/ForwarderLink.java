@@ -133,7 +133,8 @@ final class ForwarderLink extends Link {
       silence.onTick(Ticker.INTERVAL_NANOS);
     }
     if (isOpen()
-        ? silence.getSilentNanos() > silence.getTimeoutNanos() + context.loop().getTimeoutExtensionNanos()
+        ? silence.getSilentNanos()
+            > silence.getTimeoutNanos() + context.loop().getTimeoutExtensionNanos()
         : context.exceedsSilenceTimeout(++handshakeTickCount, /* open= */ false)) {
       fail("silent for " + context.config().silenceTimeout().toMillis() + " ms");
     } else if (unusedTickCount > MAX_UNUSED_TICK_COUNT) {

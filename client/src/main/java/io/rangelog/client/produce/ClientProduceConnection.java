@@ -1,6 +1,5 @@
 package io.rangelog.client.produce;
 
-import java.util.stream.Stream;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The produce connection to one broker: its send queues, its window and its attempt number. */
@@ -205,7 +205,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   /** Returns the transmitted records, and then the queued ones. */
   Stream<PendingRecord> streamRecords() {
-    return Stream.concat(window.streamRecords(), unsentRecords.values().stream().flatMap(ArrayDeque::stream));
+    return Stream.concat(
+        window.streamRecords(), unsentRecords.values().stream().flatMap(ArrayDeque::stream));
   }
 
   /** Must follow the failure of queued records, before the next loop task. */
@@ -304,7 +305,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (nowNanos - lastRouteCheckNanos >= ROUTE_CHECK_INTERVAL_NANOS) {
       lastRouteCheckNanos = nowNanos;
       streamRecords()
-          .filter(record -> !record.resolved && nowNanos - record.sendNanos >= ROUTE_CHECK_INTERVAL_NANOS)
+          .filter(
+              record ->
+                  !record.resolved && nowNanos - record.sendNanos >= ROUTE_CHECK_INTERVAL_NANOS)
           .forEach(record -> record.producer.topic.requestRouteCheck());
     }
   }
@@ -344,7 +347,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (channel != null && silence.getSilentNanos() % HEARTBEAT_INTERVAL_NANOS == 0) {
       connection.send(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
     }
-    return silence.getSilentNanos() > silence.getTimeoutNanos() + computeTimeoutExtensionNanos() + context.loop().getTimeoutExtensionNanos();
+    return silence.getSilentNanos()
+        > silence.getTimeoutNanos()
+            + computeTimeoutExtensionNanos()
+            + context.loop().getTimeoutExtensionNanos();
   }
 
   /** Counts one tick, and returns whether the handshake has timed out. */

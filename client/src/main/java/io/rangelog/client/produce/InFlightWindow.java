@@ -1,17 +1,17 @@
 package io.rangelog.client.produce;
 
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.stream.Stream;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.SpanSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transmitted and unanswered records of one connection, by serial number. */

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the connections that hold records of one topic for a broker that no longer leads their keys.
- * A broker rejects only the records that reach it, which can take minutes on a slow link.
+ * Finds the connections that hold records of one topic for a broker that no longer leads their
+ * keys. A broker rejects only the records that reach it, which can take minutes on a slow link.
  */
 final class OutdatedRouteDetector {
   private static final long REJECTION_TIMEOUT_NANOS = 2_000_000_000;
@@ -24,7 +24,10 @@ final class OutdatedRouteDetector {
    * timely broker has rejected it by then, and its connection keeps the other records.
    */
   void replaceOutdatedConnections(
-      TopicSender topic, Routes freshRoutes, List<ClientProduceConnection> connections, long nowNanos) {
+      TopicSender topic,
+      Routes freshRoutes,
+      List<ClientProduceConnection> connections,
+      long nowNanos) {
     if (!misroutedRecords.isEmpty() && nowNanos - lastCheckNanos < REJECTION_TIMEOUT_NANOS) {
       return;
     }
@@ -39,13 +42,17 @@ final class OutdatedRouteDetector {
     misroutedRecords = new HashSet<>();
     for (ClientProduceConnection connection : connections) {
       PendingRecord misrouted =
-          connection.streamRecords().filter(
-              record -> {
-                String address = leaderAddresses.get(record.keyHash);
-                return record.producer.topic == topic
-                    && address != null
-                    && !address.equals(connection.getAddress());
-              }).findFirst().orElse(null);
+          connection
+              .streamRecords()
+              .filter(
+                  record -> {
+                    String address = leaderAddresses.get(record.keyHash);
+                    return record.producer.topic == topic
+                        && address != null
+                        && !address.equals(connection.getAddress());
+                  })
+              .findFirst()
+              .orElse(null);
       if (misrouted != null && previousRecords.contains(misrouted)) {
         connection.changePath();
       } else if (misrouted != null) {

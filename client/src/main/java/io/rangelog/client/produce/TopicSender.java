@@ -345,7 +345,8 @@ final class TopicSender {
     }
     if (routeCheckDue) {
       routeCheckDue = false;
-      outdatedRoutes.replaceOutdatedConnections(this, freshRoutes, connections.listConnections(), loop.getMonotonicNanos());
+      outdatedRoutes.replaceOutdatedConnections(
+          this, freshRoutes, connections.listConnections(), loop.getMonotonicNanos());
     }
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();

@@ -80,7 +80,8 @@ final class Election {
         log.listQuorumMemberships().stream()
             .allMatch(membership -> membership.voters().equals(List.of(context.self())));
     long extensionNanos = expedited ? 0 : context.host().getTimeoutExtensionNanos();
-    return context.getNanos() >= deadlineNanos + extensionNanos || (soleVoter && voteBallot == null);
+    return context.getNanos() >= deadlineNanos + extensionNanos
+        || (soleVoter && voteBallot == null);
   }
 
   /** Any member with a log may campaign, since it may hold the only one that can win. */

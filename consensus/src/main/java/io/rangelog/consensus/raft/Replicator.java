@@ -67,7 +67,8 @@ final class Replicator {
   }
 
   boolean isTimedOut() {
-    return getSilenceNanos() > context.config().maxElectionTimeoutNanos() + context.host().getTimeoutExtensionNanos();
+    return getSilenceNanos()
+        > context.config().maxElectionTimeoutNanos() + context.host().getTimeoutExtensionNanos();
   }
 
   boolean isResponsive() {

@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import io.rangelog.runtime.StarvationEstimator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.IoEventLoop;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.LoopUsage;
+import io.rangelog.runtime.StarvationEstimator;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -113,7 +113,11 @@ final class NettyLoop implements EventLoop {
   @Override
   public LoopUsage getUsage() {
     return new LoopUsage(
-        System.nanoTime() - createdNanos, busyNanos.get(), timerCount.get(), timerDelayNanos.get(), starvation.getExtensionNanos());
+        System.nanoTime() - createdNanos,
+        busyNanos.get(),
+        timerCount.get(),
+        timerDelayNanos.get(),
+        starvation.getExtensionNanos());
   }
 
   /** Netty does not say when its wait ends, so the first input or task starts the pass. */

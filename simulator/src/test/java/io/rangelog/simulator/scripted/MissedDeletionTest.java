@@ -1,9 +1,9 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.broker.proto.StreamCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.RangelogClient;
@@ -39,7 +39,9 @@ class MissedDeletionTest {
 
   private static Consumer createConsumer(ScriptedRun run, int brokerId) {
     RangelogClient client =
-        run.createClient(config -> config.setRack(run.getScenario().getRack(brokerId))).getSession().client();
+        run.createClient(config -> config.setRack(run.getScenario().getRack(brokerId)))
+            .getSession()
+            .client();
     return run.await(
         client.createConsumerAsync(
             run.getTopic().name(), StartPosition.earliest(), ConsumerOptions.createDefault()));

@@ -1,12 +1,10 @@
 package io.rangelog.simulator.scripted;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.rangelog.client.ErrorCode;
-import io.rangelog.client.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.Admin;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulator.history.SentRecord;
@@ -17,6 +15,8 @@ import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients with default settings behind a network that is slow, but carries bytes. */
 class SlowLinkTest {
@@ -116,7 +116,8 @@ class SlowLinkTest {
   void clientsWorkAtARoundTripOfSeveralSeconds(int roundTripMillis) {
     ScriptedRun run = new RunBuilder(1).useDefaultStorage().start();
     ClientHost host = run.createClient(config -> config);
-    run.getNetwork().setExtraLatency(host.getHost(), Duration.ofMillis(roundTripMillis / 2).toNanos());
+    run.getNetwork()
+        .setExtraLatency(host.getHost(), Duration.ofMillis(roundTripMillis / 2).toNanos());
     TestProducer producer = run.startProducer(host, "producer");
     TestConsumer consumer = startConsumer(run, host);
 
@@ -125,7 +126,8 @@ class SlowLinkTest {
 
     assertThat(record.isAcknowledged()).isTrue();
     Admin admin = host.getSession().client().getAdmin();
-    Throwable failure = run.await(admin.describeTopicAsync("absent", false).handle((_, error) -> error));
+    Throwable failure =
+        run.await(admin.describeTopicAsync("absent", false).handle((_, error) -> error));
     assertThat(ClientSession.hasCode(failure, ErrorCode.TOPIC_NOT_FOUND)).isTrue();
   }
 
@@ -135,7 +137,8 @@ class SlowLinkTest {
     ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
     List<Integer> slowReplicaIds = run.selectReplicas(1);
     run.handOff(Keys.UPPER, slowReplicaIds);
-    run.getNetwork().setIncomingBandwidth(Hosts.formatBrokerHost(slowReplicaIds.getFirst()), 20_000);
+    run.getNetwork()
+        .setIncomingBandwidth(Hosts.formatBrokerHost(slowReplicaIds.getFirst()), 20_000);
     TestProducer producer = run.startProducer("producer");
     producer.sendAndWait(Keys.UPPER);
     producer.setValueBytes(1_000_000);

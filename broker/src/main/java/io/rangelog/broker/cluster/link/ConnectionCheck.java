@@ -52,7 +52,8 @@ public final class ConnectionCheck implements ConnectionHandler {
 
   /** Returns the state, after failing an overdue check. */
   public State pollState() {
-    if (isRunning() && local.getUptimeNanos() >= deadlineNanos + local.getLoop().getTimeoutExtensionNanos()) {
+    if (isRunning()
+        && local.getUptimeNanos() >= deadlineNanos + local.getLoop().getTimeoutExtensionNanos()) {
       finishCheck(State.FAILED);
     }
     return state;

@@ -97,8 +97,7 @@ final class OutboundLink implements ConnectionHandler {
   /** The peer has just dialled this broker, so it is probably reachable. */
   void onPeerConnected() {
     // A recent attempt is kept: two links would otherwise abort each other's handshakes forever.
-    boolean attemptIsOld =
-        local.getUptimeNanos() - dialNanos >= getTimeoutNanos();
+    boolean attemptIsOld = local.getUptimeNanos() - dialNanos >= getTimeoutNanos();
     if (down && (channel == null || attemptIsOld)) {
       dialAndProbe();
     }

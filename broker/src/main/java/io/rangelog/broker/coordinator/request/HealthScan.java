@@ -161,7 +161,8 @@ final class HealthScan {
   /** A copy counts only once it is reported complete, which must not make each roll a finding. */
   private boolean isAwaitingClosureReports(ClosedStream stream) {
     return services.getElapsedNanos() - stream.closeElapsedNanos()
-            < services.config().seal().responseTimeoutNanos() + services.loop().getTimeoutExtensionNanos()
+            < services.config().seal().responseTimeoutNanos()
+                + services.loop().getTimeoutExtensionNanos()
         && closures.getIncompleteReplicas(stream).stream().anyMatch(this::isRunning);
   }
 

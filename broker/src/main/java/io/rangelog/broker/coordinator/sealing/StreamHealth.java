@@ -1,12 +1,12 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver.Cause;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -72,7 +72,8 @@ final class StreamHealth {
       return Optional.of(Cause.LEADER_ISOLATED);
     }
     int timeoutFactor = isLeaderMonitored(cluster, nowNanos) ? MONITORED_TIMEOUT_FACTOR : 1;
-    return unansweredNanos >= timeoutFactor * config.responseTimeoutNanos() + loop.getTimeoutExtensionNanos()
+    return unansweredNanos
+            >= timeoutFactor * config.responseTimeoutNanos() + loop.getTimeoutExtensionNanos()
         ? Optional.of(Cause.LEADER_SILENT)
         : Optional.empty();
   }
@@ -106,7 +107,9 @@ final class StreamHealth {
     quorumDeadlineNanos =
         status.getHasQuorum() || !hasLiveMajority(cluster)
             ? NEVER
-            : Math.min(quorumDeadlineNanos, nowNanos + config.quorumTimeoutNanos() + loop.getTimeoutExtensionNanos());
+            : Math.min(
+                quorumDeadlineNanos,
+                nowNanos + config.quorumTimeoutNanos() + loop.getTimeoutExtensionNanos());
   }
 
   void recordSuspicion(int followerId, long nowNanos) {

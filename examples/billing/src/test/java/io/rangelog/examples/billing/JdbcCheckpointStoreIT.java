@@ -200,7 +200,8 @@ class JdbcCheckpointStoreIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void claimTerminatesAPausedWorkerWhoseDriverSetsSavepoints(boolean releasesSavepoints) throws Exception {
+  void claimTerminatesAPausedWorkerWhoseDriverSetsSavepoints(boolean releasesSavepoints)
+      throws Exception {
     dataSource.setUrl(jdbcUrl + "&autosave=always&cleanupSavepoints=" + releasesSavepoints);
     JdbcCheckpointStore pausedStore = new JdbcCheckpointStore(dataSource, Duration.ofSeconds(1));
     Future<Boolean> commit = startPausedCommit(pausedStore, this::pauseInsideStatementBatch);

@@ -89,7 +89,8 @@ final class PostgresServer implements BeforeAllCallback, AfterAllCallback {
     String database = "test_" + ++schemaCount;
     executeStatement(
         createUrl("postgres"),
-        "CREATE DATABASE %s OWNER billing TEMPLATE template0 ENCODING '%s'".formatted(database, encoding));
+        "CREATE DATABASE %s OWNER billing TEMPLATE template0 ENCODING '%s'"
+            .formatted(database, encoding));
     return createUrl("billing").replace("/postgres?", "/" + database + "?");
   }
 
