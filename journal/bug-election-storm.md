@@ -42,7 +42,7 @@ cut causes real ones.
 | A: extended timeouts, except SWIM's and the coordinator's | 74; 27 in 150 s, with one cut | 138 s |
 | Beside it: A with the compilers at nice 0 | 85; 28 in 150 s, with two cuts | 52 s, 74 s |
 | All changes, at a load average of 160 | 82; 6 in 250 s, with one cut | Stopped after 150 s |
-| All changes, at a load average of 110 | 93; 20 in 270 s, with two cuts | 72 s after the first |
+| All changes, at a load average of 110 | 93; 20 in 270 s, with two cuts | 72 s, 53 s |
 
 ## Cost
 

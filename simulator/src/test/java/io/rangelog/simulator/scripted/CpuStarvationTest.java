@@ -14,7 +14,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class CpuStarvationTest {
   private static final int BROKER_COUNT = 6;
   private static final Duration SHORT_WAIT = Duration.ofMillis(200);
-  private static final Duration LONG_WAIT = Duration.ofMillis(1000);
+  private static final Duration LONG_WAIT = Duration.ofSeconds(1);
 
   @SeededTest
   void starvedBrokersKeepTheirCoordinatorAndStreams(long seed) {
