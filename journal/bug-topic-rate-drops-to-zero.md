@@ -14,3 +14,6 @@ The policies still use the uncorrected average, which at worst delays a split by
 **Test.** `ReportedRateTest`, which also covers the merges, and `ConsoleIT` for the display.
 
 **Cost.** An idle topic's rate is unknown for 3 s after a change of coordinator. A stream whose first report comes later than that still starts from 0.
+
+**On real processes.** Seven topics got 100 records/s each while two of three brokers were killed and restarted in turn. Before the fix, the reported rates of four
+fell to 28 at each change of coordinator. After it, the rates were unknown for about a second, and otherwise between 85 and 142; the high values came directly after that second.
