@@ -15,6 +15,8 @@ there would have weakened them for all seeds. The loss runs therefore have their
 - [A rebuild gave up a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md), and still does if one copy is left.
 - [Health names no broker for a shard that has lost all its members](bug-memberless-shard-names-no-broker.md). This is open.
 
+Of 838 seeds from 30,001,000 on, three still fail, apparently by these two open bugs.
+
 ## Known bugs that they find by themselves
 
 Each patch `mutations/loss-run-*.patch` puts one rule of ab1abc30 back into today's code. No seed was written for these bugs.
@@ -34,4 +36,5 @@ A change of the product can shift these schedules. If `bin/check-mutations` no l
 | `STALE_SEQUENCE` for a resent record | The scenario drew a limit of as little as one span per producer. Loss runs now keep the default. |
 | A reader "skipped" a record after a restore | The backup held a send in flight, which the restore committed at its first position. The reader had received its retry at a later one. Only that case is allowed. |
 | `DUPLICATE` for a destroyed record | It came before the acceptance, from a leader that could not know of the loss. It is allowed until health is `ok`, and the record must lie in a reported loss. |
+| A record counted as destroyed by the wrong incident | An intact broker had appended it, but not yet synced it. The ledger now counts what running brokers have appended. |
 | Four of five restored disks lost records silently | The fifth broker had stopped at the time of their backups, so this was a restore of the whole cluster. That broker now runs for at least 3 s longer. |

@@ -82,6 +82,7 @@ final class ReplicaMetadata {
             .setStream(metadata.getStream())
             .setLastPosition(replica.getLastUsablePosition())
             .setLastRecordPosition(replica.getLastRecordPosition())
+            .setReplicatedPosition(replica.getReplicatedPosition())
             .setCommittedPosition(replica.getCommittedPosition());
     if (metadata.hasClosure()) {
       copy.setClosure(metadata.getClosure());

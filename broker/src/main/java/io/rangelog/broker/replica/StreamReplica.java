@@ -55,6 +55,7 @@ public final class StreamReplica {
   private long durablePosition;
   private long durableRecordPosition;
   private long recordSizeBytes;
+  private long positionBeforeCopy = Long.MAX_VALUE;
 
   /** A monotonic time at or after the append of the last record. */
   private long lastRecordNanos;
@@ -204,6 +205,9 @@ public final class StreamReplica {
       // Written first, so that no durable block lacks its entries.
       ReplicaMetadata.addMarkers(metadata, block).ifPresent(this::storeMetadata);
     }
+    if (state instanceof Fenced) {
+      positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
+    }
     context.storage().append(block);
     lastPosition = block.getLastPosition();
     lastRecordPosition = block.getLastRecordPosition();
@@ -216,6 +220,11 @@ public final class StreamReplica {
     }
     services.syncBatch().addAppendedBytes(block.getSizeBytes());
     requestSync();
+  }
+
+  /** Returns the last usable position, without the blocks that this process copied while fenced. */
+  long getReplicatedPosition() {
+    return Math.min(positionBeforeCopy, getLastUsablePosition());
   }
 
   /** Applies and publishes the held blocks through a position that the leader has committed. */

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Where each record was appended, and how much of each stream each disk holds durably. */
+/** Where each record was appended, and how much of each stream each broker holds. */
 final class DiskLedger implements StorageObserver {
   private final History history;
   private final LongSupplier clock;
   private final Map<SentRecord, List<StoredRecord>> appearancesByRecord = new HashMap<>();
-  private final Map<Integer, Map<Long, Long>> durablePositionsByBrokerId = new HashMap<>();
+  private final Map<Integer, Map<Long, Long>> heldPositionsByBrokerId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
@@ -31,14 +31,14 @@ final class DiskLedger implements StorageObserver {
     return appearancesByRecord.getOrDefault(record, List.of());
   }
 
-  /** Returns the broker's durable position of each stream, by stream ID. */
-  Map<Long, Long> getDurablePositions(int brokerId) {
-    return durablePositionsByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
+  /** Returns the broker's last position of each stream, by stream ID. */
+  Map<Long, Long> getHeldPositions(int brokerId) {
+    return heldPositionsByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
   }
 
   /** Returns whether the broker has a copy of the stream that got the latest record. */
   boolean holdsLatestStream(int brokerId) {
-    return getDurablePositions(brokerId).containsKey(latestStreamId);
+    return getHeldPositions(brokerId).containsKey(latestStreamId);
   }
 
   void addAppearance(SentRecord record, long streamId, long position) {
@@ -53,13 +53,14 @@ final class DiskLedger implements StorageObserver {
 
   @Override
   public void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {
-    Map<Long, Long> positions = getDurablePositions(brokerId);
+    Map<Long, Long> positions = getHeldPositions(brokerId);
     positions.clear();
     recoveredStreams.forEach(stream -> positions.put(stream.streamId(), stream.lastPosition()));
   }
 
   @Override
   public void recordAppend(int brokerId, Block encoded) {
+    getHeldPositions(brokerId).put(encoded.getStreamId(), encoded.getLastPosition());
     RecordView view = new RecordView();
     for (int index = 0; index < encoded.getRecordCount(); index++) {
       int offset = encoded.getRecordOffset(index);
@@ -72,13 +73,12 @@ final class DiskLedger implements StorageObserver {
     }
   }
 
+  /** A running broker syncs what it has appended, and a restart reports what it has found. */
   @Override
-  public void recordDurable(int brokerId, long streamId, long position) {
-    getDurablePositions(brokerId).put(streamId, position);
-  }
+  public void recordDurable(int brokerId, long streamId, long position) {}
 
   @Override
   public void recordDelete(int brokerId, long streamId) {
-    getDurablePositions(brokerId).remove(streamId);
+    getHeldPositions(brokerId).remove(streamId);
   }
 }

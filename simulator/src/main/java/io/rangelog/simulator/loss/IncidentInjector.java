@@ -101,7 +101,7 @@ record IncidentInjector(
 
     Incident.DiskLoss loss = new Incident.DiskLoss(scheduler.getNowNanos());
     brokers.stream()
-        .filter(broker -> !targets.contains(broker))
+        .filter(broker -> !targets.contains(broker) && broker.getProcess() != null)
         .forEach(broker -> addSurvivingCopies(loss, broker));
     backups.forEach(
         (target, backup) -> applyFault(Objects.requireNonNull(faults.get(target)), target, backup));
@@ -118,7 +118,7 @@ record IncidentInjector(
   }
 
   private void addSurvivingCopies(Incident.DiskLoss loss, BrokerHost broker) {
-    loss.addSurvivingCopies(ledger.getDurablePositions(broker.getBrokerId()));
+    loss.addSurvivingCopies(ledger.getHeldPositions(broker.getBrokerId()));
   }
 
   private void applyFault(DiskFault fault, BrokerHost target, SimulatedDisk.Snapshot backup) {

@@ -87,7 +87,7 @@ final class StreamEvidence {
     int replicaCount =
         listDescriptors().mapToInt(StreamDescriptor::getReplicasCount).max().orElse(0);
     return copiesByBrokerId.values().stream()
-        .map(Copy::getLastPosition)
+        .map(Copy::getReplicatedPosition)
         .sorted(Comparator.reverseOrder())
         .skip(Math.max(1, replicaCount / 2))
         .findFirst()

@@ -21,8 +21,21 @@ class StreamEvidenceTest {
     assertThat(evidence.computeCommittedPosition(Set.of())).isEqualTo(60);
   }
 
+  @Test
+  void blocksThatWereCopiedAfterTheFenceProveNoCommit() {
+    addCopy(0, 80);
+    addCopy(1, 80, /* replicatedPosition= */ 50);
+
+    assertThat(evidence.computeCommittedPosition(Set.of())).isEqualTo(50);
+  }
+
   private void addCopy(int brokerId, long lastPosition) {
-    Copy.Builder copy = Copy.newBuilder().setLastPosition(lastPosition);
+    addCopy(brokerId, lastPosition, lastPosition);
+  }
+
+  private void addCopy(int brokerId, long lastPosition, long replicatedPosition) {
+    Copy.Builder copy =
+        Copy.newBuilder().setLastPosition(lastPosition).setReplicatedPosition(replicatedPosition);
     for (int index = 0; index < 3; index++) {
       copy.getStreamBuilder().addReplicasBuilder();
     }
