@@ -54,7 +54,10 @@ they had been lowered ([latency.md](latency.md)), was not measured.
 
 **The schedule still fails on two cores** (`cases/known/workload-on-two-cores`). Its three cuts fit into the workload's 200 s only if the health is `ok` within about
 30 s of each. With both cores saturated, moving the copies back to three racks takes longer, and one health request takes 2 to 6 s. Once the workload had ended,
-the health was `ok` 4 to 7 s after a cut. No run reached the check of its history.
+the health was `ok` 4 to 7 s after a cut. No run on two cores reached the check of its history.
+
+On four cores, one run with all changes passed, with no violation. The health was `ok` 26, 14 and 12 s after the cuts, and the longest delay was 8.6 s.
+The old code was not run on four cores. `ForwardingIT` passed once on six shared cores, and was not run on two.
 
 False verdicts are rarer, but not gone. A health report under this load also once named five running brokers as missing from closed streams, and listed the commands that
 declare them lost. That was before `HealthScan` extended its wait for the reports of a closure.

@@ -46,7 +46,7 @@ The old leader is now a follower, whose replication fills the link, so few recor
 name another leader for the same record, it replaces the connection (`OutdatedRouteDetector`). One lookup would also replace the connections of an
 overloaded broker whose rejection is merely queued, and resend their whole windows.
 
-**Test.** `SlowLinkTest.producerLeavesASlowLinkOnceItsKeysHaveMoved`.
+**Test.** `SlowLinkTest.producerLeavesASlowLinkOnceItsKeysHaveMoved`. In one run on real processes with the fix, the longest delay was 15 s.
 
 **Cost.** One lookup per topic and 3 s for each connection that is that far behind.
 

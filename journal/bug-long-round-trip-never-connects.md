@@ -34,7 +34,8 @@ for two handshakes more, and the oldest may finish its handshake within the requ
 
 **Rejected, by reasoning.** The estimate from two samples would also follow a pause or a healed partition, and delay the next failover.
 
-**Test.** `SlowLinkTest.clientsWorkAtARoundTripOfSeveralSeconds`, at 2, 3 and 4.5 s.
+**Test.** `SlowLinkTest.clientsWorkAtARoundTripOfSeveralSeconds`, at 2, 3 and 4.5 s. Before the fix, records passed at 2 and 3 s, but the
+refusal did not. At 4.5 s, no producer could be created.
 
 **Cost.** A client that reaches no broker keeps one more socket open.
 
