@@ -12,6 +12,9 @@ public interface MachineMemory {
   /** Does not block. If the process is killed, a prefix of its calls has taken effect. */
   void setValue(int slotIndex, long value);
 
+  /** Blocks until a power loss would keep the present values. */
+  default void forceValues() {}
+
   /** Runs {@code onDurable}, on any thread, once a power loss would keep the present values. */
   default void sync(Runnable onDurable) {
     onDurable.run();

@@ -1,6 +1,7 @@
 package io.rangelog.storage;
 
 import io.rangelog.runtime.MachineMemory;
+import io.rangelog.storage.proto.StoredLineages;
 import io.rangelog.storage.proto.WriteLoss;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Why each lineage began is kept in the {@link LineageHistory}. A second memory, which outlasts
  * reboots, holds the number of the last start and a lower bound of the sync counter, and so reveals
- * a restore or a truncation after a reboot too.
+ * a restore or a truncation after a reboot too. Start numbers are unique only per machine, so both
+ * that memory and the history also hold a machine ID.
  */
 public final class Lineage {
   static final long MAX_PROCESS_COUNT = 1 << 24;
@@ -43,8 +45,11 @@ public final class Lineage {
 
   private static final int PERSISTENT_COUNTER_SLOT = START_NUMBER_SLOT - 1;
 
-  /** 1 if the first process ran on this machine. It may end before it stores its start number. */
-  private static final int FIRST_MACHINE_SLOT = PERSISTENT_COUNTER_SLOT - 1;
+  /** The incarnation of the first process that used the persistent memory. */
+  private static final int MACHINE_ID_SLOT = PERSISTENT_COUNTER_SLOT - 1;
+
+  /** Unlike START_NUMBER_SLOT, it is durable before the process writes to the data directory. */
+  private static final int ALLOCATED_START_NUMBER_SLOT = MACHINE_ID_SLOT - 1;
 
   private final MachineMemory memory;
   private final MachineMemory persistentMemory;
@@ -71,9 +76,6 @@ public final class Lineage {
     this.persistentMemory = persistentMemory;
     long storedIncarnation = storedHistory.getLastIncarnation();
     long storedStartNumber = storedHistory.stored().getStartNumber();
-    if (storedStartNumber == 0) {
-      persistentMemory.setValue(FIRST_MACHINE_SLOT, 1);
-    }
     boolean isLatestCopy =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
@@ -91,8 +93,8 @@ public final class Lineage {
       loss = salvaged ? WriteLoss.DAMAGED : classifyLoss(storedHistory, syncCounter);
       if (loss == WriteLoss.POSSIBLY_TRUNCATED) {
         LOGGER.warn(
-            "The state directory has no record of the data directory, whose last process did not"
-                + " stop gracefully. It may be a snapshot, so its contents count only as a lower bound.");
+            "The state directory has no record of the data directory's last process, which did"
+                + " not stop gracefully. It may be a snapshot, so its contents count only as a lower bound.");
       } else if (isRolledBack() && !isDamaged()) {
         LOGGER.warn(
             "The data directory was restored or has lost writes: it has start number {} and sync"
@@ -101,12 +103,15 @@ public final class Lineage {
             storedStartNumber,
             syncCounter,
             persistentMemory.getValue(START_NUMBER_SLOT),
-            memory.getValue(SYNC_COUNTER_SLOT));
+            Math.max(
+                memory.getValue(SYNC_COUNTER_SLOT),
+                persistentMemory.getValue(PERSISTENT_COUNTER_SLOT)));
       }
     }
-    long startNumber =
-        Math.max(storedStartNumber, persistentMemory.getValue(START_NUMBER_SLOT)) + 1;
-    history = storedHistory.addProcess(id, incarnation, loss, startNumber);
+    long startNumber = allocateStartNumber(storedStartNumber);
+    history =
+        storedHistory.addProcess(
+            id, incarnation, loss, persistentMemory.getValue(MACHINE_ID_SLOT), startNumber);
     // The ID is written last, so that a kill in between leaves no proof instead of a wrong one.
     memory.setValue(LOSS_SLOT, loss.getNumber());
     memory.setValue(ID_SLOT, 0);
@@ -180,6 +185,28 @@ public final class Lineage {
     persistentMemory.setValue(PERSISTENT_COUNTER_SLOT, groupNumber);
   }
 
+  /** Blocks, because a power loss must not erase the record that this process ran here. */
+  private long allocateStartNumber(long storedStartNumber) {
+    if (persistentMemory.getValue(MACHINE_ID_SLOT) == 0) {
+      persistentMemory.setValue(MACHINE_ID_SLOT, incarnation);
+    }
+    long startNumber =
+        Math.max(storedStartNumber, persistentMemory.getValue(ALLOCATED_START_NUMBER_SLOT)) + 1;
+    persistentMemory.setValue(ALLOCATED_START_NUMBER_SLOT, startNumber);
+    persistentMemory.forceValues();
+    return startNumber;
+  }
+
+  /**
+   * Returns whether the last process of {@code stored} ran on another machine. A machine with a
+   * copy of the state directory has the same ID, but allocates start numbers that this one has not.
+   */
+  private boolean isFromOtherMachine(StoredLineages stored) {
+    return stored.getMachineId() != 0
+        && (stored.getMachineId() != persistentMemory.getValue(MACHINE_ID_SLOT)
+            || stored.getStartNumber() > persistentMemory.getValue(ALLOCATED_START_NUMBER_SLOT));
+  }
+
   private WriteLoss readLoss() {
     WriteLoss stored = WriteLoss.forNumber(Math.toIntExact(memory.getValue(LOSS_SLOT)));
     return stored == null
@@ -189,31 +216,37 @@ public final class Lineage {
   }
 
   private WriteLoss classifyLoss(LineageHistory storedHistory, long syncCounter) {
-    long storedIncarnation = storedHistory.getLastIncarnation();
-    long storedStartNumber = storedHistory.stored().getStartNumber();
-    if (memory.getValue(INCARNATION_SLOT) == 0) {
-      long lastStartNumber = persistentMemory.getValue(START_NUMBER_SLOT);
-      if (lastStartNumber > storedStartNumber) {
-        return WriteLoss.RESTORED;
-      }
-      if (lastStartNumber == storedStartNumber
-          && syncCounter < persistentMemory.getValue(PERSISTENT_COUNTER_SLOT)) {
-        return WriteLoss.TRUNCATED;
-      }
-      if (lastStartNumber > 0 || persistentMemory.getValue(FIRST_MACHINE_SLOT) != 0) {
-        return WriteLoss.NO_KNOWN_LOSS;
-      }
-      return storedHistory.stored().getStopped()
-          ? WriteLoss.UNDETECTABLE
-          : WriteLoss.POSSIBLY_TRUNCATED;
+    boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0;
+    if (isSameBoot && isTruncatedInThisBoot(storedHistory.getLastIncarnation(), syncCounter)) {
+      return WriteLoss.TRUNCATED;
     }
+    StoredLineages stored = storedHistory.stored();
+    long lastStartNumber = persistentMemory.getValue(START_NUMBER_SLOT);
+    if (isFromOtherMachine(stored)) {
+      if (!stored.getStopped()) {
+        return WriteLoss.POSSIBLY_TRUNCATED;
+      }
+      // An equal start number belongs to another process, whose writes the directory lacks.
+      return isSameBoot || lastStartNumber >= stored.getStartNumber()
+          ? WriteLoss.RESTORED
+          : WriteLoss.UNDETECTABLE;
+    }
+    if (isSameBoot || lastStartNumber > stored.getStartNumber()) {
+      return WriteLoss.RESTORED;
+    }
+    return lastStartNumber == stored.getStartNumber()
+            && syncCounter < persistentMemory.getValue(PERSISTENT_COUNTER_SLOT)
+        ? WriteLoss.TRUNCATED
+        : WriteLoss.NO_KNOWN_LOSS;
+  }
+
+  private boolean isTruncatedInThisBoot(long storedIncarnation, long syncCounter) {
     boolean endsWithinProcess =
         storedIncarnation == memory.getValue(INCARNATION_SLOT)
             || (storedIncarnation == memory.getValue(FOUND_INCARNATION_SLOT)
                 && syncCounter < memory.getValue(FOUND_DURABLE_SLOT));
     // The last process may have been killed between its stores, after it had found a truncation.
-    return endsWithinProcess || (memory.getValue(ID_SLOT) == 0 && readLoss() == WriteLoss.TRUNCATED)
-        ? WriteLoss.TRUNCATED
-        : WriteLoss.RESTORED;
+    return endsWithinProcess
+        || (memory.getValue(ID_SLOT) == 0 && readLoss() == WriteLoss.TRUNCATED);
   }
 }

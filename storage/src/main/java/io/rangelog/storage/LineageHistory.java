@@ -52,8 +52,10 @@ record LineageHistory(StoredLineages stored) {
         : stored.getLineagesList().getLast().getLastIncarnation();
   }
 
-  LineageHistory addProcess(long lineageId, long incarnation, WriteLoss loss, long startNumber) {
-    StoredLineages.Builder next = stored.toBuilder().setStartNumber(startNumber).clearStopped();
+  LineageHistory addProcess(
+      long lineageId, long incarnation, WriteLoss loss, long machineId, long startNumber) {
+    StoredLineages.Builder next =
+        stored.toBuilder().setMachineId(machineId).setStartNumber(startNumber).clearStopped();
     int lastIndex = stored.getLineagesCount() - 1;
     if (lastIndex >= 0 && stored.getLineages(lastIndex).getFirstIncarnation() == lineageId) {
       next.removeLineages(lastIndex);

@@ -96,12 +96,17 @@ final class MappedMemory implements MachineMemory, Closeable {
   }
 
   @Override
+  public void forceValues() {
+    if (buffer instanceof MappedByteBuffer mapping) {
+      mapping.force();
+    }
+  }
+
+  @Override
   public void sync(Runnable onDurable) {
     Runnable task =
         () -> {
-          if (buffer instanceof MappedByteBuffer mapping) {
-            mapping.force();
-          }
+          forceValues();
           onDurable.run();
         };
     new Thread(task, "machine-memory-sync").start();
