@@ -16,7 +16,7 @@ restarts and handoffs. On those keys, `LostStateRule` refuses a record that is n
 | The sequence is in a surviving row | `DUPLICATE`, or `STALE_SEQUENCE` if the row is from before lost records. |
 | An automatic producer first sent the record after the last deleted one | Stored. |
 | The producer's name ends with `~since-T`, and Unix time T is after the last deleted record | Stored. This is the way out. |
-| The last deleted record is older than the idle timeout, 7 days or the retention | Stored, unless the sequence is below the producer's older watermark. |
+| The last deleted record is older than the idle timeout, 7 days or the retention at the time of the loss | Stored, unless the sequence is below the producer's older watermark. |
 
 With a retention of 7 days or more and no size limit, the last row applies at once.
 
@@ -38,6 +38,11 @@ of the retention after a higher sequence. The end of the 7 days follows the clus
 **What remains.** A producer that stays active must be remembered beyond the idle timeout. Its retry of a deleted record is then still stored again, unless its leader knows a higher sequence
 of it that is over a quarter of the retention old. The exact rule would refuse every active producer on those keys forever, also with the default retention. The test
 `#afterTheIdleTimeoutTheRetryOfAProducerWithoutOldSequencesIsRefused` shows it.
+
+**A regression of the first fix.** An independent model tester raised the retention after the refusals had ended, and the keys refused all named producers again. The rule compared the age of the
+deleted record with the present idle timeout, which never decreases. `LostHistory` now stores the idle timeout of the time of the loss. That alone was not enough: the longer retention also lengthened the
+period of the watermarks, so a new producer's watermark lay before the loss, and each sequence below its highest was refused. The watermarks of later blocks now lie after the last deleted record.
+`#raisedRetentionDoesNotResumeTheRefusals` shows both causes. The cost is that a retention raised during the refusals does not prolong them, so the retry of a deleted record can be stored after the end that the log names.
 
 **The simulator.** `LossDemandChecker` took every demand for lost producer state for a violation. It now allows one while the topic has a pending operation, retention has removed a stream, and a majority of a
 retained closed stream has lost data. `AnswerChecker` allows the new refusal only after an accepted loss, in a topic with a record that may have expired.

@@ -1,5 +1,6 @@
 package io.rangelog.broker.leader;
 
+import io.rangelog.broker.producerstate.LostHistory;
 import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.broker.producerstate.ProducerTable;
 import io.rangelog.protocol.ProducerSummary;
@@ -18,10 +19,11 @@ import java.util.function.LongSupplier;
 record LostStateRule(ProducerState state, LongSupplier clock) {
   /** {@code section} is that of {@code record} in the scope of its key. */
   boolean mayBeStored(IncomingRecord record, ProducerSummary section) {
-    long lostPosition = state.getLostPosition(record.keyHash);
-    if (lostPosition == 0) {
+    LostHistory.Loss loss = state.getLoss(record.keyHash);
+    if (loss == null) {
       return false;
     }
+    long lostPosition = loss.position();
     long deletedAgeNanos = clock.getAsLong() - lostPosition;
     if (section.producerId().isAutomatic()) {
       SendTimes sendTimes = section.sendTimes();
@@ -33,7 +35,7 @@ record LostStateRule(ProducerState state, LongSupplier clock) {
     }
     // After the idle timeout, only a producer that has stayed active must still be remembered.
     ProducerTable table = state.getTable();
-    return deletedAgeNanos <= state.getIdleTimeoutNanos()
+    return deletedAgeNanos <= loss.idleTimeoutNanos()
         || record.sequence < table.getSequenceEnd(section.producerId(), lostPosition)
         || record.sequence < table.getSequenceEnd(record.getProducerId(), lostPosition);
   }

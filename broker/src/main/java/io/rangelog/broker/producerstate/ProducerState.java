@@ -174,12 +174,13 @@ public final class ProducerState {
         Instant.EPOCH.plusNanos(position),
         Instant.EPOCH.plusNanos(position).plusNanos(getIdleTimeoutNanos()),
         ProducerId.FIRST_USE_SEPARATOR);
-    lostHistory.addLoss(interval, position);
+    lostHistory.addLoss(interval, new LostHistory.Loss(position, getIdleTimeoutNanos()));
+    table.raiseMinWatermarkTime(position);
   }
 
-  /** See {@link LostHistory#getPosition}. */
-  public long getLostPosition(long keyHash) {
-    return lostHistory.getPosition(keyHash);
+  /** See {@link LostHistory#getLoss}. */
+  public LostHistory.@Nullable Loss getLoss(long keyHash) {
+    return lostHistory.getLoss(keyHash);
   }
 
   private long mergeSendSeconds(long otherSeconds) {
@@ -320,6 +321,7 @@ public final class ProducerState {
         changedEntries,
         loop.getMonotonicNanos());
     lostHistory.addAll(page.getLostHistoryList());
+    page.getLostHistoryList().forEach(loss -> table.raiseMinWatermarkTime(loss.getPosition()));
     coverage.addAll(page.getCoverageList());
     onCoverageAdded.run();
   }
@@ -336,7 +338,7 @@ public final class ProducerState {
     return table.getVersion() + coverage.getChangeCount() + sweeper.getSweepCount();
   }
 
-  public long getIdleTimeoutNanos() {
+  long getIdleTimeoutNanos() {
     return Math.max(TimeUnit.MILLISECONDS.toNanos(retentionMillis), minIdleTimeoutNanos);
   }
 

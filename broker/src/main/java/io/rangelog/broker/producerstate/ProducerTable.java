@@ -67,6 +67,8 @@ public final class ProducerTable {
   private int producerCount;
   private long highestSendSeconds;
   private long retentionNanos;
+  // The first watermark time after all lost history, or 0.
+  private long minWatermarkTime;
   private long version;
   private long removedNamedRowCount;
   private long sendTimeFloorSeconds;
@@ -217,6 +219,14 @@ public final class ProducerTable {
   /** Sets the retention from which the period of {@link SequenceWatermarks} follows. */
   void setRetentionNanos(long newRetentionNanos) {
     retentionNanos = newRetentionNanos;
+  }
+
+  /**
+   * Keeps the watermarks of later blocks after {@code lostPosition}. The period of a raised
+   * retention could otherwise put them before it, where they prove no sequence to be new.
+   */
+  void raiseMinWatermarkTime(long lostPosition) {
+    minWatermarkTime = Math.max(minWatermarkTime, SequenceWatermarks.toTime(lostPosition) + 1);
   }
 
   void addSummaries(List<ProducerSummary> summaries, long position, long nowNanos) {
@@ -458,6 +468,9 @@ public final class ProducerTable {
   /** Must precede the union with the set below {@code end}. Returns whether the row changed. */
   private boolean addToWatermarks(int row, long end, long position) {
     long time = SequenceWatermarks.computeWatermarkTime(position, retentionNanos);
+    if (minWatermarkTime <= SequenceWatermarks.toTime(position)) {
+      time = Math.max(time, minWatermarkTime);
+    }
     long newerTime = rows.getLong(row, TIMES) >>> Integer.SIZE;
     return (newerTime < time || newerTime > SequenceWatermarks.toTime(position))
         && mergeWatermarks(row, SequenceWatermarks.createAt(time), end);

@@ -9,6 +9,7 @@ import io.rangelog.client.Producer;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.workload.ClientSession;
@@ -102,6 +103,38 @@ class RetryAfterStateLossTest {
       run.runFor(RETENTION.dividedBy(2));
     }
     assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+  }
+
+  @SeededTest
+  void raisedRetentionDoesNotResumeTheRefusals(long seed) {
+    startRun(seed, RETENTION);
+    sendAndExpire(run.startProducer("outbox"));
+    destroyReplicas();
+    listSurvivorIds().forEach(id -> run.getBroker(id).stepClock(BEYOND_IDLE_TIMEOUT.toNanos()));
+    run.runFor(Duration.ofSeconds(5));
+    TestProducer producer = run.startProducer("before-alter");
+    producer.sendAndWait(Keys.UPPER);
+
+    TopicSettings settings =
+        TopicSettings.newBuilder().setRetentionMillis(Duration.ofDays(3650).toMillis()).build();
+    run.await(run.getAdmin().alterTopicAsync(run.getTopic().name(), settings));
+    run.handOff(
+        Keys.UPPER,
+        listSurvivorIds().stream()
+            .filter(id -> !run.getReplicaIds(Keys.UPPER).contains(id))
+            .toList());
+
+    producer.sendAndWait(Keys.UPPER);
+    ClientSession session = run.createClient(config -> config).getSession();
+    SequencedProducer descending =
+        run.await(session.client().createProducerAsync(run.getTopic().name(), "after-alter"));
+    byte[] key = Keys.UPPER.getBytes(StandardCharsets.UTF_8);
+    for (long sequence : List.of(1L, 0L)) {
+      SentRecord record =
+          run.getModel().getHistory().createRecord(run.getTopic(), "p", Keys.UPPER, 8);
+      assertThat(run.await(descending.trySend(sequence, key, record.encodeValue())))
+          .isEqualTo(SendResult.APPENDED);
+    }
   }
 
   @Test
