@@ -12,6 +12,9 @@ so none drained, and sends failed.
 That alone would leave broker 1 with one checker, so each broker now checks its neighbors in both directions, up to the first that passes. Without any
 pass it goes at most two brokers far, so that a congested network gets few more checks.
 
-**Test.** `ImpairedBrokerTest.brokersThatFailInBothDirectionsImpairNoOtherBroker`.
+**A bug of that fix.** Another independent model tester blocked new connections to two brokers of three. The healthy one then had no pass, so its reports were ignored, and health was `ok`.
+It now suffices that one of the two reporting checkers has a pass.
+
+**Test.** `ImpairedBrokerTest.brokersThatFailInBothDirectionsImpairNoOtherBroker` and `healthyCheckerWithoutAPassStillCounts`.
 
 **Cost.** Each further impaired broker with an adjacent ID is found about 5 s later. While all checks fail, a broker makes four of them, and not two.

@@ -56,3 +56,6 @@ promised to continue at the cluster's cursor, so the worker only logs a warning.
 
 A group with a store keeps two cursors, and the larger counts against the limits. Group data has format version 2.
 Each claim takes one more transaction, for the ID. Undoing a rewinding reset with a backup from just before it now takes a second reset, to the cursor that the error names.
+
+An independent model tester found that `createTables()` stored no ID in tables that a migration or an earlier release had created. It now does
+(`JdbcCheckpointStoreIT.createTablesStoresAnIdInTablesThatAMigrationHasCreated`).

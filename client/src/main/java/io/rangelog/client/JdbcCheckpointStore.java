@@ -106,14 +106,14 @@ public final class JdbcCheckpointStore implements CheckpointStore {
 
   /** Creates the store's two tables unless they exist. Workers may call this concurrently. */
   public void createTables() throws SQLException {
-    if (canReadTables()) {
-      return;
-    }
+    boolean hasTables = canReadTables();
     runner.runUntilCommitted(
         connection -> {
-          try (Statement statement = connection.createStatement()) {
-            statement.execute(CREATE_GROUPS_TABLE);
-            statement.execute(CREATE_CHECKPOINTS_TABLE);
+          if (!hasTables) {
+            try (Statement statement = connection.createStatement()) {
+              statement.execute(CREATE_GROUPS_TABLE);
+              statement.execute(CREATE_CHECKPOINTS_TABLE);
+            }
           }
           readOrInsertStoreId(connection);
           return true;

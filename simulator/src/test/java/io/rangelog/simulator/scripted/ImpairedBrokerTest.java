@@ -97,6 +97,16 @@ class ImpairedBrokerTest {
   }
 
   @Test
+  void healthyCheckerWithoutAPassStillCounts() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+
+    run.getFrameRules().hold(Frames.isTo(0).or(Frames.isTo(1)).and(ImpairedBrokerTest::isLarge));
+    run.runFor(MAX_DELAY);
+
+    assertThat(listImpairedBrokerIds(run)).containsExactly(0, 1);
+  }
+
+  @Test
   void stopMustNotRelyOnAnImpairedBroker() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
     run.getFrameRules().hold(Frames.isTo(1).and(ImpairedBrokerTest::isLarge));

@@ -1,5 +1,11 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.workload.WorkloadSender;
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.simulator.history.SentRecord;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -23,6 +29,25 @@ class SlowCommitTest {
     assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofSeconds(20));
     setSyncDelay(run, Duration.ZERO);
     assertThat(run.finish()).containsExactlyElementsOf(producer.getRecords());
+  }
+
+  @Test
+  void newAutomaticProducerUsesItsFullWindowOnSlowDisks() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    ClientSession session = run.createClient(config -> config).getSession();
+    WorkloadSender sender =
+        WorkloadSender.createAutomatic(
+            session, run.await(session.client().createProducerAsync(run.getTopic().name())));
+    List<SentRecord> records =
+        IntStream.range(0, 500)
+            .mapToObj(_ -> run.getModel().getHistory().createRecord(run.getTopic(), "new", Keys.UPPER, 2000))
+            .toList();
+    setSyncDelay(run, Duration.ofMillis(780));
+
+    records.forEach(sender::sendRecord);
+    run.runFor(Duration.ofSeconds(10));
+
+    assertThat(records).allMatch(SentRecord::isAcknowledged);
   }
 
   private static void setSyncDelay(ScriptedRun run, Duration delay) {

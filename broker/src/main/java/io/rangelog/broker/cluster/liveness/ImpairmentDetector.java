@@ -139,14 +139,15 @@ public final class ImpairmentDetector {
       tokensMatchedNanos = local.getUptimeNanos();
     }
     long incarnation = local.getIdentity().getIncarnation();
-    // A checker without a pass counts only if no check passes anywhere.
+    List<BrokerChecks> reports =
+        peerChecks.stream()
+            .filter(peer -> peer.getFailedIncarnationsList().contains(incarnation))
+            .toList();
+    // Checkers without a pass may all be at fault themselves, unless no check passes anywhere.
     boolean hasAnyPass =
         hasPassedCheck() || peerChecks.stream().anyMatch(BrokerChecks::getHasPassedCheck);
-    if (peerChecks.stream()
-            .filter(peer -> peer.getHasPassedCheck() || !hasAnyPass)
-            .filter(peer -> peer.getFailedIncarnationsList().contains(incarnation))
-            .count()
-        >= CHECKER_COUNT) {
+    if (reports.size() >= CHECKER_COUNT
+        && (!hasAnyPass || reports.stream().anyMatch(BrokerChecks::getHasPassedCheck))) {
       return Impairment.CONNECTIONS_FAIL;
     }
     return local.getUptimeNanos() - tokensMatchedNanos >= TOKENS_TIMEOUT_NANOS

@@ -360,6 +360,19 @@ class JdbcCheckpointStoreIT {
   }
 
   @Test
+  void createTablesStoresAnIdInTablesThatAMigrationHasCreated() throws SQLException {
+    executeStatement(jdbcUrl, "DELETE FROM rangelog_groups");
+    store.createTables();
+    executeStatement(jdbcUrl, "CREATE TABLE backup AS SELECT * FROM rangelog_groups");
+    long storeId = store.readStoreId();
+
+    executeStatement(
+        jdbcUrl, "DELETE FROM rangelog_groups; INSERT INTO rangelog_groups SELECT * FROM backup");
+
+    assertThat(store.readStoreId()).isEqualTo(storeId);
+  }
+
+  @Test
   void errorsNameTheirCause() throws SQLException {
     assertThatThrownBy(() -> new JdbcCheckpointStore(dataSource, Duration.ZERO))
         .hasMessage("stallTimeout must be from 1 ms to 1 day, but is PT0S");
