@@ -12,9 +12,10 @@ so none drained, and sends failed.
 That alone would leave broker 1 with one checker, so each broker now checks its neighbors in both directions, up to the first that passes. Without any
 pass it goes at most two brokers far, so that a congested network gets few more checks.
 
-**A bug of that fix.** Another independent model tester blocked new connections to two brokers of three. The healthy one then had no pass, so its reports were ignored, and health was `ok`.
-It now suffices that one of the two reporting checkers has a pass.
+**Two bugs of that fix.** Another independent model tester blocked new connections to two brokers of three. The healthy one then had no pass, so its reports were ignored, and health was `ok`.
+The same tester set a wrong MTU on one rack's uplink. That rack's brokers passed each other, went around the whole ring, and blamed every broker.
+A checker is now *reliable* if its checks end with a pass on both sides, and at most half of the brokers fail them. One of the two reporting checkers must be reliable, unless none is anywhere.
 
-**Test.** `ImpairedBrokerTest.brokersThatFailInBothDirectionsImpairNoOtherBroker` and `healthyCheckerWithoutAPassStillCounts`.
+**Test.** `ImpairedBrokerTest.brokersThatFailInBothDirectionsImpairNoOtherBroker`, `healthyCheckerWithoutAPassStillCounts` and `minorityThatPassesItsOwnChecksImpairsNoOtherBroker`.
 
-**Cost.** Each further impaired broker with an adjacent ID is found about 5 s later. While all checks fail, a broker makes four of them, and not two.
+**Cost.** Impaired brokers with adjacent IDs are found about 5 s later for each of them. While all checks fail, a broker makes four of them, and not two.

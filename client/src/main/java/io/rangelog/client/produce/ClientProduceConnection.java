@@ -107,6 +107,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private int drainTickCount;
   private boolean open;
   private boolean hasAcknowledgement;
+
+  /** The broker drops every request without a send time, and only then tells the time. */
+  private boolean lacksSendTime;
+
   private boolean draining;
   private boolean closed;
   private boolean pathSuspected;
@@ -166,11 +170,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   void enqueueRecord(PendingRecord record) {
-    // The broker drops every request without a send time, and only then tells the time.
     if (!hasAcknowledgement
         && record.producer.automatic
         && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
-      congestionWindow.restart();
+      lacksSendTime = true;
     }
     unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
     unsentBytes += record.encodedLength;
@@ -404,6 +407,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   private void resendDroppedRecords(long topicId, SendTimeCorrection correction) {
+    if (lacksSendTime) {
+      lacksSendTime = false;
+      congestionWindow.limitToLinkRate(
+          window.getSizeBytes(), context.loop().getMonotonicNanos() - lastRequestNanos);
+    }
     List<PendingRecord> records = new ArrayList<>();
     window.removeRecords(
         correction.getFirstDroppedSerial(),
@@ -424,6 +432,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   private void handleAcknowledgement(WireReader reader) {
     hasAcknowledgement = true;
+    lacksSendTime = false;
     path.getBackoff().reset();
     ProduceOutcome outcome = ProduceOutcome.read(reader);
     long inFlightBytes = window.getSizeBytes();
@@ -552,8 +561,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   private long getFreeWindowBytes(TopicSender topic) {
-    return Math.min(
-        getCreditBytes(), window.computeFreeBytes(topic, congestionWindow.getSizeBytes()));
+    long sizeBytes =
+        Math.min(
+            congestionWindow.getSizeBytes(),
+            lacksSendTime ? CongestionWindow.MIN_SIZE_BYTES : Long.MAX_VALUE);
+    return Math.min(getCreditBytes(), window.computeFreeBytes(topic, sizeBytes));
   }
 
   private long getCreditBytes() {

@@ -8,12 +8,15 @@ package io.rangelog.client.produce;
  */
 final class CongestionWindow {
   /** At the longest delay limit, this still carries 100 records of 220 bytes per second. */
-  private static final long MIN_SIZE_BYTES = 16 << 10;
+  static final long MIN_SIZE_BYTES = 16 << 10;
 
   private static final long QUEUEING_LIMIT_NANOS = 200_000_000;
 
   /** Below the time after which a leader counts as stalled. */
   private static final long MAX_DELAY_LIMIT_NANOS = 750_000_000;
+
+  /** A request that waits twice this long has an outdated send time, and is dropped. */
+  private static final long MAX_LINK_QUEUE_NANOS = 15_000_000_000L;
 
   /** The base delay is the lowest of the last one to two periods, so it follows a slower disk. */
   private static final long BASE_PERIOD_NANOS = 5_000_000_000L;
@@ -95,6 +98,13 @@ final class CongestionWindow {
     if (droppedBytes > MIN_SIZE_BYTES) {
       restart();
     }
+  }
+
+  /** Takes the time in which {@code sentBytes} got an answer that did not wait for a disk. */
+  void limitToLinkRate(long sentBytes, long delayNanos) {
+    long linkBytes =
+        Math.max(MIN_SIZE_BYTES, sentBytes) * MAX_LINK_QUEUE_NANOS / Math.max(1, delayNanos);
+    sizeBytes = Math.min(sizeBytes, Math.max(MIN_SIZE_BYTES, linkBytes));
   }
 
   void restart() {

@@ -7,6 +7,7 @@ import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulated.Frame;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,28 @@ class ImpairedBrokerTest {
     run.runFor(MAX_DELAY);
 
     assertThat(listImpairedBrokerIds(run)).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9})
+  void minorityThatPassesItsOwnChecksImpairsNoOtherBroker(int brokerCount) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).start();
+    int faultyCount = brokerCount / 3;
+
+    for (int faultyId = 0; faultyId < faultyCount; faultyId++) {
+      for (int otherId = faultyCount; otherId < brokerCount; otherId++) {
+        run.getFrameRules()
+            .hold(
+                Frames.isFrom(faultyId)
+                    .and(Frames.isTo(otherId))
+                    .or(Frames.isFrom(otherId).and(Frames.isTo(faultyId)))
+                    .and(ImpairedBrokerTest::isLarge));
+      }
+    }
+    run.runFor(MAX_DELAY.multipliedBy(3));
+
+    assertThat(listImpairedBrokerIds(run))
+        .isEqualTo(IntStream.range(0, faultyCount).boxed().toList());
   }
 
   @Test

@@ -1,16 +1,17 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.workload.WorkloadSender;
-import io.rangelog.simulator.workload.ClientSession;
-import io.rangelog.simulator.history.SentRecord;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every commit takes longer than the stall timeout. */
 class SlowCommitTest {
@@ -40,7 +41,11 @@ class SlowCommitTest {
             session, run.await(session.client().createProducerAsync(run.getTopic().name())));
     List<SentRecord> records =
         IntStream.range(0, 500)
-            .mapToObj(_ -> run.getModel().getHistory().createRecord(run.getTopic(), "new", Keys.UPPER, 2000))
+            .mapToObj(
+                _ ->
+                    run.getModel()
+                        .getHistory()
+                        .createRecord(run.getTopic(), "new", Keys.UPPER, 2000))
             .toList();
     setSyncDelay(run, Duration.ofMillis(780));
 
@@ -48,6 +53,24 @@ class SlowCommitTest {
     run.runFor(Duration.ofSeconds(10));
 
     assertThat(records).allMatch(SentRecord::isAcknowledged);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-window-collapses-on-slow-disks.md",
+      withExceptions = AssertionError.class)
+  void steadyLoadIsStoredOnSlowDisks() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    TestProducer producer = run.startProducer("producer");
+    producer.setValueBytes(2000);
+    setSyncDelay(run, Duration.ofMillis(780));
+
+    producer.startTraffic(List.of(Keys.UPPER), Duration.ofMillis(20));
+    run.runFor(Duration.ofSeconds(40));
+    producer.stopTraffic();
+    run.runFor(Duration.ofSeconds(10));
+
+    assertThat(producer.getRecords()).allMatch(SentRecord::isAcknowledged);
   }
 
   private static void setSyncDelay(ScriptedRun run, Duration delay) {

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +42,7 @@ public final class ImpairmentDetector {
   private final Map<Long, PeerChecker> checkers = new LinkedHashMap<>();
 
   private List<BrokerInfo> targets = List.of();
+  private boolean isReliable;
   private long tokensMatchedNanos;
   private Impairment impairment = Impairment.NONE;
 
@@ -78,7 +78,7 @@ public final class ImpairmentDetector {
     List<BrokerChecks> peerChecks = peers.stream().map(peer -> peer.load().checks()).toList();
     setImpairment(findImpairment(load.checks(), peerChecks));
     BrokerChecks.Builder checks =
-        load.checks().toBuilder().setImpairment(impairment).setHasPassedCheck(hasPassedCheck());
+        load.checks().toBuilder().setImpairment(impairment).setReliable(isReliable);
     checkers.forEach(
         (incarnation, checker) -> {
           if (checker.hasFailed()) {
@@ -110,23 +110,25 @@ public final class ImpairmentDetector {
         (int) peers.stream().filter(peer -> peer.getBrokerId() < local.getBrokerId()).count();
     List<BrokerInfo> successors = new ArrayList<>(peers);
     Collections.rotate(successors, -firstIndex);
-    targets =
+    List<List<BrokerInfo>> sides =
         peers.size() < CHECKER_COUNT
             ? List.of()
-            : Stream.of(successors, successors.reversed())
-                .flatMap(this::selectUntilPass)
-                .distinct()
-                .toList();
+            : List.of(selectUntilPass(successors), selectUntilPass(successors.reversed()));
+    targets = sides.stream().flatMap(List::stream).distinct().toList();
+    isReliable =
+        sides.stream().allMatch(side -> hasResult(side.getLast(), State.PASSED))
+            && 2 * countTargets(State.FAILED) <= peers.size() + 1;
   }
 
-  private Stream<BrokerInfo> selectUntilPass(List<BrokerInfo> peers) {
-    long count = peers.stream().takeWhile(peer -> hasResult(peer, State.FAILED)).count() + 1;
-    return peers.stream()
-        .limit(hasPassedCheck() ? count : Math.min(count, MAX_DISTANCE_WITHOUT_PASS));
+  private List<BrokerInfo> selectUntilPass(List<BrokerInfo> peers) {
+    long failedCount = peers.stream().takeWhile(peer -> hasResult(peer, State.FAILED)).count();
+    long maxCount =
+        countTargets(State.PASSED) > 0 ? (peers.size() + 1) / 2 + 1 : MAX_DISTANCE_WITHOUT_PASS;
+    return peers.stream().limit(Math.min(failedCount + 1, maxCount)).toList();
   }
 
-  private boolean hasPassedCheck() {
-    return targets.stream().anyMatch(target -> hasResult(target, State.PASSED));
+  private long countTargets(State result) {
+    return targets.stream().filter(target -> hasResult(target, result)).count();
   }
 
   private boolean hasResult(BrokerInfo peer, State result) {
@@ -143,11 +145,11 @@ public final class ImpairmentDetector {
         peerChecks.stream()
             .filter(peer -> peer.getFailedIncarnationsList().contains(incarnation))
             .toList();
-    // Checkers without a pass may all be at fault themselves, unless no check passes anywhere.
-    boolean hasAnyPass =
-        hasPassedCheck() || peerChecks.stream().anyMatch(BrokerChecks::getHasPassedCheck);
+    // A fault of all brokers leaves no reliable checker, and must still be reported.
+    boolean hasReliableChecker =
+        isReliable || peerChecks.stream().anyMatch(BrokerChecks::getReliable);
     if (reports.size() >= CHECKER_COUNT
-        && (!hasAnyPass || reports.stream().anyMatch(BrokerChecks::getHasPassedCheck))) {
+        && (!hasReliableChecker || reports.stream().anyMatch(BrokerChecks::getReliable))) {
       return Impairment.CONNECTIONS_FAIL;
     }
     return local.getUptimeNanos() - tokensMatchedNanos >= TOKENS_TIMEOUT_NANOS
