@@ -28,7 +28,7 @@ Compiler threads keep the nice value of the process. They and the collector have
 **Rejected, by reasoning.** Timeouts that grow after each false suspicion: a short partition looks the same, and would slow the next failover on an idle machine.
 A slower clock for all of Raft: it would also delay a starved leader's heartbeats to timely followers.
 
-**Tests.** `CpuStarvationTest`, `StarvationEstimatorTest` and `ThreadPrioritiesTest`. `ForwardingIT` no longer forces handoffs to undo false recoveries.
+**Tests.** `CpuStarvationTest`, `StarvationEstimatorTest` and `ThreadPrioritiesTest`.
 
 ## Runs
 
@@ -57,7 +57,9 @@ they had been lowered ([latency.md](latency.md)), was not measured.
 the health was `ok` 4 to 7 s after a cut. No run on two cores reached the check of its history.
 
 On four cores, one run with all changes passed, with no violation. The health was `ok` 26, 14 and 12 s after the cuts, and the longest delay was 8.6 s.
-The old code was not run on four cores. `ForwardingIT` passed once on six shared cores, and was not run on two.
+The old code was not run on four cores.
+
+Without its forced handoffs, `ForwardingIT` passed in 19 s on six shared cores. On two, it had not finished after 149 s, which was not diagnosed. It therefore keeps them.
 
 False verdicts are rarer, but not gone. A health report under this load also once named five running brokers as missing from closed streams, and listed the commands that
 declare them lost. That was before `HealthScan` extended its wait for the reports of a closure.

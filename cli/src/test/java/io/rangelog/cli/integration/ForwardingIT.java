@@ -4,6 +4,7 @@ import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.proto.TopicState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,17 +47,61 @@ class ForwardingIT {
 
     try (RangelogClient client = CLUSTER.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
-      waitUntil("each rack has a forwarder", () -> listForwarders(brokerIds).size() >= RACK_COUNT);
+      waitUntil(
+          "each rack has a forwarder",
+          () -> {
+            restoreLeaders(client, brokerIds);
+            return listForwarders(brokerIds).size() >= RACK_COUNT;
+          });
       int killedId = listForwarders(brokerIds).getFirst();
       CLUSTER.getBroker(killedId).kill();
       brokerIds.removeIf(id -> id == killedId);
       traffic.waitForProgress();
       List<Integer> rackIds =
           brokerIds.stream().filter(id -> id % RACK_COUNT == killedId % RACK_COUNT).toList();
-      waitUntil("its standby forwards", () -> !listForwarders(rackIds).isEmpty());
+      waitUntil(
+          "its standby forwards",
+          () -> {
+            restoreLeaders(client, brokerIds);
+            return !listForwarders(rackIds).isEmpty();
+          });
 
       assertThat(traffic.stopAndVerify()).isPositive();
     }
+  }
+
+  /**
+   * Makes each broker lead a key of the traffic. On few cores, the cold JVMs suspect each other,
+   * and the recoveries can leave a rack with one leader, which needs no forwarder.
+   */
+  private static void restoreLeaders(RangelogClient client, List<Integer> brokerIds)
+      throws IOException {
+    TopicState topic = client.getAdmin().describeTopic("parcels", true);
+    for (int brokerId : brokerIds) {
+      if (topic.getStreamsList().stream()
+          .noneMatch(
+              stream ->
+                  !stream.getClosed()
+                      && stream.getReplicaBrokerIds(0) == brokerId
+                      && topic.getRangesList().stream()
+                          .anyMatch(range -> range.getStreamId() == stream.getStreamId()))) {
+        // The command fails while the broker is suspected, and the caller then repeats it.
+        CLUSTER.tryCommand(
+            "topic handoff parcels --timeout 3s --key "
+                + NumberedRecords.getKey(brokerId)
+                + " --to "
+                + selectReplicas(brokerId, brokerIds),
+            "");
+      }
+    }
+  }
+
+  private static String selectReplicas(int leaderId, List<Integer> brokerIds) {
+    return IntStream.range(leaderId, leaderId + RACK_COUNT)
+        .map(id -> id % BROKER_COUNT)
+        .map(id -> brokerIds.contains(id) ? id : (id + RACK_COUNT) % BROKER_COUNT)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining(","));
   }
 
   /** Returns the brokers that have forwarded more frames than opening channels takes. */
