@@ -21,6 +21,7 @@ import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
 import io.rangelog.broker.coordinator.sealing.RetentionDriver;
+import io.rangelog.broker.coordinator.sealing.SettingsDriver;
 import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
@@ -51,6 +52,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final FailureDetector detector;
   private final ClosureDriver closures;
   private final LineageCheckDriver lineageChecks;
+  private final SettingsDriver settings;
   private final DeletionDriver deletions;
   private final TruncationDriver truncations;
   private final RepairDriver repairs;
@@ -80,6 +82,7 @@ final class TopicCoordinator implements ShardCoordinator {
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
     lineageChecks = new LineageCheckDriver(services);
+    settings = new SettingsDriver(services);
     deletions = new DeletionDriver(services);
     truncations = new TruncationDriver(services);
     retention = new RetentionDriver(services, assignments);
@@ -184,6 +187,7 @@ final class TopicCoordinator implements ShardCoordinator {
     ClosedStream stream = metadata.findClosedStream(streamId);
     if (stream != null) {
       lineageChecks.onReplicaStatus(sender, status);
+      settings.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       truncations.onReplicaStatus(stream, sender, status);
       repairs.onCopiesReported(stream, closures.getIncompleteReplicas(stream));
@@ -263,5 +267,6 @@ final class TopicCoordinator implements ShardCoordinator {
     truncations.onInterval();
     repairs.onInterval();
     retention.onInterval();
+    settings.onInterval();
   }
 }

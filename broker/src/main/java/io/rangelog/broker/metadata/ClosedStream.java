@@ -33,7 +33,7 @@ public record ClosedStream(
   }
 
   /** Returns a position at or above each record, also a lost one, or 0 if there is none. */
-  long computeLastRecordPosition() {
+  public long computeLastRecordPosition() {
     return runs.stream().mapToLong(Run::lastRecordPosition).max().orElse(0);
   }
 

@@ -83,6 +83,11 @@ public final class Topic {
     return settings;
   }
 
+  /** Returns a value that increases with each change of the settings, and is 0 before the first. */
+  public long getSettingsVersion() {
+    return settingsVersion;
+  }
+
   /** Returns what the copies of the topic's streams store about it. */
   public TopicRecord createRecord() {
     List<ScopeChange> scopeChanges = producerScopes.listAppliedChanges();

@@ -454,6 +454,7 @@ public final class StreamReplica {
         .setStreamId(streamId)
         .setTopicId(getTopicId())
         .setReplicaListVersion(getDescriptor().getReplicaListVersion())
+        .setSettingsVersion(getDescriptor().getTopic().getSettingsVersion())
         .setState(state);
   }
 

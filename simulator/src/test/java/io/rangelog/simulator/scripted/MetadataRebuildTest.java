@@ -203,6 +203,26 @@ class MetadataRebuildTest {
   }
 
   @SeededTest
+  void closedCopyOnABrokerThatWasDownLearnsARaisedRetention(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(60_000));
+    sendRecord(0, Keys.UPPER);
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    runForSeconds(3);
+    crashBroker(firstIds.getFirst());
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(3_600_000));
+    runForSeconds(2);
+    cluster.getBroker(firstIds.getFirst()).start();
+    runForSeconds(5);
+
+    destroyBrokers(memberIds, Stream.concat(firstIds.stream().skip(1), secondIds.stream()).toList());
+    runForSeconds(70);
+
+    assertThat(readSequences(Keys.UPPER)).contains(0);
+  }
+
+  @SeededTest
   void unacknowledgedRecordOfAFailedLeaderIsNotServedBesideItsRetry(long seed) {
     startCluster(seed);
     createTopic(firstIds);

@@ -1,0 +1,24 @@
+# A rebuilt topic got an outdated retention, which deleted its surviving records
+
+An independent model tester found this (`03-rebuild-reverts-raised-retention`).
+
+**How it showed.** A topic's retention was raised from 30 s to 30 days. Its shard and its open stream were then destroyed. The [rebuild](bug-forgotten-topics.md)
+served the records of a closed copy, with the retention of 30 s, which then deleted them.
+
+**Cause.** Only open copies were told of a change of the settings. A closed copy kept the topic record of its last Close.
+
+**Fix.** `SettingsDriver` repeats Close for each disk's newest closed copy with records, until the copy reports the present `settings_version` as durable.
+The rebuild already selects the latest record of all copies.
+
+**Test.** `MetadataRebuildTest#closedCopyOnABrokerThatWasDownLearnsARaisedRetention`.
+
+**Cost.** Each change of the settings takes one Close and one metadata write per disk that holds the topic. Each new coordinator scans the closed streams of
+every topic that was ever altered, and repeats those Closes.
+
+**What remains, by reading.** The change is still lost with the shard in these cases:
+
+- The surviving brokers were down from the change until the loss, or the loss follows within about a second.
+- The updated copy has left its disk, and only older copies survive.
+- The shard continues from an outdated log that already knows the updated stream as closed, so the rebuild does not list that copy.
+
+**Rejected option.** A rebuild without a surviving open copy could suspend retention. That fills disks, and ignores the retention of topics that were never altered.
