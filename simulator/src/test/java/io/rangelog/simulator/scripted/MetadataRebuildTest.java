@@ -216,7 +216,8 @@ class MetadataRebuildTest {
     cluster.getBroker(firstIds.getFirst()).start();
     runForSeconds(5);
 
-    destroyBrokers(memberIds, Stream.concat(firstIds.stream().skip(1), secondIds.stream()).toList());
+    destroyBrokers(
+        memberIds, Stream.concat(firstIds.stream().skip(1), secondIds.stream()).toList());
     runForSeconds(70);
 
     assertThat(readSequences(Keys.UPPER)).contains(0);
