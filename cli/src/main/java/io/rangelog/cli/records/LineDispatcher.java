@@ -1,5 +1,6 @@
 package io.rangelog.cli.records;
 
+import io.rangelog.cli.records.ReadAheadLimit.Outcome;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendResult;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the lines of {@code produce} in order per key, within a limit on memory. The lines of
@@ -144,13 +146,21 @@ final class LineDispatcher implements AutoCloseable {
     var _ =
         send.whenComplete(
             (result, failure) -> {
-              boolean isTimeout =
-                  failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT;
-              outstanding.removeSend(keyHash, sizeBytes, isTimeout);
-              if (isTimeout) {
+              Outcome outcome = classifyOutcome(failure);
+              outstanding.removeSend(keyHash, sizeBytes, outcome);
+              if (outcome == Outcome.TIMED_OUT) {
                 expiryNanos = System.nanoTime() - timeout.toNanos();
               }
               progress.recordOutcome(lineNumber, result, failure);
             });
+  }
+
+  private static Outcome classifyOutcome(@Nullable Throwable failure) {
+    if (failure == null) {
+      return Outcome.ACKNOWLEDGED;
+    }
+    return failure instanceof RangelogException e && e.getCode() == ErrorCode.TIMEOUT
+        ? Outcome.TIMED_OUT
+        : Outcome.REFUSED;
   }
 }

@@ -20,8 +20,8 @@ final class OutstandingBytes {
     this.limit = limit;
   }
 
-  void removeSend(long keyHash, long sizeBytes, boolean isTimeout) {
-    limit.recordOutcome(sizeBytes, isTimeout);
+  void removeSend(long keyHash, long sizeBytes, ReadAheadLimit.Outcome outcome) {
+    limit.recordOutcome(sizeBytes, outcome);
     addSend(keyHash, -sizeBytes);
   }
 

@@ -8,6 +8,13 @@ import java.util.function.LongSupplier;
  * quarter of the send timeout. A line thus does not time out behind earlier ones. Thread-safe.
  */
 final class ReadAheadLimit {
+  /** How a send has ended. A refused send may never have used the network. */
+  enum Outcome {
+    ACKNOWLEDGED,
+    TIMED_OUT,
+    REFUSED
+  }
+
   private static final int PERIODS_PER_TIMEOUT = 8;
 
   private final long minBytes;
@@ -17,7 +24,8 @@ final class ReadAheadLimit {
   private long periodStartNanos;
   private long periodBytes;
   private long previousPeriodBytes;
-  private boolean isOutage;
+  // Since the last acknowledgement.
+  private long timedOutBytes;
 
   ReadAheadLimit(long minBytes, long maxBytes, Duration timeout, LongSupplier clock) {
     this.minBytes = minBytes;
@@ -31,16 +39,23 @@ final class ReadAheadLimit {
     return maxBytes;
   }
 
-  /** After a timeout, a small limit would only make the input take more timeouts to fail. */
+  /**
+   * The limit doubles with each timeout of an outage, so that a large input fails in few timeouts.
+   * The backlog at the end of the outage is thus about as large as what has already failed.
+   */
   synchronized long getLimitBytes() {
     advancePeriod();
-    return isOutage ? maxBytes : Math.clamp(previousPeriodBytes + periodBytes, minBytes, maxBytes);
+    return Math.clamp(previousPeriodBytes + periodBytes + timedOutBytes, minBytes, maxBytes);
   }
 
-  synchronized void recordOutcome(long sizeBytes, boolean isTimeout) {
+  synchronized void recordOutcome(long sizeBytes, Outcome outcome) {
     advancePeriod();
-    isOutage = isTimeout;
-    periodBytes += isTimeout ? 0 : sizeBytes;
+    if (outcome == Outcome.ACKNOWLEDGED) {
+      periodBytes += sizeBytes;
+      timedOutBytes = 0;
+    } else if (outcome == Outcome.TIMED_OUT) {
+      timedOutBytes += sizeBytes;
+    }
   }
 
   private void advancePeriod() {

@@ -2,6 +2,7 @@ package io.rangelog.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.cli.records.ReadAheadLimit.Outcome;
 import io.rangelog.protocol.IntervalSet;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -10,12 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadAheadLimitTest {
   private static final int LINE_BYTES = 1000;
+  private static final long MIN_BYTES = 100_000;
   private static final long MAX_BYTES = 32_000_000;
 
   private long nowNanos;
   private final OutstandingBytes outstanding =
       new OutstandingBytes(
-          new ReadAheadLimit(100_000, MAX_BYTES, Duration.ofSeconds(60), () -> nowNanos));
+          new ReadAheadLimit(MIN_BYTES, MAX_BYTES, Duration.ofSeconds(60), () -> nowNanos));
   private long outstandingBytes;
 
   @ParameterizedTest
@@ -25,7 +27,7 @@ class ReadAheadLimitTest {
       sendUntilFull();
       assertThat(outstandingBytes).isLessThanOrEqualTo(20L * bytesPerSecond);
       nowNanos += 1_000_000_000;
-      resolveBytes(Math.min(bytesPerSecond, outstandingBytes), /* isTimeout= */ false);
+      resolveBytes(Math.min(bytesPerSecond, outstandingBytes), Outcome.ACKNOWLEDGED);
     }
     sendUntilFull();
     assertThat(outstandingBytes).isGreaterThan(5L * bytesPerSecond);
@@ -34,18 +36,36 @@ class ReadAheadLimitTest {
   @Test
   void limitDoublesPerRoundTripOnAFastLink() {
     for (int round = 0; round < 11; round++) {
-      resolveBytes(outstandingBytes, /* isTimeout= */ false);
+      resolveBytes(outstandingBytes, Outcome.ACKNOWLEDGED);
       sendUntilFull();
     }
     assertThat(outstandingBytes).isEqualTo(MAX_BYTES);
   }
 
   @Test
-  void timeoutLiftsTheLimit() {
+  void limitDoublesPerTimeoutUntilAnAcknowledgement() {
     sendUntilFull();
-    resolveBytes(outstandingBytes, /* isTimeout= */ true);
-    sendUntilFull();
+    long failedBytes = 0;
+    for (int round = 0; round < 10; round++) {
+      failedBytes += outstandingBytes;
+      resolveBytes(outstandingBytes, Outcome.TIMED_OUT);
+      sendUntilFull();
+      assertThat(outstandingBytes).isEqualTo(Math.min(failedBytes, MAX_BYTES));
+    }
     assertThat(outstandingBytes).isEqualTo(MAX_BYTES);
+
+    resolveBytes(outstandingBytes - LINE_BYTES, Outcome.TIMED_OUT);
+    resolveBytes(LINE_BYTES, Outcome.ACKNOWLEDGED);
+    sendUntilFull();
+    assertThat(outstandingBytes).isEqualTo(MIN_BYTES);
+  }
+
+  @Test
+  void refusedSendsDoNotRaiseTheLimit() {
+    outstanding.addSend(0, MAX_BYTES);
+    outstanding.removeSend(0, MAX_BYTES, Outcome.REFUSED);
+    sendUntilFull();
+    assertThat(outstandingBytes).isEqualTo(MIN_BYTES);
   }
 
   private void sendUntilFull() {
@@ -55,8 +75,8 @@ class ReadAheadLimitTest {
     }
   }
 
-  private void resolveBytes(long sizeBytes, boolean isTimeout) {
-    outstanding.removeSend(0, sizeBytes, isTimeout);
+  private void resolveBytes(long sizeBytes, Outcome outcome) {
+    outstanding.removeSend(0, sizeBytes, outcome);
     outstandingBytes -= sizeBytes;
   }
 }
