@@ -116,8 +116,11 @@ public final class CoverageFetcher {
     request.scheduleRetry(Math.min(delayNanos, MAX_RETRY_DELAY_NANOS));
   }
 
-  /** Imports the whole table of one broker. Runs {@code onEnded} also if that fails. */
-  void copyTable(String address, Runnable onEnded) {
+  /**
+   * Imports the whole table of one broker. {@code onEnded} gets true if the broker has sent all of
+   * it or replied that it has none, and false after a failure.
+   */
+  void copyTable(String address, Consumer<Boolean> onEnded) {
     Source source = sourcesByAddress.computeIfAbsent(address, Source::new);
     RemoteScanner.PageClient client =
         (scan, callback) ->
@@ -126,10 +129,10 @@ public final class CoverageFetcher {
                 callback.andThen(
                     response -> {
                       if (!response.hasPage()) {
-                        onEnded.run();
+                        onEnded.accept(TransferClient.isReply(response));
                       }
                     }));
-    new RemoteScanner(context.loop(), client, writer, null).joinScan(_ -> onEnded.run());
+    new RemoteScanner(context.loop(), client, writer, null).joinScan(_ -> onEnded.accept(true));
   }
 
   private void completeRequests() {

@@ -13,11 +13,9 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,12 +25,19 @@ import java.util.stream.Stream;
  * CoverageRepair} of stalled Opens.
  */
 public final class ScopeRebuilder {
+  /** Bounds the wait for a running broker that this one cannot reach. */
+  private static final int MAX_COPY_ATTEMPT_COUNT = 3;
+
   private final TransferClient transferClient;
   private final ProducerLookup lookup;
   private final CoverageFetcher fetcher;
   private final CoverageRepair repair;
   private final ProducerState state;
-  private final Set<String> queriedAddresses = new HashSet<>();
+
+  /** A copy of one broker's table. It is outdated after a further loss. */
+  private record TableCopy(String address, long lossEpoch) {}
+
+  private final Map<TableCopy, Integer> attemptCountsByCopy = new HashMap<>();
 
   /** How far a source has been read for the records of some intervals. */
   private record Progress(IntervalSet intervals, long position) {}
@@ -99,7 +104,8 @@ public final class ScopeRebuilder {
 
   /**
    * Only the rows of earlier scopes know the expired records. If this broker lacks them, it asks
-   * each running broker, but does not wait, because the loss may have destroyed them.
+   * each running broker, and retries a failed copy, but does not wait for other brokers, because
+   * the loss may have destroyed them.
    */
   private void finishScope(ProducerScope scope, Operation.Open open) {
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
@@ -112,11 +118,15 @@ public final class ScopeRebuilder {
                   lookup.getPeerAddresses().stream())
               .toList();
       for (String address : addresses) {
-        if (queriedAddresses.add(address)) {
+        TableCopy copy = new TableCopy(address, scope.getLossEpoch());
+        int maxAttemptCount =
+            lookup.getPeerAddresses().contains(address) ? MAX_COPY_ATTEMPT_COUNT : 1;
+        if (attemptCountsByCopy.getOrDefault(copy, 0) < maxAttemptCount) {
           requesting = true;
           fetcher.copyTable(
               address,
-              () -> {
+              replied -> {
+                attemptCountsByCopy.merge(copy, replied ? MAX_COPY_ATTEMPT_COUNT : 1, Integer::sum);
                 requesting = false;
                 requestBlocks();
               });

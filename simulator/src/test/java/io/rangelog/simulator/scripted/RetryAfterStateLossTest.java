@@ -5,17 +5,22 @@ import static io.rangelog.simulator.history.SentRecord.Outcome.STALE_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.workload.ClientSession;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -137,6 +142,36 @@ class RetryAfterStateLossTest {
     }
   }
 
+  @SeededTest
+  void failedCopyOfSurvivingStateIsRetried(long seed) {
+    List<Integer> holderIds = copyStateToOtherBrokers(seed);
+    List<FrameRules.Rule> drops =
+        holderIds.stream().map(id -> run.getFrameRules().dropFirst(fetchesStateFrom(id))).toList();
+
+    destroyReplicas();
+
+    assertThat(drops).anyMatch(FrameRules.Rule::hasMatched);
+    run.startProducer("new").sendAndWait(Keys.UPPER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-lost-producer-state-stores-retry-twice.md",
+      withExceptions = AssertionError.class)
+  void survivingStateIsUsedOnceItsHolderAnswers() {
+    List<FrameRules.Rule> holds =
+        copyStateToOtherBrokers(2).stream()
+            .map(id -> run.getFrameRules().hold(fetchesStateFrom(id)))
+            .toList();
+    destroyReplicas();
+    run.runFor(Duration.ofSeconds(30));
+
+    holds.forEach(FrameRules.Rule::release);
+    run.runFor(Duration.ofSeconds(10));
+
+    run.startProducer("new").sendAndWait(Keys.UPPER);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-lost-producer-state-stores-retry-twice.md",
@@ -167,6 +202,26 @@ class RetryAfterStateLossTest {
             .orElseThrow();
     run.handOff(Keys.LOWER, listSurvivorIds().subList(0, 3));
     run.handOff(Keys.UPPER, replicaIds);
+  }
+
+  /** Returns brokers that have the state of a deleted record, but no open stream of its keys. */
+  private List<Integer> copyStateToOtherBrokers(long seed) {
+    startRun(seed, RETENTION);
+    sendAndExpire(run.startProducer("outbox"));
+    List<Integer> holderIds = listSurvivorIds().subList(3, 6);
+    run.handOff(Keys.UPPER, holderIds);
+    // A broker without a stream of the topic would delete its table.
+    run.handOff(Keys.LOWER, holderIds);
+    run.handOff(Keys.UPPER, replicaIds);
+    return holderIds;
+  }
+
+  private static Predicate<Frame> fetchesStateFrom(int brokerId) {
+    return Frames.hasType(FrameType.TRANSFER_REQUEST)
+        .and(Frames.isTo(brokerId))
+        .and(
+            frame ->
+                Messages.parse(TransferRequest.parser(), frame.payload()).hasFetchProducerState());
   }
 
   private SentRecord sendAndExpire(TestProducer producer) {
