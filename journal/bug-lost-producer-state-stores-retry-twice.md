@@ -45,7 +45,7 @@ period of the watermarks, so a new producer's watermark lay before the loss, and
 `#raisedRetentionDoesNotResumeTheRefusals` shows both causes. The cost is that a retention raised during the refusals does not prolong them, so the retry of a deleted record can be stored after the end that the log names.
 
 **A failed copy counted as an answer.** The same tester found by reading that `ScopeRebuilder` asked each broker once per stream, even if the connection was reset. The keys then refused named producers although their state
-had survived. It now makes up to three attempts per running broker and loss, which can delay the keys by 4 s more for each that it cannot reach. `#failedCopyOfSurvivingStateIsRetried` shows it with seed 2; a second loss on one leader has no test.
+had survived. It now makes up to three attempts per running broker and loss, which can delay the keys by 4 s more for each that it cannot reach. `#failedCopyOfSurvivingStateIsRetried` shows it with seeds whose new leader lacks the state; a second loss on one leader has no test.
 A holder that is marked down or fails all three attempts is still skipped, and its return does not end the refusals: the coverage already claims the deleted history, so nothing fetches it. `#survivingStateIsUsedOnceItsHolderAnswers` shows that.
 
 **The simulator.** `LossDemandChecker` took every demand for lost producer state for a violation. It now allows one while the topic has a pending operation, retention has removed a stream, and a majority of a

@@ -159,8 +159,13 @@ class RetryAfterStateLossTest {
       value = "journal/bug-lost-producer-state-stores-retry-twice.md",
       withExceptions = AssertionError.class)
   void survivingStateIsUsedOnceItsHolderAnswers() {
+    // The bug shows only with seeds whose new leader is not itself a holder.
+    IntStream.rangeClosed(1, 10).forEach(this::sendAfterHoldersAnswer);
+  }
+
+  private void sendAfterHoldersAnswer(long seed) {
     List<FrameRules.Rule> holds =
-        copyStateToOtherBrokers(2).stream()
+        copyStateToOtherBrokers(seed).stream()
             .map(id -> run.getFrameRules().hold(fetchesStateFrom(id)))
             .toList();
     destroyReplicas();
