@@ -260,6 +260,8 @@ class OldDiskTest {
     voters.getFirst().losePower();
     cluster.runFor(OUTAGE_MILLIS);
     cluster.writeName(voters.getLast(), "acknowledged");
+    // The two disks that are restored below can acknowledge it before the replacement has synced.
+    cluster.runFor(100);
 
     cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::losePower);
     for (TestBroker restored : voters.subList(1, 3)) {
