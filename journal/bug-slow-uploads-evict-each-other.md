@@ -12,4 +12,19 @@ and a client reserves no more than it leaves free. A permit that simply lasted w
 
 **Tests.** `FramePacerTest`: `framesThatOutlastTheirTurnsDoNotEvictEachOther` and `slowFramesReserveAtMostWhatTheirClientLeavesFree`.
 
-**Cost.** While 96 MiB of one client's frames, or 192 MiB of many clients' frames, arrive slowly, further requests of 64 KiB or more wait. A frame that stalls for 3 s can still be evicted.
+**Cost.** While 96 MiB of one client's frames, or 192 MiB of many clients' frames, arrive slowly, further requests of 64 KiB or more wait, except as described below. A frame that stalls for 3 s can still be evicted.
+
+## Regression: slow uploads blocked a fast producer of the same client
+
+**Found by** an independent model tester: `check4/01`.
+
+**How it showed.** 220 clients behind a link of 50 Mbit/s sent records of 1 MB. A producer on a fast link with the same address waited 51 s to send 100 KB.
+
+**Cause.** Slow frames held all of the client's reservations, and its other frames waited behind them in one FIFO queue.
+
+**Fix.** A frame has priority if it has at most 256 KiB, or if its connection's previous paced frame completed within its turn. Priority frames wait in a queue of their own, and use a separate pool of 16 MiB when the shared pool is exhausted.
+The queues are served round-robin, so neither starves the other. The limits of `ClientAccounts`, which bound the memory, are unchanged. Serving the smallest frame first was rejected: it starves large frames, and does not help a fast producer of large batches.
+
+**Tests.** `FramePacerTest`: `slowFramesDoNotBlockAFastConnectionOfTheSameClient` and `priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem`.
+
+**What remains (from reading).** A frame above 256 KiB still waits behind the slow ones if it is its connection's first paced frame, or follows one that took more than 1 s. Hundreds of slow frames of at most 256 KiB can exhaust both pools.

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class ClientAccounts {
   private static final int TOTAL_LIMIT_FACTOR = 2;
   private static final int PACED_FRAME_DIVISOR = 4;
+  private static final int PRIORITY_POOL_DIVISOR = 8;
 
-  /** Of the total limit. The rest is for responses, and for frames that wait or are stalled. */
+  /**
+   * Of the total limit. The rest is for responses, and for priority, waiting and stalled frames.
+   */
   private static final int RESERVED_PERCENT = 75;
 
   /** Bounds the state of all clients' connections, which unlike a buffer does not drain. */
@@ -53,7 +56,8 @@ final class ClientAccounts {
     this.pacer =
         new FramePacer(
             limits.maxBufferedBytes() / PACED_FRAME_DIVISOR,
-            limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100);
+            limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100,
+            limits.maxBufferedBytes() / PRIORITY_POOL_DIVISOR);
   }
 
   /**
@@ -123,8 +127,9 @@ final class ClientAccounts {
       this.evictor = evictor;
     }
 
-    FramePacer.Permit createPermit(int sizeBytes, Consumer<FramePacer.Permit> onGranted) {
-      return pacer.new Permit(account.clientName, sizeBytes, onGranted);
+    FramePacer.Permit createPermit(
+        int sizeBytes, boolean hasPriority, Consumer<FramePacer.Permit> onGranted) {
+      return pacer.new Permit(account.clientName, sizeBytes, hasPriority, onGranted);
     }
 
     void setBufferedBytes(long sizeBytes) {

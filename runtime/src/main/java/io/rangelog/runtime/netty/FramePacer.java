@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A permit has a short <i>turn</i>, which limits how fast frames start, and a <i>reservation</i>
  * of memory, which lasts while its frame advances.
+ *
+ * <p>A <i>priority</i> frame is expected to complete quickly. It waits in a separate queue, and
+ * uses a separate pool when slow frames have exhausted the shared one.
  */
 final class FramePacer {
   static final int MIN_FRAME_BYTES = 64 << 10;
@@ -31,44 +34,70 @@ final class FramePacer {
 
   static final int MIN_PROGRESS_BYTES = 4 << 10;
 
+  /** A frame up to this size has priority even if its connection is not known to be fast. */
+  static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+
+  private record QueueKey(String clientName, boolean hasPriority) {}
+
+  private static final class ReservationPool {
+    private final long maxReservedBytes;
+    private final Map<String, Long> reservedBytesByClient = new HashMap<>();
+    private long reservedBytes;
+
+    ReservationPool(long maxReservedBytes) {
+      this.maxReservedBytes = maxReservedBytes;
+    }
+
+    /** A client reserves no more than it leaves free, so it cannot exclude the other clients. */
+    boolean canReserve(String clientName) {
+      return reservedBytesByClient.getOrDefault(clientName, 0L) < maxReservedBytes - reservedBytes;
+    }
+
+    void addReservedBytes(String clientName, long deltaBytes) {
+      reservedBytes += deltaBytes;
+      reservedBytesByClient.merge(
+          clientName, deltaBytes, (old, delta) -> old + delta == 0 ? null : old + delta);
+    }
+  }
+
   private final long maxTurnBytes;
-  private final long maxReservedBytes;
+  private final ReservationPool sharedPool;
+  private final ReservationPool priorityPool;
 
-  /** In the order of the clients' next turns. */
-  private final Map<String, Set<Permit>> waitingPermitsByClient = new LinkedHashMap<>();
+  /** In the order of the queues' next turns, so priority frames cannot starve the others. */
+  private final Map<QueueKey, Set<Permit>> waitingPermitsByQueue = new LinkedHashMap<>();
 
-  private final Map<String, Long> reservedBytesByClient = new HashMap<>();
   private long turnBytes;
-  private long reservedBytes;
 
-  FramePacer(long maxTurnBytes, long maxReservedBytes) {
+  FramePacer(long maxTurnBytes, long sharedPoolBytes, long priorityPoolBytes) {
     this.maxTurnBytes = maxTurnBytes;
-    this.maxReservedBytes = maxReservedBytes;
+    this.sharedPool = new ReservationPool(sharedPoolBytes);
+    this.priorityPool = new ReservationPool(priorityPoolBytes);
   }
 
-  /** A client reserves no more than it leaves free, so it cannot exclude the other clients. */
-  private boolean canGrantPermit(String clientName) {
+  private boolean canGrantPermit(QueueKey queueKey) {
     return turnBytes < maxTurnBytes
-        && reservedBytesByClient.getOrDefault(clientName, 0L) < maxReservedBytes - reservedBytes;
+        && (sharedPool.canReserve(queueKey.clientName())
+            || (queueKey.hasPriority() && priorityPool.canReserve(queueKey.clientName())));
   }
 
-  private @Nullable String findNextClient() {
-    return turnBytes >= maxTurnBytes || reservedBytes >= maxReservedBytes
+  private @Nullable QueueKey findNextQueue() {
+    return turnBytes >= maxTurnBytes
         ? null
-        : waitingPermitsByClient.keySet().stream()
+        : waitingPermitsByQueue.keySet().stream()
             .filter(this::canGrantPermit)
             .findFirst()
             .orElse(null);
   }
 
   private void grantWaitingPermits() {
-    String clientName;
-    while ((clientName = findNextClient()) != null) {
-      Set<Permit> permits = Objects.requireNonNull(waitingPermitsByClient.remove(clientName));
+    QueueKey queueKey;
+    while ((queueKey = findNextQueue()) != null) {
+      Set<Permit> permits = Objects.requireNonNull(waitingPermitsByQueue.remove(queueKey));
       Permit permit = permits.iterator().next();
       permits.remove(permit);
       if (!permits.isEmpty()) {
-        waitingPermitsByClient.put(clientName, permits);
+        waitingPermitsByQueue.put(queueKey, permits);
       }
       permit.markGranted();
       permit.onGranted.accept(permit);
@@ -77,18 +106,21 @@ final class FramePacer {
 
   /** The right to read one frame. */
   final class Permit {
-    private final String clientName;
+    private final QueueKey queueKey;
     private final int sizeBytes;
     private final Consumer<Permit> onGranted;
-    private boolean granted;
+
+    /** Null unless the permit is granted. */
+    private @Nullable ReservationPool pool;
+
     private boolean hasTurn;
 
     /**
      * {@code onGranted} runs on any thread after {@link #tryAcquire} has failed, and must not
      * block.
      */
-    Permit(String clientName, int sizeBytes, Consumer<Permit> onGranted) {
-      this.clientName = clientName;
+    Permit(String clientName, int sizeBytes, boolean hasPriority, Consumer<Permit> onGranted) {
+      this.queueKey = new QueueKey(clientName, hasPriority);
       this.sizeBytes = sizeBytes;
       this.onGranted = onGranted;
     }
@@ -96,14 +128,12 @@ final class FramePacer {
     /** Returns whether the permit is granted at once. Otherwise it waits for its turn. */
     boolean tryAcquire() {
       synchronized (FramePacer.this) {
-        if (canGrantPermit(clientName)) {
+        if (canGrantPermit(queueKey)) {
           markGranted();
         } else {
-          waitingPermitsByClient
-              .computeIfAbsent(clientName, name -> new LinkedHashSet<>())
-              .add(this);
+          waitingPermitsByQueue.computeIfAbsent(queueKey, key -> new LinkedHashSet<>()).add(this);
         }
-        return granted;
+        return pool != null;
       }
     }
 
@@ -119,28 +149,21 @@ final class FramePacer {
     /** Ends the grant or the wait. May be called repeatedly. */
     void release() {
       synchronized (FramePacer.this) {
-        if (granted) {
-          addReservedBytes(-sizeBytes);
+        if (pool != null) {
+          pool.addReservedBytes(queueKey.clientName(), -sizeBytes);
         }
-        granted = false;
-        waitingPermitsByClient.computeIfPresent(
-            clientName,
-            (name, permits) -> permits.remove(this) && permits.isEmpty() ? null : permits);
+        pool = null;
+        waitingPermitsByQueue.computeIfPresent(
+            queueKey, (key, permits) -> permits.remove(this) && permits.isEmpty() ? null : permits);
         endTurn();
       }
     }
 
     private void markGranted() {
-      granted = true;
       hasTurn = true;
       turnBytes += sizeBytes;
-      addReservedBytes(sizeBytes);
-    }
-
-    private void addReservedBytes(long deltaBytes) {
-      reservedBytes += deltaBytes;
-      reservedBytesByClient.merge(
-          clientName, deltaBytes, (old, delta) -> old + delta == 0 ? null : old + delta);
+      pool = sharedPool.canReserve(queueKey.clientName()) ? sharedPool : priorityPool;
+      pool.addReservedBytes(queueKey.clientName(), sizeBytes);
     }
   }
 }

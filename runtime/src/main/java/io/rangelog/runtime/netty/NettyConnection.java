@@ -55,6 +55,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Set once {@link #permit} is granted. */
   private EventLoop.@Nullable Timer permitTimer;
 
+  /** Whether the most recently granted frame has not outlasted its turn. */
+  private boolean lastFrameWasFast;
+
   private boolean handshakeComplete;
   private boolean closed;
   private boolean readEnabled = true;
@@ -332,8 +335,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         && readEnabled
         && permit == null
         && lengthBytes >= FramePacer.MIN_FRAME_BYTES) {
+      boolean hasPriority = lastFrameWasFast || lengthBytes <= FramePacer.MAX_SMALL_FRAME_BYTES;
       FramePacer.Permit requested =
-          lease.createPermit(lengthBytes, granted -> loop.execute(() -> onPermitGranted(granted)));
+          lease.createPermit(
+              lengthBytes, hasPriority, granted -> loop.execute(() -> onPermitGranted(granted)));
       permit = requested;
       if (requested.tryAcquire()) {
         onPermitGranted(requested);
@@ -345,10 +350,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void onPermitGranted(FramePacer.Permit granted) {
     if (granted.equals(permit)) {
+      lastFrameWasFast = true;
       permitTimer =
           loop.schedule(
               FramePacer.TURN_NANOS,
               () -> {
+                lastFrameWasFast = false;
                 granted.endTurn();
                 scheduleProgressCheck(granted);
               });

@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,11 +39,11 @@ class FramePacerTest {
 
   @Test
   void clientsTakeTurnsAndAReleasedWaitIsNeverGranted() {
-    FramePacer pacer = new FramePacer(1, 100);
+    FramePacer pacer = new FramePacer(1, 100, 0);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     for (String clientName : List.of("a", "a", "a", "a", "b")) {
-      permits.add(pacer.new Permit(clientName, 1, granted::add));
+      permits.add(pacer.new Permit(clientName, 1, false, granted::add));
       assertThat(permits.get(permits.size() - 1).tryAcquire()).isEqualTo(permits.size() == 1);
     }
 
@@ -55,12 +56,12 @@ class FramePacerTest {
 
   @Test
   void slowFramesReserveAtMostWhatTheirClientLeavesFree() {
-    FramePacer pacer = new FramePacer(1, 4);
+    FramePacer pacer = new FramePacer(1, 4, 0);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     List<Boolean> results = new ArrayList<>();
     for (String clientName : List.of("a", "a", "a", "b", "c", "d")) {
-      FramePacer.Permit permit = pacer.new Permit(clientName, 1, granted::add);
+      FramePacer.Permit permit = pacer.new Permit(clientName, 1, false, granted::add);
       permits.add(permit);
       results.add(permit.tryAcquire());
       permit.endTurn();
@@ -71,6 +72,27 @@ class FramePacerTest {
     permits.get(0).release();
 
     assertThat(granted).containsExactly(permits.get(5));
+  }
+
+  @Test
+  void priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem() {
+    FramePacer pacer = new FramePacer(1, 2, 2);
+    List<FramePacer.Permit> granted = new ArrayList<>();
+    List<FramePacer.Permit> permits = new ArrayList<>();
+    List<Boolean> results = new ArrayList<>();
+    for (boolean hasPriority : List.of(false, false, false, true, true, true)) {
+      FramePacer.Permit permit = pacer.new Permit("a", 1, hasPriority, granted::add);
+      permits.add(permit);
+      results.add(permit.tryAcquire());
+      permit.endTurn();
+    }
+    assertThat(results).containsExactly(true, false, false, true, false, false);
+
+    permits.get(3).release();
+    permits.get(4).endTurn();
+    permits.get(0).release();
+
+    assertThat(granted).containsExactly(permits.get(4), permits.get(1));
   }
 
   @Test
@@ -85,11 +107,51 @@ class FramePacerTest {
     requireAllFramesArrive(socket -> sendFrameSlowly(socket, endNanos));
   }
 
+  @Test
+  void slowFramesDoNotBlockAFastConnectionOfTheSameClient() throws Exception {
+    runWithSockets(
+        sockets -> {
+          Socket fastSocket = sockets.get(0);
+          List<Socket> slowSockets = sockets.subList(1, SOCKET_COUNT);
+          for (Socket socket : slowSockets) {
+            writeFrameHeader(socket, FRAME_BYTES);
+          }
+          // The slow frames advance throughout, and exhaust the shared pool in 2 s.
+          for (int step = 0; outcomes.size() < 2 && step < 200; step++) {
+            for (Socket socket : slowSockets) {
+              socket.getOutputStream().write(new byte[512]);
+            }
+            if (step == 30) {
+              new Thread(() -> sendSmallThenLargeFrame(fastSocket)).start();
+            }
+            Thread.sleep(100);
+          }
+
+          assertThat(outcomes).containsExactly("frame", "frame");
+        });
+  }
+
+  private void sendSmallThenLargeFrame(Socket socket) {
+    try {
+      for (int sizeBytes : new int[] {FramePacer.MAX_SMALL_FRAME_BYTES, FRAME_BYTES}) {
+        writeFrameHeader(socket, sizeBytes).write(new byte[sizeBytes]);
+      }
+    } catch (IOException e) {
+      outcomes.add(e.toString());
+    }
+  }
+
+  private static DataOutputStream writeFrameHeader(Socket socket, int sizeBytes)
+      throws IOException {
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(sizeBytes);
+    output.writeByte(FrameType.PRODUCE.getCode());
+    return output;
+  }
+
   private void sendFrameSlowly(Socket socket, long endNanos) {
     try {
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt(FRAME_BYTES);
-      output.writeByte(FrameType.PRODUCE.getCode());
+      DataOutputStream output = writeFrameHeader(socket, FRAME_BYTES);
       int remainingBytes = FRAME_BYTES;
       while (System.nanoTime() < endNanos) {
         output.write(new byte[SLOW_PART_BYTES]);
@@ -103,6 +165,17 @@ class FramePacerTest {
   }
 
   private void requireAllFramesArrive(Consumer<Socket> sender) throws Exception {
+    runWithSockets(
+        sockets -> {
+          sockets.forEach(socket -> new Thread(() -> sender.accept(socket)).start());
+
+          for (int index = 0; index < SOCKET_COUNT; index++) {
+            assertThat(outcomes.take()).isEqualTo("frame");
+          }
+        });
+  }
+
+  private void runWithSockets(ThrowingConsumer<List<Socket>> scenario) throws Exception {
     int port;
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
@@ -118,11 +191,7 @@ class FramePacerTest {
         sockets.add(openSocket(port));
       }
 
-      sockets.forEach(socket -> new Thread(() -> sender.accept(socket)).start());
-
-      for (int index = 0; index < SOCKET_COUNT; index++) {
-        assertThat(outcomes.take()).isEqualTo("frame");
-      }
+      scenario.accept(sockets);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -144,9 +213,7 @@ class FramePacerTest {
   /** No frame is complete before the server has seen the start of all. */
   private void sendFrame(Socket socket) {
     try {
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt(FRAME_BYTES);
-      output.writeByte(FrameType.PRODUCE.getCode());
+      DataOutputStream output = writeFrameHeader(socket, FRAME_BYTES);
       output.write(new byte[FIRST_PART_BYTES]);
       startedFrames.await();
       Thread.sleep(100);
