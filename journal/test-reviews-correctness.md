@@ -73,3 +73,43 @@ the original is idle.
 and a resent record is documented to count so. That run ended before its read, and 32 later restarts with a read did not repeat it. The test now
 allows that count, and reads all records after each send. An independent model found the old assertion wrong. It found the replacement as strict only if the test also reads
 all records after the restart and before the next send, since that send would otherwise store lost records again. The test has that read.
+
+## Changes after c0a99cd7
+
+An independent model compared the tests at b7cdff43 with those at c0a99cd7. It ran the old versions of five test classes on the new code, and its own corrections.
+The other verdicts come from reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RandomRestoreTest` | Brokers stop gracefully before the backup. | Weaker. Only the move of killed brokers to new machines before the restore was wrong. Corrected: a second test restores backups of killed brokers. |
+| `OverloadTest` | Goodput and p99 cover a longer run. | Weaker: a bad period could be averaged out, and the old test still passes. Corrected: the old p99 check is back, and the first period may miss 90% by one block per leader. |
+| `SingleBrokerIT` | A lowered limit triggers the deletion. | The old test raced with a legal roll (C6), but the new one is weaker. Corrected: appends alone must also expire a cursor. |
+| `ProducerTest` | The window test uses a named producer. | Weaker. Corrected: an automatic producer must reach the same limit once its window has grown. |
+| `GroupRestoreTest`, restores | Four tests use new machines. | One needs them for equal IDs. Three were right, and lost a case. Corrected: they run both ways. |
+| `OldDiskTest` | Reboots and new machines need an acceptance. | Two tests are stricter. The third gave the flag without requiring the demand. Corrected. |
+| The simulator's `Reader` | A start by time may be refused after a clock step. | Weaker than needed. Corrected: only the refusal that names the clocks, after forward steps of over 1 s. It still does not check that a majority was ahead. |
+| `AnswerChecker` | It allows the refusal for lost producer state. | Needed for B4, but too wide. Corrected: only for named producers. |
+| `LossChecker`, skips | A later copy of a record excuses a skip. | Wider than its journal says. Corrected: a restore must have dropped that copy. |
+| Loss runs, `DUPLICATE` | It is allowed for a destroyed record until health is `ok`. | Weaker than U9. Corrected: only until the last acceptance returns. |
+| Loss runs, other allowances | Default span limit, unsynced appends, 3 s after the backups. | Justified. A broker that stops less than 3 s after the others' backups is not tested. |
+| `LossDemandChecker` | Lost producer state justifies a demand. | The old rule was wrong, and the rest is stricter. Any pending operation of the topic is enough, whichever stream it needs. |
+| `LostProducerStateTest`, `ProducerStateLossTest` | The new producer states its first use. | The old request cannot be told from a forbidden retry (B4). Both are stricter. |
+| `WrongClockTest`; `GroupRestoreTest`, stores | They demand refusals. | The old tests allowed wrong answers (C7, S7). Stricter. |
+| `StalledRecoveryTest` | The follower's restore stays undetected. | As strict. The old set-up now rightly awaits a second broker. |
+| `DiskFailureTest`, `StreamSwitchTest`, `GapSamplingTest`, `ThreadPrioritiesTest` | Set-ups or values follow the code. | As strict. |
+| `election.pml`, `bin/check-model` | Two more rules; one planted bug needs two faults. | Both rules are in `RaftLog` and `GroupWitnesses`, and the property is unchanged. |
+| `disableObservation` | It turns the invariant checkers off. | Only the new `MetadataRebuildTest` uses it. |
+| `LineageTest`, `ReleasedFormatsIT`, `SealChecker`, `AvailabilityChecker`, the audit's random schedule | More is checked. | Stricter. |
+| Eleven mutation patches, and the other tests | New context and signatures. | As strict. |
+
+`OldDiskTest#replacedMemberAndRestoredMembersWaitForTheReplacement` failed at b7cdff43, because its set-up was wrong. The replacement lost power before it had synced the entry, so the
+accepted restore destroyed every copy. Of 12 seeds, the name was lost only in the one whose disk lacked it. The test now waits 100 ms before the power loss. A second model found the same cause separately, with 40 seeds.
+
+With the corrected checkers, 59 loss seeds and 68 other seeds passed. The corrections were not run against planted bugs.
+
+The model also read the paths that `admin` without `consume` can reach, and found none that returns a key, value or header. The cache and disk paths both encode empty records, handoff chains are
+off, a session enters that mode before it subscribes and never leaves it, and each produce frame is checked by its own type. The gateway only reports lag figures. `consume` and
+`resolveCursor` are still refused, so X5 and X11 hold for the public calls. On the wire, such a token can now resolve an end, learn each record's append time and 16 bits of its key hash, and so test whether a guessed key is active.
+By splitting and handing off ranges, it could narrow the hashes of later records further.
+
+A later change has had no independent check: `ReadAheadLimitTest` now demands that the limit doubles per timeout, where its first version let one timeout lift it.

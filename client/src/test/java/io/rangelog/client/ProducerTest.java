@@ -220,6 +220,25 @@ class ProducerTest {
   }
 
   @Test
+  void limitsUnacknowledgedBytesOfAnAutomaticProducerAfterItsWindowHasGrown() {
+    Producer producer = simulation.createProducer();
+    String largeValue = "x".repeat(Limits.MAX_RECORD_BYTES - 20);
+    for (int i = 0; i < 12; i++) {
+      simulation.awaitResult(send(producer, LOWER_KEY, largeValue));
+    }
+    simulation.network.setInterceptor(
+        frame -> frame.type() == FrameType.PRODUCE_ACKNOWLEDGEMENT ? Action.HOLD : Action.DELIVER);
+    for (int i = 0; i < 12; i++) {
+      var unused = send(producer, LOWER_KEY, i % 2 == 0 ? "x".repeat(200_000) : largeValue);
+    }
+    simulation.runForMillis(500);
+    assertThat(simulation.topic.log).hasSize(12 + 8);
+    simulation.network.setInterceptor(null);
+    simulation.awaitResult(producer.flushAsync());
+    assertThat(simulation.topic.log).hasSize(12 + 12);
+  }
+
+  @Test
   void quietClientDoesNotPollAfterItsRecord() {
     Producer producer = simulation.createProducer();
     simulation.awaitResult(send(producer, LOWER_KEY, "connect"));

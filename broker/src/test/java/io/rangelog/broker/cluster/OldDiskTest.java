@@ -275,6 +275,8 @@ class OldDiskTest {
 
     // The two restored disks are a majority, and their machines know or suspect lost writes.
     TestBroker restored = voters.getLast();
+    assertThat(cluster.declareLost(restored, restored.getBrokerId(), false).getFailure().getCode())
+        .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
     assertThat(cluster.declareLost(restored, restored.getBrokerId(), true).hasBrokerLost())
         .isTrue();
     assertNoCoordinatorStarts();

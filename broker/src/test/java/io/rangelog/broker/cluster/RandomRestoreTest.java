@@ -26,6 +26,16 @@ class RandomRestoreTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void nameIsLostOnlyByACompleteRestoreOrAnAcceptance(long seed) {
+    runRounds(seed, /* killsBeforeBackup= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void backupsOfKilledBrokersLoseANameOnlyInTheSameWays(long seed) {
+    runRounds(seed, /* killsBeforeBackup= */ true);
+  }
+
+  private static void runRounds(long seed, boolean killsBeforeBackup) {
     TestCluster cluster =
         new TestCluster(seed, 3 + (int) (seed % 4), 1, ClusterTimeouts.createDefault()).startAll();
     RandomGenerator random = cluster.scheduler.splitRandom();
@@ -34,10 +44,21 @@ class RandomRestoreTest {
       cluster.runFor(5_000);
       cluster.writeName(client, "saved-" + round);
       List<String> savedNames = List.copyOf(cluster.getHistory(0));
-      stopGracefully(cluster);
+      if (killsBeforeBackup) {
+        cluster.brokers.forEach(TestBroker::crash);
+      } else {
+        stopGracefully(cluster);
+      }
       List<SimulatedDisk.Snapshot> backups =
           cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
-      cluster.brokers.forEach(broker -> changeMachine(broker, random));
+      for (TestBroker broker : cluster.brokers) {
+        // A killed majority on new machines looks like restored snapshots, and needs an acceptance.
+        if (!killsBeforeBackup) {
+          changeMachine(broker, random);
+        } else if (random.nextInt(4) <= 1) {
+          broker.disk.losePower();
+        }
+      }
       cluster.startAll().runFor(random.nextInt(3_000));
       cluster.writeName(client, "later-" + round);
       cluster.runFor(200);

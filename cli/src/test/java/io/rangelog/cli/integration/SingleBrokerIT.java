@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -96,6 +97,21 @@ class SingleBrokerIT {
     CLUSTER.tryCommand(consume, "").requireFailure("CURSOR_EXPIRED", "sized");
     assertThat(CLUSTER.runCommand("topic list --sizes").output())
         .containsPattern("sized +7d +10000 +[1-9][0-9]{4}\n");
+
+    // Appends alone, without a change of the limit, also delete the oldest stream.
+    AtomicInteger nextIndex = new AtomicInteger(2000);
+    String resume = "consume sized --max-records 1 --cursor-file " + directory.resolve("second");
+    CLUSTER.runCommand(resume);
+    TestCluster.waitUntil(
+        "the second stream is deleted",
+        () -> {
+          int first = nextIndex.getAndAdd(1000);
+          CLUSTER
+              .tryCommand("produce sized", NumberedRecords.createInput(first, first + 1000))
+              .requireSuccess();
+          return CLUSTER.tryCommand(resume, "").getOutputLines().isEmpty();
+        });
+    CLUSTER.tryCommand(resume, "").requireFailure("CURSOR_EXPIRED", "sized");
   }
 
   @Test

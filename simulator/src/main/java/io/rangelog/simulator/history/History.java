@@ -28,7 +28,7 @@ public final class History {
 
   private final Set<String> declaredHosts = new HashSet<>();
   private boolean lossAccepted;
-  private boolean clockStepped;
+  private long maxClockLeadNanos;
   private int maxSpanCount = Integer.MAX_VALUE;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
@@ -116,13 +116,13 @@ public final class History {
     maxSpanCount = spanCount;
   }
 
-  public void markClockStepped() {
-    clockStepped = true;
+  public void addClockStep(long stepNanos) {
+    maxClockLeadNanos += Math.max(0, stepNanos);
   }
 
-  /** Returns whether a broker's wall clock has been wrong, which may leave append times ahead. */
-  public boolean isClockStepped() {
-    return clockStepped;
+  /** Returns an upper bound of the lead that clock steps may have given to append times. */
+  public long getMaxClockLeadNanos() {
+    return maxClockLeadNanos;
   }
 
   public boolean isLossAccepted() {

@@ -51,7 +51,18 @@ record LossChecker(
    */
   private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {
     return ledger.getAppearances(delivery.record()).stream()
-        .noneMatch(stored -> stored.position() >= delivery.position() && read.hasReceived(stored));
+        .filter(read::hasReceived)
+        .noneMatch(
+            stored ->
+                stored.position() == delivery.position()
+                    || (stored.position() > delivery.position() && isDroppedByRestore(stored)));
+  }
+
+  private boolean isDroppedByRestore(StoredRecord stored) {
+    return incidents.stream()
+        .anyMatch(
+            incident ->
+                incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored));
   }
 
   /** Returns whether an acknowledged or delivered appearance of {@code record} is missing. */

@@ -37,7 +37,9 @@ record RecoveryOperator(
   void recoverFromLoss(Incident.DiskLoss loss) {
     getScheduler().runFor(SETTLE_NANOS);
     pollUntilHealthy(health -> runNextCommand(health, loss));
-    loss.markRecovered(getScheduler().getNowNanos());
+    if (!loss.isAccepted()) {
+      loss.markRecovered(getScheduler().getNowNanos());
+    }
   }
 
   private void pollUntilHealthy(Consumer<Health> onFindings) {
@@ -91,6 +93,8 @@ record RecoveryOperator(
           getAdmin().declareBrokerLostAsync(broker.getBrokerId(), true),
           ErrorCode.TIMEOUT,
           ErrorCode.INVALID_ARGUMENT);
+      // A send that starts after the last acceptance must store a destroyed record again.
+      loss.markRecovered(getScheduler().getNowNanos());
     }
   }
 

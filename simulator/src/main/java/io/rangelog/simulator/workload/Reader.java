@@ -155,7 +155,8 @@ final class Reader implements Application {
         },
         failure -> {
           if (start instanceof Read.AtTime
-              && history.isClockStepped()
+              && history.getMaxClockLeadNanos() > TimeUnit.SECONDS.toNanos(1)
+              && failure.toString().contains("clocks have been ahead")
               && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT)) {
             // Append times that are ahead cannot answer a time.
             startRead(session);

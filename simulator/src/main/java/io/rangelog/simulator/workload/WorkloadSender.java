@@ -39,7 +39,10 @@ public final class WorkloadSender {
         future.whenComplete(
             (result, failure) -> {
               pendingCount--;
-              if (String.valueOf(failure).contains("producer state of this key was lost")) {
+              // Only a named producer gets this advice. An automatic one has its send times.
+              String message = String.valueOf(failure);
+              if (message.contains("producer state of this key was lost")
+                  && message.contains("with a new producer ID")) {
                 record.markRefusedForLostState();
               }
               record.finishSend(sendIndex, session.getNowNanos(), convertOutcome(result, failure));

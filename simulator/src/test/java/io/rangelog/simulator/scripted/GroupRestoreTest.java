@@ -25,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -225,9 +226,11 @@ class GroupRestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, -24})
-  void resetOverridesTheStoreAfterAClusterRestore(int clockStepHours) {
-    cluster.replaceMachinesAtEachStop();
+  @CsvSource({"0,false", "-24,false", "0,true", "-24,true"})
+  void resetOverridesTheStoreAfterAClusterRestore(int clockStepHours, boolean usesNewMachines) {
+    if (usesNewMachines) {
+      cluster.replaceMachinesAtEachStop();
+    }
     produceAndProcess();
     Runnable restore = cluster.takeBackup();
     for (int count = 0; count < 100; count++) {
@@ -295,9 +298,12 @@ class GroupRestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, -24})
-  void generationOfARunningWorkerRisesAcrossAClusterRestore(int clockStepHours) {
-    cluster.replaceMachinesAtEachStop();
+  @CsvSource({"0,false", "-24,false", "0,true", "-24,true"})
+  void generationOfARunningWorkerRisesAcrossAClusterRestore(
+      int clockStepHours, boolean usesNewMachines) {
+    if (usesNewMachines) {
+      cluster.replaceMachinesAtEachStop();
+    }
     Worker worker = startWorker(DEFAULTS);
     Runnable restore = cluster.takeBackup();
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
@@ -311,9 +317,12 @@ class GroupRestoreTest {
     assertThat(worker.getGeneration()).isGreaterThan(generation);
   }
 
-  @Test
-  void newWorkerAfterAClusterRestoreHasAHigherGeneration() {
-    cluster.replaceMachinesAtEachStop();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newWorkerAfterAClusterRestoreHasAHigherGeneration(boolean usesNewMachines) {
+    if (usesNewMachines) {
+      cluster.replaceMachinesAtEachStop();
+    }
     Runnable restore = cluster.takeBackup();
     Worker old = startWorker(DEFAULTS);
     long generation = old.getGeneration();

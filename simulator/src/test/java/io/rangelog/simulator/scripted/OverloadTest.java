@@ -164,8 +164,12 @@ class OverloadTest {
     Duration period = Duration.ofSeconds(OVERLOAD_RECORD_COUNT).dividedBy(capacityRecordsPerSecond);
     run.runFor(period);
     long earlierCount = countAcknowledged(busy);
+    run.runFor(period);
+    assertThat(computeP99(run, quiet)).isLessThan(Duration.ofMillis(100));
     // One block is 1.6% of a period's records, and each leader's may fall outside the interval.
-    run.runFor(period.multipliedBy(2));
+    assertThat(countAcknowledged(busy) - earlierCount)
+        .isGreaterThan(OVERLOAD_RECORD_COUNT * (900 - 16 * BROKER_IDS.size()) / 1000);
+    run.runFor(period);
 
     long acknowledgedCount = countAcknowledged(busy) - earlierCount;
     assertThat(computeP99(run, quiet)).isLessThan(Duration.ofMillis(100));
