@@ -74,6 +74,7 @@ The first two have tests in `HistoryBuilderTest` and `MetadataRebuildTest` that 
 - An end marker counts as committed. If a leader failed with an uncommitted end marker, and only its copy survives, and no other descriptor
   names its closed end, the unacknowledged records before the marker are served, possibly beside their retries.
 - A deletion that no surviving broker remembers is undone by a copy that missed it.
-- The retry of an expired record is stored again if its history is rebuilt as a lost run.
+- The retry of an expired record is stored again if its history is rebuilt as a lost run. An independent model tester showed it on real processes, although the leader and its
+  producer state had survived. `cases/known/rebuild-stores-expired-retry` is expected to fail. No fix was tried yet.
 - [Topics](../docs/topics.md#rebuilt-topics) lists the streams that are given up although a disk holds them. Each is reported as a loss, unless no
   stream of its topic stores the name.

@@ -54,3 +54,37 @@ TLS, slow disks and clusters on several machines were not measured either.
 
 No run was profiled, so the CPU time is not attributed to any one fix. The causes of the rising latency in
 `producers.json`, and of the two high p99 values and the maxima of 90 to 211 ms in `latency.json`, were not investigated.
+
+## Commit b7cdff43
+
+These runs compare `ab1abc30` with `b7cdff43`, 215 commits later, on 8 January 2027. Each scenario had a fresh, otherwise
+idle virtual machine with 32 AMD EPYC cores, 126 GiB of memory, ext4, Linux 6.18 and Java 25.0.3, on a host with other
+tenants. The commits alternated, the older one first, with no warm-up run and no run discarded. The scenarios were
+unchanged, and each run was `bin/rangelog bench run scenarios/SCENARIO --report report.json`.
+
+| Scenario | Pair | Commit | Violations | Records/s | p50, ms | p99, ms | Maximum, ms | Broker CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| `surge.json` | 1 | `ab1abc30` | 0 | 89,959 | 6.37 | 13.8 | 240 | 743.00 |
+| `surge.json` | 1 | `b7cdff43` | 0 | 89,959 | 6.46 | 13.6 | 142 | 763.33 |
+| `surge.json` | 2 | `ab1abc30` | 0 | 89,960 | 6.27 | 11.6 | 207 | 723.70 |
+| `surge.json` | 2 | `b7cdff43` | 0 | 89,959 | 6.27 | 11.8 | 82 | 736.28 |
+| `surge.json` | 3 | `ab1abc30` | 0 | 89,958 | 6.30 | 11.9 | 100 | 720.19 |
+| `surge.json` | 3 | `b7cdff43` | 0 | 89,957 | 6.24 | 11.5 | 86 | 737.15 |
+| `figure-kill.json` | 1 | `ab1abc30` | 0 | 49,954 | 2.62 | 7.1 | 108 | 103.76 |
+| `figure-kill.json` | 1 | `b7cdff43` | 0 | 49,950 | 2.75 | 8.3 | 123 | 109.66 |
+| `figure-kill.json` | 2 | `ab1abc30` | 0 | 49,956 | 2.66 | 7.4 | 114 | 105.06 |
+| `figure-kill.json` | 2 | `b7cdff43` | 0 | 49,957 | 2.62 | 7.6 | 113 | 103.85 |
+| `figure-kill.json` | 3 | `ab1abc30` | 0 | 49,951 | 2.59 | 7.0 | 111 | 100.76 |
+| `figure-kill.json` | 3 | `b7cdff43` | 0 | 49,945 | 2.69 | 8.1 | 120 | 107.90 |
+
+No run failed or had a violation. In `surge.json`, whose rate is the mean over a rise from 15,000 to 150,000 records/s,
+the median broker CPU time rose by 1.9%, from 723.7 s to 737.2 s. It was 1.7% to 2.7% higher in each pair, which suggests
+a small cost, but the difference is smaller than the older commit's range of 22.8 s. The p50 and p99 show no difference.
+The maximum was lower in each pair, but varied too much on the older commit (100 to 240 ms) to establish a gain.
+
+In `figure-kill.json`, which kills each broker in turn, the median p99 rose from 7.1 ms to 8.1 ms, and every run of the
+newer commit had a higher p99 than every run of the older one. The median maximum rose from 111 ms to 120 ms, and the
+median broker CPU time by 4.0%, from 103.8 s to 107.9 s. For these two, the ranges overlap and the second pair shows no
+increase. A small cost is likely, but three pairs do not establish its size.
+
+`latency.json` was not run on this commit. No run was profiled, so no difference is attributed to any one change.

@@ -112,4 +112,5 @@ off, a session enters that mode before it subscribes and never leaves it, and ea
 `resolveCursor` are still refused, so X5 and X11 hold for the public calls. On the wire, such a token can now resolve an end, learn each record's append time and 16 bits of its key hash, and so test whether a guessed key is active.
 By splitting and handing off ranges, it could narrow the hashes of later records further.
 
-A later change has had no independent check: `ReadAheadLimitTest` now demands that the limit doubles per timeout, where its first version let one timeout lift it.
+Two later changes have had no independent check. `Reader` also allows that refusal after a step back, which leaves earlier append times ahead (seed 24000744, one broker).
+`ReadAheadLimitTest` now demands that the limit doubles per timeout, where its first version let one timeout lift it.

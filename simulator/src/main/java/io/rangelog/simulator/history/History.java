@@ -117,7 +117,8 @@ public final class History {
   }
 
   public void addClockStep(long stepNanos) {
-    maxClockLeadNanos += Math.max(0, stepNanos);
+    // After a step back, earlier append times are ahead too.
+    maxClockLeadNanos += Math.abs(stepNanos);
   }
 
   /** Returns an upper bound of the lead that clock steps may have given to append times. */

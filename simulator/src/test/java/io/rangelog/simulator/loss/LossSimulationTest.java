@@ -47,6 +47,14 @@ class LossSimulationTest {
     runCleanSeeds(199, 277);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-failing-loss-seeds.md",
+      withExceptions = AssertionError.class)
+  void noRecordIsSkippedOrStoredTwiceAfterAnAcceptedLoss() {
+    runCleanSeeds(10_166, 10_566, 10_729);
+  }
+
   private static List<RunResult> runCleanSeeds(long... offsets) {
     List<RunResult> results =
         LongStream.of(offsets)
