@@ -6,10 +6,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A {@link Producer} whose caller chooses the producer ID and the sequences. Thread-safe.
  *
- * <p>One (producer ID, sequence) names one record of a topic forever, so a send is safe to repeat,
- * also from another process. A repeat must have the same key. Sequences range from 0 to {@code
- * Long.MAX_VALUE - 1}, and may have gaps, repeat or decrease. A sequence outside that range throws
- * {@link IllegalArgumentException}.
+ * <p>One (producer ID, sequence) names one record of a topic, so a send is safe to repeat, also
+ * from another process. Brokers forget an ID once it has stored no record for 7 days, or for the
+ * topic's retention if that is longer, and store a later repeat again. A repeat must have the same
+ * key. Sequences range from 0 to {@code Long.MAX_VALUE - 1}, and may have gaps, repeat or decrease.
+ * A sequence outside that range throws {@link IllegalArgumentException}.
  */
 public interface SequencedProducer extends AutoCloseable {
   default CompletableFuture<SendResult> send(long sequence, byte[] key, byte[] value) {
