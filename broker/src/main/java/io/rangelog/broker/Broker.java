@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DataPlane;
+import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
@@ -70,6 +71,7 @@ public final class Broker {
     this.runtime = runtime;
     network = trafficMeter.wrapNetwork(runtime.network());
     this.storage = storage;
+    MachineWatermarks.includeStoredPositions(storage);
     delivery =
         new DeliveryService(
             config.dataPlane(), flushPolicy, runtime.dataLoop(), runtime.deliveryLoops(), storage);

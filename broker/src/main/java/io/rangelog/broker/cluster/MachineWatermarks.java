@@ -19,6 +19,14 @@ public final class MachineWatermarks {
     this.memory = storage.getPersistentMemory();
   }
 
+  /** Adds the stored blocks, which a new machine has not seen. It must precede the first ballot. */
+  public static void includeStoredPositions(Storage storage) {
+    MachineWatermarks watermarks = new MachineWatermarks(storage);
+    storage
+        .getRecoveredStreams()
+        .forEach(stream -> watermarks.raisePosition(stream.lastPosition()));
+  }
+
   public Watermarks getValues() {
     return Watermarks.newBuilder()
         .setPosition(memory.getValue(POSITION_SLOT))
@@ -26,7 +34,7 @@ public final class MachineWatermarks {
         .build();
   }
 
-  /** Only the data loop may call this. */
+  /** Once the broker has started, only the data loop may call this. */
   public void raisePosition(long position) {
     raiseValue(POSITION_SLOT, position);
   }

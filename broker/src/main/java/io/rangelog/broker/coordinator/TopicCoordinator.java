@@ -95,7 +95,8 @@ final class TopicCoordinator implements ShardCoordinator {
     autoscaler = new Autoscaler(services, planner, scheduler);
     routeRequests = new RouteRequests(services);
     adminRequests =
-        new AdminRequests(services, new TopicDescriber(planner, retention, closures), deletions);
+        new AdminRequests(
+            services, new TopicDescriber(services, planner, retention, closures), deletions);
     healthRequests = new HealthRequests(services, assignments, detector, closures);
   }
 

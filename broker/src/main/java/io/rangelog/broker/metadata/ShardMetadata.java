@@ -7,6 +7,7 @@ import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.cursor.Timeline;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,8 +52,10 @@ public final class ShardMetadata {
   /** The last stream number at the latest restore of the whole cluster, or 0. */
   long restoreStreamNumber;
 
-  /** The highest position that any machine remembered at that restore. */
+  /** The highest position that any machine, disk or topic had at that restore. */
   long restorePosition;
+
+  Timeline timeline = Timeline.INITIAL;
 
   /** The last number of each range of stream numbers that was skipped, by its first. */
   final TreeMap<Long, Long> skippedStreamNumbers = new TreeMap<>();
@@ -118,10 +121,23 @@ public final class ShardMetadata {
     return epochId;
   }
 
-  /** Records that the streams so far continue from backups, whatever these lack. */
+  /**
+   * Records that the streams so far continue from backups, whatever these lack. It follows {@link
+   * #startEpoch}, and no disk has a block above {@code highestPosition}.
+   */
   public void applyClusterRestore(long highestPosition) {
     restorePosition = Math.max(restorePosition, highestPosition);
+    for (Topic topic : getTopics()) {
+      for (Range range : topic.getRanges()) {
+        restorePosition = Math.max(restorePosition, range.segmentStartPosition());
+      }
+    }
     restoreStreamNumber = lastStreamNumber;
+    timeline = timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), restorePosition));
+  }
+
+  public Timeline getTimeline() {
+    return timeline;
   }
 
   /** Returns whether the whole cluster has been restored since the stream's creation. */

@@ -9,6 +9,7 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ public final class SnapshotDecoder {
     metadata.epochId = snapshot.getEpochId();
     metadata.restoreStreamNumber = snapshot.getRestoreStreamNumber();
     metadata.restorePosition = snapshot.getRestorePosition();
+    metadata.timeline = Timeline.fromBytes(snapshot.getTimeline());
     for (int index = 0; index < snapshot.getSkippedStreamNumbersCount(); index += 2) {
       metadata.skippedStreamNumbers.put(
           snapshot.getSkippedStreamNumbers(index), snapshot.getSkippedStreamNumbers(index + 1));

@@ -45,6 +45,7 @@ public final class SnapshotEncoder {
             .setEpochId(metadata.epochId)
             .setRestoreStreamNumber(metadata.restoreStreamNumber)
             .setRestorePosition(metadata.restorePosition)
+            .setTimeline(metadata.timeline.toBytes())
             .addAllSkippedStreamNumbers(
                 metadata.skippedStreamNumbers.entrySet().stream()
                     .flatMap(range -> Stream.of(range.getKey(), range.getValue()))

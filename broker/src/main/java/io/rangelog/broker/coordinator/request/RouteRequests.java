@@ -101,7 +101,8 @@ public final class RouteRequests {
         Routes.newBuilder()
             .setTopicId(topic.getTopicId())
             .setTopicName(topic.getName())
-            .setLossEpoch(topic.getLossEpoch());
+            .setLossEpoch(topic.getLossEpoch())
+            .setTimeline(services.metadata().getTimeline().toBytes());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()
@@ -112,7 +113,8 @@ public final class RouteRequests {
   }
 
   private ControlResponse locate(Topic topic, Locate request) {
-    Locations.Builder response = Locations.newBuilder();
+    Locations.Builder response =
+        Locations.newBuilder().setTimeline(services.metadata().getTimeline().toBytes());
     Map<Long, Integer> streamIndexes = new HashMap<>();
     for (IntervalPosition requested : request.getPositionsList()) {
       HashInterval interval = HashInterval.fromProto(requested.getInterval());

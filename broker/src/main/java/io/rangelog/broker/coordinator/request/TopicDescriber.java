@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.request;
 
 import io.rangelog.broker.coordinator.Responses;
+import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.placement.Planner;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.RetentionDriver;
@@ -28,12 +29,15 @@ public final class TopicDescriber {
   /** Leaves room for the envelope of a forwarded response. */
   private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
+  private final Services services;
   private final Planner planner;
 
   private final RetentionDriver retention;
   private final ClosureDriver closures;
 
-  public TopicDescriber(Planner planner, RetentionDriver retention, ClosureDriver closures) {
+  public TopicDescriber(
+      Services services, Planner planner, RetentionDriver retention, ClosureDriver closures) {
+    this.services = services;
     this.planner = planner;
     this.retention = retention;
     this.closures = closures;
@@ -60,6 +64,7 @@ public final class TopicDescriber {
             .setName(topic.getName())
             .setTopicId(topic.getTopicId())
             .setSettings(topic.getSettings())
+            .setTimeline(services.metadata().getTimeline().toBytes())
             .setRangeCount(topic.getRangeCount())
             .setCreationWallClockNanos(seals.getStartWallClockNanos())
             .setSplitCount(seals.getSplitCount())

@@ -1,0 +1,133 @@
+package io.rangelog.protocol.cursor;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies the history to which positions belong. A restored cluster may assign the positions of
+ * the abandoned history again, so its timeline <i>forks</i> whenever it may have been restored.
+ *
+ * @param forkCount the count of all forks, which are numbered from 1
+ * @param forks the latest of them, the oldest first
+ */
+public record Timeline(long forkCount, List<Fork> forks) {
+  public static final Timeline INITIAL = new Timeline(0, List.of());
+
+  /** Bounds the size of a cursor. */
+  static final int MAX_LISTED_FORK_COUNT = 8;
+
+  /**
+   * The start of a timeline.
+   *
+   * @param id random
+   * @param position at or above each position that survived the fork, and below each later record
+   */
+  public record Fork(int id, long position) {}
+
+  public Timeline {
+    if (forks.size() != Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
+      throw new IllegalArgumentException(forks.size() + " forks for a forkCount of " + forkCount);
+    }
+    forks = List.copyOf(forks);
+  }
+
+  /** Decodes the result of {@link #toBytes}. */
+  public static Timeline fromBytes(ByteString bytes) {
+    return bytes.isEmpty() ? INITIAL : readFrom(new WireReader(bytes.toByteArray()));
+  }
+
+  static Timeline readFrom(WireReader reader) {
+    long forkCount = reader.readVarint();
+    if (forkCount > Integer.MAX_VALUE) {
+      throw new MalformedDataException("timeline has " + forkCount + " forks");
+    }
+    List<Fork> forks = new ArrayList<>();
+    while (forks.size() < Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
+      forks.add(new Fork(reader.readInt(), reader.readVarint()));
+    }
+    return new Timeline(forkCount, forks);
+  }
+
+  /** Returns no bytes for {@link #INITIAL}. */
+  public ByteString toBytes() {
+    if (forkCount == 0) {
+      return ByteString.EMPTY;
+    }
+    WireWriter writer = new WireWriter();
+    writeTo(writer);
+    return ByteString.copyFrom(writer.toByteArray());
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarint(forkCount);
+    forks.forEach(fork -> writer.writeInt(fork.id()).writeVarint(fork.position()));
+  }
+
+  public Timeline addFork(Fork fork) {
+    List<Fork> extended = new ArrayList<>(forks);
+    extended.add(fork);
+    if (extended.size() > MAX_LISTED_FORK_COUNT) {
+      extended.remove(0);
+    }
+    return new Timeline(forkCount + 1, extended);
+  }
+
+  /** Returns whether the listed forks prove that {@code other} equals or continues this one. */
+  public boolean isPrefixOf(Timeline other) {
+    return forkCount == 0 || getLastFork().equals(other.findFork(forkCount));
+  }
+
+  /** Returns {@code reported}, unless it is only an earlier state of this timeline. */
+  public Timeline advanceTo(Timeline reported) {
+    return reported.isPrefixOf(this) ? this : reported;
+  }
+
+  /**
+   * Returns a line of timeline {@code source} as one of this timeline. Positions that the two do
+   * not share fall to the fork between them.
+   */
+  public IntervalMap<Long> rebaseLine(IntervalMap<Long> line, Timeline source) {
+    if (isPrefixOf(source)) {
+      return line;
+    }
+    long forkPosition = findForkFrom(source).position();
+    IntervalMap<Long> rebased = new IntervalMap<>(line);
+    rebased.put(line.findIntervals(position -> position > forkPosition), forkPosition);
+    return rebased;
+  }
+
+  /** As {@link #isPrefixOf}, but also true if {@code other} no longer lists the last fork. */
+  boolean mayPrecede(Timeline other) {
+    return isPrefixOf(other) || forkCount <= other.forkCount - other.forks.size();
+  }
+
+  /**
+   * Returns the first fork that {@code source} certainly lacks. If the actual one is no longer
+   * listed, that is a later one, so no position falls too far.
+   */
+  private Fork findForkFrom(Timeline source) {
+    long forkNumber = forkCount - forks.size();
+    for (Fork fork : forks) {
+      Fork sourceFork = source.findFork(++forkNumber);
+      if (forkNumber > source.forkCount || (sourceFork != null && !sourceFork.equals(fork))) {
+        return fork;
+      }
+    }
+    return getLastFork();
+  }
+
+  private Fork getLastFork() {
+    return forks.get(forks.size() - 1);
+  }
+
+  private @Nullable Fork findFork(long forkNumber) {
+    long index = forkNumber - 1 - (forkCount - forks.size());
+    return index >= 0 && index < forks.size() ? forks.get((int) index) : null;
+  }
+}
