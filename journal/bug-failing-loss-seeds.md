@@ -1,13 +1,12 @@
 # Random runs that fail at commit 344c4de1
 
 **These failures are open, and mostly not diagnosed.** The simulator found them after its checkers had been [tightened](test-reviews-correctness.md).
-`LossSimulationTest#noRecordIsSkippedOrStoredTwiceAfterAnAcceptedLoss` runs three of them, and is expected to fail. A later commit can shift their schedules.
+A later commit can shift their schedules, so each diagnosed seed has a directed test instead.
 
 | Seeds | Symptom | What is known |
 |---|---|---|
-| 30010166 | A reader skipped a surviving record. | It also fails with the earlier, wider checker, so the reader got no copy of that record. |
-| 30010440, 30010566, 30010783 | The same. | They pass with the wider checker, so the reader got a later copy of the record, which no restore explains. 30010566 rolls back three of four disks. |
-| 30010729 | A record is stored twice. | It may be [an unacknowledged record beside its retry](bug-forgotten-topics.md). |
+| 30010166, 30010440, 30010566, 30010783 | A reader skipped a surviving record. | [A discarded record returned](bug-discarded-records-return.md). |
+| 30010729 | A record is stored twice. | The checker was wrong. A recovery discarded the record, and the successor gave its retry the same position, so one delivery counted for both streams. It now counts positions. `ReadLog` still refuses a position that is delivered twice. |
 | 30010383, 30010925 | The final read lacks a record that a disk holds. | The symptom is that of [a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md). |
 | 30010793, 30011142, 30011191, 30011402, 30011412 | Metadata stays unavailable. | The symptom is that of [a shard without members](bug-memberless-shard-names-no-broker.md), but the registry is affected too in some. |
 | 30010859 | Redundancy does not return. | Nothing. |

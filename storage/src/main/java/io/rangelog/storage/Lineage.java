@@ -168,6 +168,15 @@ public final class Lineage {
     return history.getLossSince(otherIncarnation);
   }
 
+  /**
+   * Returns whether the lineage of {@code otherIncarnation} ended with a graceful stop, and the
+   * disk has lost none of the writes before it. The stop record is the last write of a process, so
+   * a truncated backup lacks it.
+   */
+  public boolean containsStopAfter(long otherIncarnation) {
+    return history.containsStopAfter(otherIncarnation);
+  }
+
   /** Returns the history with this process, which must be the first thing that it writes. */
   LineageHistory getHistory() {
     return history;

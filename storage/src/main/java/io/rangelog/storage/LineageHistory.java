@@ -59,7 +59,10 @@ record LineageHistory(StoredLineages stored) {
     int lastIndex = stored.getLineagesCount() - 1;
     if (lastIndex >= 0 && stored.getLineages(lastIndex).getFirstIncarnation() == lineageId) {
       next.removeLineages(lastIndex);
-    } else if (stored.getLineagesCount() == MAX_LINEAGE_COUNT) {
+    } else if (lastIndex >= 0) {
+      next.getLineagesBuilder(lastIndex).setStopped(stored.getStopped());
+    }
+    if (next.getLineagesCount() == MAX_LINEAGE_COUNT) {
       next.removeLineages(0).clearOmitsEarlierLineages();
     }
     next.addLineagesBuilder()
@@ -75,17 +78,34 @@ record LineageHistory(StoredLineages stored) {
 
   /** See {@link Lineage#getLossSince}. */
   WriteLoss getLossSince(long incarnation) {
-    for (int index = stored.getLineagesCount() - 1; index >= 0; index--) {
-      StoredLineages.Entry lineage = stored.getLineages(index);
-      if (lineage.getFirstIncarnation() <= incarnation
-          && incarnation <= lineage.getLastIncarnation()) {
-        return getWorstLoss(index + 1);
-      }
+    int index = findLineageIndex(incarnation);
+    if (index >= 0) {
+      return getWorstLoss(index + 1);
     }
     WriteLoss loss = getWorstLoss(0);
     return incarnation == 0 || mayPrecedeHistory() || loss.compareTo(WriteLoss.FORGOTTEN) > 0
         ? loss
         : WriteLoss.FORGOTTEN;
+  }
+
+  /** See {@link Lineage#containsStopAfter}. */
+  boolean containsStopAfter(long incarnation) {
+    int index = findLineageIndex(incarnation);
+    return index >= 0
+        && stored.getLineages(index).getStopped()
+        && getWorstLoss(index + 1).compareTo(WriteLoss.RESTORED) <= 0;
+  }
+
+  /** Returns the index of the last lineage that contains {@code incarnation}, or -1. */
+  private int findLineageIndex(long incarnation) {
+    for (int index = stored.getLineagesCount() - 1; index >= 0; index--) {
+      StoredLineages.Entry lineage = stored.getLineages(index);
+      if (lineage.getFirstIncarnation() <= incarnation
+          && incarnation <= lineage.getLastIncarnation()) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** An unknown incarnation is forgotten unless it may have run before the history began. */

@@ -125,6 +125,19 @@ final class FormerMachineTest {
   }
 
   @Test
+  void onlyABackupFromAfterTheStopContainsIt() {
+    Directory running = primary.runProcess(backup, 10);
+    long incarnation = running.history().getLastIncarnation();
+    Directory stopped = running.addStop();
+    primary.runProcess(stopped, 10);
+
+    assertThat(standby.startProcess(running).containsStopAfter(incarnation)).isFalse();
+    Directory restored = primary.runProcess(stopped, 10);
+    assertThat(restored.history().containsStopAfter(incarnation)).isTrue();
+    assertThat(primary.startProcess(restored).containsStopAfter(incarnation)).isTrue();
+  }
+
+  @Test
   void powerLossesBeforeAnyWriteBackAreNoLoss() {
     Directory directory = backup;
     for (int index = 0; index < 3; index++) {

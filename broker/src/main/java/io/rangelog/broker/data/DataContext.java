@@ -45,15 +45,18 @@ public record DataContext(
 
   /** Returns what this disk has lost since the incarnation that the open stream names for it. */
   public WriteLoss getWriteLoss(StreamDescriptor stream) {
-    long namedIncarnation =
-        stream.getReplicasList().stream()
-            .filter(replica -> matches(replica, identity))
-            .mapToLong(Replica::getIncarnation)
-            .findFirst()
-            .orElse(0);
     return mayAcknowledge(stream)
         ? WriteLoss.NO_KNOWN_LOSS
-        : storage.getLineage().getLossSince(namedIncarnation);
+        : storage.getLineage().getLossSince(getNamedIncarnation(stream));
+  }
+
+  /** Returns the incarnation that the open stream names for this disk, or 0. */
+  public long getNamedIncarnation(StreamDescriptor stream) {
+    return stream.getReplicasList().stream()
+        .filter(replica -> matches(replica, identity))
+        .mapToLong(Replica::getIncarnation)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns whether {@code broker} is the one process that may ever append to the stream. */

@@ -17,6 +17,7 @@ import io.rangelog.broker.replica.ReplicaState.Deleted;
 import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
 import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
@@ -338,13 +339,16 @@ public final class StreamReplica {
     }
     if (!isClosed()) {
       WriteLoss loss = context.getWriteLoss(getDescriptor());
+      Lineage lineage = context.storage().getLineage();
       status
           .setLastPosition(position)
           .setFenceRoundId(fenceRoundId)
           .setRolledBack(loss.compareTo(WriteLoss.RESTORED) >= 0)
           .setRestoredAfterIncarnation(loss == WriteLoss.RESTORED)
           .setPossiblyTruncated(loss == WriteLoss.POSSIBLY_TRUNCATED)
-          .setLineageId(context.storage().getLineage().getId());
+          .setStoppedAfterIncarnation(
+              lineage.containsStopAfter(context.getNamedIncarnation(getDescriptor())))
+          .setLineageId(lineage.getId());
     } else {
       status
           .setLastPosition(position)

@@ -108,6 +108,18 @@ public final class BrokerHost {
     }
   }
 
+  /**
+   * Like {@link #stopGracefully}, and records the stop in the data directory, as a backup needs.
+   */
+  public void stopAndRecordStop() {
+    RunningBroker current = getRunningBroker();
+    if (current != null) {
+      current
+          .broker()
+          .drain(() -> current.dataLoop().execute(() -> current.storage().recordStop(this::crash)));
+    }
+  }
+
   /** Kills the process and empties the disk. */
   public void wipeDisk() {
     crash();

@@ -2,7 +2,7 @@ package io.rangelog.simulator.cluster;
 
 import io.rangelog.broker.Broker;
 import io.rangelog.runtime.EventLoop;
-import io.rangelog.storage.Storage;
+import io.rangelog.storage.LogStorage;
 
 /** The parts of one broker process that the simulator inspects. */
-public record RunningBroker(Broker broker, Storage storage, EventLoop dataLoop) {}
+public record RunningBroker(Broker broker, LogStorage storage, EventLoop dataLoop) {}

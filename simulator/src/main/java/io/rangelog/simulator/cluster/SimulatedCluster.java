@@ -19,7 +19,6 @@ import io.rangelog.simulator.observation.ShardObserver;
 import io.rangelog.simulator.observation.StorageObserver;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.storage.LogStorage;
-import io.rangelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -135,7 +134,7 @@ public final class SimulatedCluster {
                 .toList(),
             network.attach(process),
             disk);
-    Storage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
+    LogStorage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =
         Broker.start(
             config,

@@ -1,6 +1,9 @@
 package io.rangelog.simulator.loss;
 
+import io.rangelog.broker.proto.StoredStream;
+import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.simulator.history.History;
@@ -19,6 +22,7 @@ final class DiskLedger implements StorageObserver {
   private final LongSupplier clock;
   private final Map<SentRecord, List<StoredRecord>> appearancesByRecord = new HashMap<>();
   private final Map<Integer, Map<Long, Long>> heldPositionsByBrokerId = new HashMap<>();
+  private final Map<Integer, Map<Long, StoredStream>> metadataByBrokerId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
@@ -34,6 +38,25 @@ final class DiskLedger implements StorageObserver {
   /** Returns the broker's last position of each stream, by stream ID. */
   Map<Long, Long> getHeldPositions(int brokerId) {
     return heldPositionsByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
+  }
+
+  /** Returns the lowest closed end of each stream that the brokers' disks store, by stream ID. */
+  Map<Long, Long> getClosedEnds(List<Integer> brokerIds) {
+    Map<Long, Long> endsByStreamId = new HashMap<>();
+    for (int brokerId : brokerIds) {
+      for (StoredStream metadata : getMetadata(brokerId).values()) {
+        StreamDescriptor stream = metadata.getStream();
+        if (metadata.hasClosure()) {
+          endsByStreamId.merge(
+              stream.getStreamId(), metadata.getClosure().getEndPosition(), Math::min);
+        }
+        if (stream.hasPredecessor()) {
+          StreamDescriptor.Predecessor predecessor = stream.getPredecessor();
+          endsByStreamId.merge(predecessor.getStreamId(), predecessor.getEndPosition(), Math::min);
+        }
+      }
+    }
+    return endsByStreamId;
   }
 
   /** Returns whether the broker has a copy of the stream that got the latest record. */
@@ -56,6 +79,14 @@ final class DiskLedger implements StorageObserver {
     Map<Long, Long> positions = getHeldPositions(brokerId);
     positions.clear();
     recoveredStreams.forEach(stream -> positions.put(stream.streamId(), stream.lastPosition()));
+    getMetadata(brokerId).clear();
+    recoveredStreams.forEach(
+        stream -> recordMetadata(brokerId, stream.streamId(), stream.metadata().toByteArray()));
+  }
+
+  @Override
+  public void recordMetadata(int brokerId, long streamId, byte[] metadata) {
+    getMetadata(brokerId).put(streamId, Messages.parse(StoredStream.parser(), metadata));
   }
 
   @Override
@@ -80,5 +111,10 @@ final class DiskLedger implements StorageObserver {
   @Override
   public void recordDelete(int brokerId, long streamId) {
     getHeldPositions(brokerId).remove(streamId);
+    getMetadata(brokerId).remove(streamId);
+  }
+
+  private Map<Long, StoredStream> getMetadata(int brokerId) {
+    return metadataByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
   }
 }

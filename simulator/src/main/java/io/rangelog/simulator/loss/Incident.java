@@ -8,8 +8,31 @@ sealed interface Incident {
   /** Returns the time from which no broker may count a removed record as stored. */
   long getEndNanos();
 
-  /** Every disk returns to the backup that was taken at {@code backupNanos}. */
-  record ClusterRestore(long backupNanos, long restoreNanos) implements Incident {
+  /**
+   * Returns the closed ends that disks stored before this incident and not after it, by stream ID.
+   */
+  Map<Long, Long> getErasedEnds();
+
+  /**
+   * Returns whether a closure had excluded {@code stored}, and this incident erased that closure.
+   */
+  default boolean hasErasedClosureBelow(StoredRecord stored) {
+    return stored.position() > getErasedEnds().getOrDefault(stored.streamId(), Long.MAX_VALUE);
+  }
+
+  /**
+   * Every disk returns to the backup that was taken at {@code backupNanos}.
+   *
+   * @param graceful whether every broker had stopped gracefully for its backup
+   */
+  record ClusterRestore(
+      long backupNanos, long restoreNanos, boolean graceful, Map<Long, Long> erasedEnds)
+      implements Incident {
+    @Override
+    public Map<Long, Long> getErasedEnds() {
+      return erasedEnds;
+    }
+
     @Override
     public long getEndNanos() {
       return restoreNanos;
@@ -31,10 +54,15 @@ sealed interface Incident {
   final class DiskLoss implements Incident {
     private final long nanos;
     private final Map<Long, Long> survivingPositionsByStreamId = new HashMap<>();
+    private final Map<Long, Long> erasedEnds;
     private boolean accepted;
     private long recoveredNanos;
 
-    DiskLoss(long nanos) {
+    /**
+     * {@code closedEnds} has the end of each stream whose closure a disk stored before the loss.
+     */
+    DiskLoss(long nanos, Map<Long, Long> closedEnds) {
+      this.erasedEnds = new HashMap<>(closedEnds);
       this.nanos = nanos;
       this.recoveredNanos = nanos;
     }
@@ -58,6 +86,16 @@ sealed interface Incident {
       positionsByStreamId.forEach(
           (streamId, position) ->
               survivingPositionsByStreamId.merge(streamId, position, Math::max));
+    }
+
+    /** Takes the closed ends on one disk after the loss. */
+    void addSurvivingEnds(Map<Long, Long> closedEnds) {
+      closedEnds.forEach(erasedEnds::remove);
+    }
+
+    @Override
+    public Map<Long, Long> getErasedEnds() {
+      return erasedEnds;
     }
 
     void markAccepted() {

@@ -46,24 +46,26 @@ record IncidentInjector(
   /** Takes the runbook's backup, lets the cluster continue, and restores every data directory. */
   Incident.ClusterRestore restoreCluster() {
     List<BrokerHost> brokers = cluster.getBrokers();
-    stopBrokers(brokers);
+    boolean graceful = stopBrokers(brokers);
     long backupNanos = scheduler.getNowNanos();
     Map<BrokerHost, SimulatedDisk.Snapshot> backups = takeSnapshots(brokers);
-    listener.accept("BACKUP: all brokers");
+    Map<Long, Long> savedEnds = getClosedEnds(brokers);
+    listener.accept("BACKUP: all brokers, %s".formatted(graceful ? "stopped" : "killed"));
     startBrokers(brokers);
     runWorkload();
     pauseClients();
     stopBrokers(brokers);
+    Map<Long, Long> erasedEnds = getClosedEnds(brokers);
+    savedEnds.forEach(erasedEnds::remove);
     backups.forEach(BrokerHost::restoreDisk);
     boolean movesDisks = Draws.drawChance(random, 0.2);
     if (movesDisks) {
       brokers.forEach(broker -> broker.getDisk().moveToNewMachine());
     }
     listener.accept("CLUSTER_RESTORE: on %s machines".formatted(movesDisks ? "new" : "the same"));
-    Incident.ClusterRestore restore =
-        new Incident.ClusterRestore(backupNanos, scheduler.getNowNanos());
+    long restoreNanos = scheduler.getNowNanos();
     startBrokers(brokers);
-    return restore;
+    return new Incident.ClusterRestore(backupNanos, restoreNanos, graceful, erasedEnds);
   }
 
   /** Damages two or more disks, and leaves at least one intact, which may be outdated. */
@@ -99,7 +101,7 @@ record IncidentInjector(
     runWorkload();
     pauseClients();
 
-    Incident.DiskLoss loss = new Incident.DiskLoss(scheduler.getNowNanos());
+    Incident.DiskLoss loss = new Incident.DiskLoss(scheduler.getNowNanos(), getClosedEnds(brokers));
     brokers.stream()
         .filter(broker -> !targets.contains(broker) && broker.getProcess() != null)
         .forEach(broker -> addSurvivingCopies(loss, broker));
@@ -119,6 +121,11 @@ record IncidentInjector(
 
   private void addSurvivingCopies(Incident.DiskLoss loss, BrokerHost broker) {
     loss.addSurvivingCopies(ledger.getHeldPositions(broker.getBrokerId()));
+    loss.addSurvivingEnds(getClosedEnds(List.of(broker)));
+  }
+
+  private Map<Long, Long> getClosedEnds(List<BrokerHost> brokers) {
+    return ledger.getClosedEnds(brokers.stream().map(BrokerHost::getBrokerId).toList());
   }
 
   private void applyFault(DiskFault fault, BrokerHost target, SimulatedDisk.Snapshot backup) {
@@ -165,12 +172,15 @@ record IncidentInjector(
     }
   }
 
-  private void stopBrokers(List<BrokerHost> brokers) {
+  /** Returns whether all {@code brokers} have stopped gracefully. */
+  private boolean stopBrokers(List<BrokerHost> brokers) {
+    boolean graceful = false;
     if (Draws.drawChance(random, 0.3)) {
-      brokers.forEach(BrokerHost::stopGracefully);
-      scheduler.runUntil(
-          () -> brokers.stream().allMatch(broker -> broker.getProcess() == null),
-          STOP_TIMEOUT_NANOS);
+      brokers.forEach(BrokerHost::stopAndRecordStop);
+      graceful =
+          scheduler.runUntil(
+              () -> brokers.stream().allMatch(broker -> broker.getProcess() == null),
+              STOP_TIMEOUT_NANOS);
     }
     brokers.forEach(BrokerHost::crash);
     if (Draws.drawChance(random, 0.3)) {
@@ -178,6 +188,7 @@ record IncidentInjector(
     }
     // Acknowledgements that are in flight reach their clients.
     scheduler.runFor(Draws.drawNanos(random, 300, 1_000));
+    return graceful;
   }
 
   private void startBrokers(List<BrokerHost> brokers) {

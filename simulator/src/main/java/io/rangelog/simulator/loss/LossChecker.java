@@ -45,31 +45,34 @@ record LossChecker(
     return missingCount;
   }
 
-  /**
-   * A backup can hold a send that was still in flight, which the restore then commits. An
-   * application that has received its retry at a later position has not missed the record.
-   */
   private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {
     return ledger.getAppearances(delivery.record()).stream()
-        .filter(read::hasReceived)
-        .noneMatch(
-            stored ->
-                stored.position() == delivery.position()
-                    || (stored.position() > delivery.position() && isDroppedByRestore(stored)));
+        .filter(stored -> stored.position() == delivery.position())
+        .noneMatch(stored -> read.hasReceived(stored) || mayHavePassed(read, stored));
   }
 
-  private boolean isDroppedByRestore(StoredRecord stored) {
+  /**
+   * Returns whether {@code read} may have passed {@code stored} while a closure excluded it, and no
+   * disk can prove that any more. See journal/bug-discarded-records-return.md.
+   */
+  private boolean mayHavePassed(ReadLog read, StoredRecord stored) {
     return incidents.stream()
+        .filter(incident -> incident.hasErasedClosureBelow(stored))
         .anyMatch(
             incident ->
-                incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored));
+                switch (incident) {
+                  case Incident.ClusterRestore restore -> !restore.graceful();
+                  case Incident.DiskLoss loss ->
+                      loss.isAccepted() && read.hasLossReportAbove(stored);
+                });
   }
 
   /** Returns whether an acknowledged or delivered appearance of {@code record} is missing. */
   private boolean checkRecord(SentRecord record) {
     List<StoredRecord> appearances = ledger.getAppearances(record);
     List<StoredRecord> surviving = appearances.stream().filter(finalRead::hasReceived).toList();
-    if (surviving.size() > 1) {
+    // A successor can assign the position that a discarded appearance had.
+    if (surviving.stream().mapToLong(StoredRecord::position).distinct().count() > 1) {
       throw new Violation(Property.P4, "a record is stored twice: %s", surviving);
     }
     if (!surviving.isEmpty()

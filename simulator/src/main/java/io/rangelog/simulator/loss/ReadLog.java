@@ -30,6 +30,12 @@ final class ReadLog {
       Long end = endPositions.get(keyHash);
       return end != null && position <= end && (start == null || start < position);
     }
+
+    boolean liesAbove(long keyHash, long position) {
+      Long start = startPositions.get(keyHash);
+      Long end = endPositions.get(keyHash);
+      return end != null && (start == null ? position < end : position <= start && start < end);
+    }
   }
 
   private final HistoryTopic topic;
@@ -96,6 +102,12 @@ final class ReadLog {
     return topicMissing
         || reports.stream()
             .anyMatch(report -> report.covers(stored.record().getKeyHash(), stored.position()));
+  }
+
+  /** Returns whether a report for the key of {@code stored} starts at or above its position. */
+  boolean hasLossReportAbove(StoredRecord stored) {
+    long keyHash = stored.record().getKeyHash();
+    return reports.stream().anyMatch(report -> report.liesAbove(keyHash, stored.position()));
   }
 
   boolean hasReceived(StoredRecord stored) {

@@ -126,6 +126,7 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public void putStreamMetadata(long streamId, byte[] metadata, int sharedBytes) {
+    observer.recordMetadata(brokerId, streamId, metadata);
     delegate.putStreamMetadata(streamId, metadata, sharedBytes);
   }
 

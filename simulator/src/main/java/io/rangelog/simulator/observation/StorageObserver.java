@@ -19,6 +19,8 @@ public interface StorageObserver {
 
   void recordDelete(int brokerId, long streamId);
 
+  default void recordMetadata(int brokerId, long streamId, byte[] metadata) {}
+
   default void recordBlockRepair(int brokerId) {}
 
   /** Returns the log that the broker uses in place of {@code log}. */

@@ -21,6 +21,7 @@ class LossCheckerTest {
 
   private final History history = new History();
   private long nowNanos = 10;
+  private Map<Long, Long> closedEnds = Map.of();
   private final DiskLedger ledger = new DiskLedger(history, () -> nowNanos);
   private final List<Incident> incidents = new ArrayList<>();
   private final ReadLog finalRead = new ReadLog(TOPIC, "final", /* atLeastOnce= */ false);
@@ -79,13 +80,13 @@ class LossCheckerTest {
 
   @Test
   void acceptsADroppedRecordFromAfterTheBackup() {
-    incidents.add(new Incident.ClusterRestore(9, 20));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of()));
     assertThat(checkRecords()).isOne();
   }
 
   @Test
   void detectsADroppedRecordFromBeforeTheBackup() {
-    incidents.add(new Incident.ClusterRestore(11, 20));
+    incidents.add(new Incident.ClusterRestore(11, 20, /* graceful= */ true, Map.of()));
     assertViolation("no restore dropped it");
   }
 
@@ -93,6 +94,50 @@ class LossCheckerTest {
   void detectsASkippedRecord() {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
     assertViolation("skipped the surviving");
+  }
+
+  @Test
+  void acceptsASkipAboveAnErasedClosureOnlyWithALaterReport() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    closedEnds = Map.of(1L, 99L);
+    addLoss(/* survivingPosition= */ 100).markAccepted();
+    assertViolation("skipped the surviving");
+
+    reportLoss(99, 200, runningRead);
+    assertViolation("skipped the surviving");
+
+    reportLoss(150, 200, runningRead);
+    assertThat(checkRecords()).isZero();
+  }
+
+  @Test
+  void detectsASkipAboveAClosureThatADiskStillStores() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    closedEnds = Map.of(1L, 99L);
+    Incident.DiskLoss loss = addLoss(/* survivingPosition= */ 100);
+    loss.markAccepted();
+    loss.addSurvivingEnds(closedEnds);
+    reportLoss(150, 200, runningRead);
+    assertViolation("skipped the surviving");
+  }
+
+  @Test
+  void acceptsASkipAfterARestoreOnlyAboveAnErasedClosureOfKilledBrokers() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of(1L, 99L)));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 100L)));
+    assertViolation("skipped the surviving");
+
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 99L)));
+    assertThat(checkRecords()).isZero();
+  }
+
+  @Test
+  void acceptsARetryAtThePositionOfItsDiscardedAppearance() {
+    ledger.addAppearance(record, 2, 100);
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    runningRead.addDelivery(new ReadLog.Delivery(record, 100));
+    assertThat(checkRecords()).isZero();
   }
 
   @Test
@@ -121,7 +166,7 @@ class LossCheckerTest {
   }
 
   private Incident.DiskLoss addLoss(long survivingPosition) {
-    Incident.DiskLoss loss = new Incident.DiskLoss(20);
+    Incident.DiskLoss loss = new Incident.DiskLoss(20, closedEnds);
     loss.addSurvivingCopies(Map.of(1L, survivingPosition));
     incidents.add(loss);
     return loss;

@@ -10,7 +10,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss runs of the build. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -37,22 +36,6 @@ class LossSimulationTest {
   @Test
   void rolledBackReplicasOfAStreamLoseNothingSilently() {
     runCleanSeeds(17, 24);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-rebuild-gives-up-undecided-stream.md",
-      withExceptions = AssertionError.class)
-  void rebuildKeepsTheOnlyCopyOfAStreamWithAnUnknownEnd() {
-    runCleanSeeds(199, 277);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-failing-loss-seeds.md",
-      withExceptions = AssertionError.class)
-  void noRecordIsSkippedOrStoredTwiceAfterAnAcceptedLoss() {
-    runCleanSeeds(10_166, 10_566, 10_729);
   }
 
   private static List<RunResult> runCleanSeeds(long... offsets) {

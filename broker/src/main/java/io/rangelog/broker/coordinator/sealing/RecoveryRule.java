@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -76,7 +77,7 @@ final class RecoveryRule {
   static Decision decideEnd(
       ShardMetadata metadata, OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
     RecoveryRule rule = new RecoveryRule(metadata, stream, replies, losses);
-    return rule.findProvenEnd()
+    return rule.findProvenEnd(rule::isVerified)
         .<Decision>map(
             reply -> new End(reply.status(), /* possibleLoss= */ false, /* proven= */ true))
         .orElseGet(rule::decideFromAllDisks);
@@ -86,8 +87,8 @@ final class RecoveryRule {
    * Returns the shortest log that provably holds every committed block. It needs the least copying,
    * and lets the recovery finish if the holder of a longer log fails.
    */
-  private Optional<Reply> findProvenEnd() {
-    List<Reply> verified = sortedReplies.stream().filter(this::isVerified).toList();
+  private Optional<Reply> findProvenEnd(Predicate<Reply> isVerified) {
+    List<Reply> verified = sortedReplies.stream().filter(isVerified).toList();
     // This many copies intersect every commit quorum.
     int requiredCount = voters.size() - stream.getMajorityCount() + 1;
     if (requiredCount <= 0) {
@@ -148,7 +149,8 @@ final class RecoveryRule {
             .distinct()
             .toList();
     if (awaited.isEmpty()) {
-      return new End(longest, possibleLoss, /* proven= */ false);
+      ReplicaStatus end = possibleLoss ? longest : findRestoredEnd().orElse(longest);
+      return new End(end, possibleLoss, /* proven= */ false);
     }
     return new Undecided(
         DiskWait.newBuilder()
@@ -156,6 +158,24 @@ final class RecoveryRule {
             .setNeedsDataLoss(possibleLoss)
             .addAllDamageIds(unreadable.isEmpty() ? List.of() : List.of(damageId))
             .build());
+  }
+
+  /**
+   * After a restore of the cluster, returns the shortest log that provably holds every block that
+   * was committed before the backups. The abandoned history may have discarded the blocks above it,
+   * and its cursors would skip their records.
+   */
+  private Optional<ReplicaStatus> findRestoredEnd() {
+    return findProvenEnd(this::isBackupOfStoppedVoter)
+        .map(Reply::status)
+        .filter(end -> precedesClusterRestore)
+        .filter(end -> end.getLastPosition() >= getKnownCommittedPosition());
+  }
+
+  private boolean isBackupOfStoppedVoter(Reply reply) {
+    return reply.isIntact()
+        && voters.contains(ReplicaId.fromIdentity(reply.sender()))
+        && reply.status().getStoppedAfterIncarnation();
   }
 
   /**
