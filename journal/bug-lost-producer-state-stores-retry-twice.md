@@ -39,6 +39,10 @@ of the retention after a higher sequence. The end of the 7 days follows the clus
 of it that is over a quarter of the retention old. The exact rule would refuse every active producer on those keys forever, also with the default retention. The test
 `#afterTheIdleTimeoutTheRetryOfAProducerWithoutOldSequencesIsRefused` shows it.
 
+No rule can keep U9 here. Take two histories in which a producer sends daily to other keys, and sends sequence s to these keys once. In the first, retention deletes that record. In the second, it lies in the destroyed stream. After the loss, the surviving
+disks can be equal in both, since only the destroyed ones had s, and U5 lets s be any number. U9 demands that the same request is refused in the first history and stored in the second. A first send of s looks the same too, at any later time.
+The only choice is therefore between this duplicate and refusing every producer that was active at the loss, on these keys and for good. Looking the producer up on the other leaders does not help: it proves that the producer is active, and nothing about s.
+
 **A regression of the first fix.** An independent model tester raised the retention after the refusals had ended, and the keys refused all named producers again. The rule compared the age of the
 deleted record with the present idle timeout, which never decreases. `LostHistory` now stores the idle timeout of the time of the loss. That alone was not enough: the longer retention also lengthened the
 period of the watermarks, so a new producer's watermark lay before the loss, and each sequence below its highest was refused. The watermarks of later blocks now lie after the last deleted record.
@@ -46,7 +50,11 @@ period of the watermarks, so a new producer's watermark lay before the loss, and
 
 **A failed copy counted as an answer.** The same tester found by reading that `ScopeRebuilder` asked each broker once per stream, even if the connection was reset. The keys then refused named producers although their state
 had survived. It now makes up to three attempts per running broker and loss, which can delay the keys by 4 s more for each that it cannot reach. `#failedCopyOfSurvivingStateIsRetried` shows it with seeds whose new leader lacks the state; a second loss on one leader has no test.
-A holder that is marked down or fails all three attempts is still skipped, and its return does not end the refusals: the coverage already claims the deleted history, so nothing fetches it. `#survivingStateIsUsedOnceItsHolderAnswers` shows that.
+
+**A holder that returned later.** A holder that was marked down or failed all three attempts was never asked again, because the coverage already claimed the deleted history. A leader of such keys now asks
+each running broker once for the first page of its table (`LostStateSearch`), and copies a table that covers the deleted history without having that loss itself. The recovery is recorded as coverage at reserved positions, so
+it is stored and copied together with its rows. `#survivingStateIsUsedOnceItsHolderAnswers` shows it. The cost is one page per broker, two per second, whenever a process starts to lead keys whose state is still lost.
+A holder that has no stream of the topic left deletes its table, and then cannot help.
 
 **The simulator.** `LossDemandChecker` took every demand for lost producer state for a violation. It now allows one while the topic has a pending operation, retention has removed a stream, and a majority of a
 retained closed stream has lost data. `AnswerChecker` allows the new refusal only after an accepted loss, in a topic with a record that may have expired.

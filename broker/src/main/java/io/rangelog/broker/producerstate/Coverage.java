@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.protocol.IntervalSet;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
@@ -55,6 +56,16 @@ final class Coverage {
           Math.min(throughPosition, entry.value().findNextAbsent(afterPosition + 1) - 1);
     }
     return throughPosition;
+  }
+
+  /** Returns the parts of {@code interval} in which (afterPosition, throughPosition] is covered. */
+  IntervalSet findCoveredIntervals(
+      HashInterval interval, long afterPosition, long throughPosition) {
+    return IntervalSet.copyOf(
+        positions.getEntries(interval).stream()
+            .filter(entry -> entry.value().findNextAbsent(afterPosition + 1) > throughPosition)
+            .map(IntervalMap.Entry::interval)
+            .toList());
   }
 
   List<ProducerStatePage.Coverage> toProto() {

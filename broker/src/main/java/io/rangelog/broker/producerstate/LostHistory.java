@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -24,7 +25,20 @@ public final class LostHistory {
     }
   }
 
+  /**
+   * Coverage from here through this plus p says that the rows of a loss at position p have been
+   * recovered. It is thus stored and copied together with them. It lies above all real positions,
+   * and below those that stand for scopes.
+   */
+  private static final long RECOVERY_BASE_POSITION = 1L << 62;
+
   private final IntervalMap<Loss> losses = new IntervalMap<>();
+  private final Coverage coverage;
+
+  /** {@code coverage} is that of the same table. */
+  LostHistory(Coverage coverage) {
+    this.coverage = coverage;
+  }
 
   void addLoss(HashInterval interval, Loss loss) {
     losses.update(interval, loss, loss::mergeWith);
@@ -32,7 +46,56 @@ public final class LostHistory {
 
   /** Returns null for a key whose producer state is complete. */
   @Nullable Loss getLoss(long keyHash) {
-    return losses.get(keyHash);
+    Loss loss = losses.get(keyHash);
+    return loss == null || findUnrecovered(new HashInterval(keyHash, keyHash), loss).isEmpty()
+        ? null
+        : loss;
+  }
+
+  /** Returns the positions of the losses whose rows the table still lacks. */
+  IntervalMap<Long> getUnrecoveredPositions() {
+    IntervalMap<Long> positions = new IntervalMap<>();
+    for (IntervalMap.Entry<Loss> loss : losses.getEntries()) {
+      positions.put(findUnrecovered(loss.interval(), loss.value()), loss.value().position());
+    }
+    return positions;
+  }
+
+  /**
+   * Returns the positions of the unrecovered losses whose rows another table has. Its coverage
+   * proves that only where it has no such loss itself.
+   */
+  IntervalMap<Long> findRecoverablePositions(
+      List<ProducerStatePage.Coverage> otherCoverage,
+      List<ProducerStatePage.LostHistory> otherLosses) {
+    IntervalMap<Long> recoverable = new IntervalMap<>();
+    if (losses.isEmpty() || otherCoverage.isEmpty()) {
+      return recoverable;
+    }
+    LostHistory other = new LostHistory(new Coverage());
+    other.coverage.addAll(otherCoverage);
+    other.addAll(otherLosses);
+    for (IntervalMap.Entry<Long> loss : getUnrecoveredPositions().getEntries()) {
+      recoverable.put(
+          other.coverage.findCoveredIntervals(loss.interval(), 0, loss.value()), loss.value());
+    }
+    other
+        .getUnrecoveredPositions()
+        .getEntries()
+        .forEach(loss -> recoverable.put(loss.interval(), null));
+    return recoverable;
+  }
+
+  /** Declares that the table has the rows of {@code interval} through {@code position} again. */
+  void markRecovered(HashInterval interval, long position) {
+    coverage.add(interval, RECOVERY_BASE_POSITION, RECOVERY_BASE_POSITION + position);
+  }
+
+  private IntervalSet findUnrecovered(HashInterval interval, Loss loss) {
+    return IntervalSet.of(interval)
+        .subtract(
+            coverage.findCoveredIntervals(
+                interval, RECOVERY_BASE_POSITION, RECOVERY_BASE_POSITION + loss.position()));
   }
 
   List<ProducerStatePage.LostHistory> toProto() {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.protocol.IntervalMap;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -61,7 +62,7 @@ public final class ProducerState {
   private final Coverage coverage = new Coverage();
   // The part of the coverage that the rows with a block version stand for, without any import.
   private final Coverage blockCoverage = new Coverage();
-  private final LostHistory lostHistory = new LostHistory();
+  private final LostHistory lostHistory = new LostHistory(coverage);
   private final Runnable onCoverageAdded;
   private final Map<Long, Supplier<IntervalSet>> ledIntervalsByStreamId = new TreeMap<>();
   // Of the scopes that this process has led.
@@ -181,6 +182,21 @@ public final class ProducerState {
   /** See {@link LostHistory#getLoss}. */
   public LostHistory.@Nullable Loss getLoss(long keyHash) {
     return lostHistory.getLoss(keyHash);
+  }
+
+  /** Returns the positions of the unrecovered losses of the keys that this broker leads. */
+  List<IntervalMap.Entry<Long>> listLedLosses() {
+    return lostHistory.getUnrecoveredPositions().getEntries().stream()
+        .filter(loss -> !getLedIntervals().intersect(IntervalSet.of(loss.interval())).isEmpty())
+        .toList();
+  }
+
+  /** Returns whether the scan that starts with {@code firstPage} has rows of lost history. */
+  boolean canRecoverLoss(ProducerStatePage firstPage) {
+    return !lostHistory
+        .findRecoverablePositions(
+            firstPage.getScanStart().getCoverageList(), firstPage.getLostHistoryList())
+        .isEmpty();
   }
 
   private long mergeSendSeconds(long otherSeconds) {
@@ -323,6 +339,13 @@ public final class ProducerState {
     lostHistory.addAll(page.getLostHistoryList());
     page.getLostHistoryList().forEach(loss -> table.raiseMinWatermarkTime(loss.getPosition()));
     coverage.addAll(page.getCoverageList());
+    for (IntervalMap.Entry<Long> loss :
+        lostHistory
+            .findRecoverablePositions(page.getCoverageList(), page.getLostHistoryList())
+            .getEntries()) {
+      LOG.info("Recovered the lost producer state of topic {} in {}", topicId, loss.interval());
+      lostHistory.markRecovered(loss.interval(), loss.value());
+    }
     onCoverageAdded.run();
   }
 

@@ -23,6 +23,7 @@ public final class ProducerStates {
   private final TransferClient transferClient;
   private final Map<Long, CoverageFetcher> fetchersByTopicId = new LinkedHashMap<>();
   private final Map<Long, RowReconciler> reconcilersByTopicId = new LinkedHashMap<>();
+  private final Map<Long, LostStateSearch> searchesByTopicId = new LinkedHashMap<>();
   private final ProducerBudget budget;
   private final ProducerLookup lookup;
   private long tickCount;
@@ -49,6 +50,7 @@ public final class ProducerStates {
       reconcilersByTopicId.put(
           topicId,
           new RowReconciler(context.loop(), lookup, budget.getSpanBudget(), fetcher.getState()));
+      searchesByTopicId.put(topicId, new LostStateSearch(transferClient, lookup, fetcher));
     }
     return fetcher;
   }
@@ -71,6 +73,7 @@ public final class ProducerStates {
     CoverageFetcher fetcher = fetchersByTopicId.remove(topicId);
     if (fetcher != null) {
       Objects.requireNonNull(reconcilersByTopicId.remove(topicId)).stop();
+      searchesByTopicId.remove(topicId);
       fetcher.getWriter().delete();
       fetcher.getState().getTable().releaseBudget();
     }
@@ -94,6 +97,7 @@ public final class ProducerStates {
 
   public void onTick() {
     reconcilersByTopicId.values().forEach(RowReconciler::onTick);
+    searchesByTopicId.values().forEach(LostStateSearch::onTick);
     long phase = ++tickCount;
     boolean hasDiskSpace = context.storage().getDiskSpace().getNumber() < DiskSpace.FULL_VALUE;
     for (CoverageFetcher fetcher : fetchersByTopicId.values()) {

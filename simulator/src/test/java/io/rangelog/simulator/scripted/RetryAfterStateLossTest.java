@@ -36,6 +36,7 @@ class RetryAfterStateLossTest {
 
   private ScriptedRun run;
   private List<Integer> replicaIds;
+  private SentRecord deletedRecord;
 
   @SeededTest
   void retryOfADeletedRecordIsRefusedOnEveryLaterLeader(long seed) {
@@ -155,9 +156,6 @@ class RetryAfterStateLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-lost-producer-state-stores-retry-twice.md",
-      withExceptions = AssertionError.class)
   void survivingStateIsUsedOnceItsHolderAnswers() {
     // The bug shows only with seeds whose new leader is not itself a holder.
     IntStream.rangeClosed(1, 10).forEach(this::sendAfterHoldersAnswer);
@@ -175,6 +173,19 @@ class RetryAfterStateLossTest {
     run.runFor(Duration.ofSeconds(10));
 
     run.startProducer("new").sendAndWait(Keys.UPPER);
+    assertThat(run.startProducer("outbox").resendAndWait(deletedRecord)).isEqualTo(STALE_SEQUENCE);
+
+    // The recovered state is durable, so its holders are no longer needed.
+    run.runFor(Duration.ofSeconds(10));
+    List<Integer> ownerIds = run.getReplicaIds(Keys.UPPER);
+    listSurvivorIds().stream()
+        .filter(id -> !ownerIds.contains(id))
+        .forEach(id -> run.getFrameRules().hold(fetchesStateFrom(id)));
+    ownerIds.forEach(id -> run.getBroker(id).crash());
+    ownerIds.forEach(id -> run.getBroker(id).start());
+    run.runFor(Duration.ofSeconds(10));
+    run.startProducer("after-restart").sendAndWait(Keys.UPPER);
+    assertThat(run.startProducer("outbox").resendAndWait(deletedRecord)).isEqualTo(STALE_SEQUENCE);
   }
 
   @Test
@@ -212,7 +223,7 @@ class RetryAfterStateLossTest {
   /** Returns brokers that have the state of a deleted record, but no open stream of its keys. */
   private List<Integer> copyStateToOtherBrokers(long seed) {
     startRun(seed, RETENTION);
-    sendAndExpire(run.startProducer("outbox"));
+    deletedRecord = sendAndExpire(run.startProducer("outbox"));
     List<Integer> holderIds = listSurvivorIds().subList(3, 6);
     run.handOff(Keys.UPPER, holderIds);
     // A broker without a stream of the topic would delete its table.

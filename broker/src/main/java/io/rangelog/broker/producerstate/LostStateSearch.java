@@ -1,0 +1,82 @@
+package io.rangelog.broker.producerstate;
+
+import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.data.TransferClient;
+import io.rangelog.broker.proto.TransferRequest;
+import io.rangelog.broker.proto.TransferResponse;
+import io.rangelog.protocol.IntervalMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Asks each running broker once for the producer state that a leader lacks for the {@link
+ * LostHistory} of its keys. A holder may have been unreachable when the loss was accepted.
+ */
+final class LostStateSearch {
+  private static final long REQUEST_TICK_COUNT = 500_000_000L / DataPlaneConfig.TICK_NANOS;
+
+  private final TransferClient transferClient;
+  private final ProducerLookup lookup;
+  private final CoverageFetcher fetcher;
+  private final ProducerState state;
+
+  /** The brokers that have nothing further for {@link #searchedLosses}. */
+  private final Set<String> repliedAddresses = new HashSet<>();
+
+  private List<IntervalMap.Entry<Long>> searchedLosses = List.of();
+  private long tickCount;
+  private int requestCount;
+  private boolean requesting;
+
+  LostStateSearch(TransferClient transferClient, ProducerLookup lookup, CoverageFetcher fetcher) {
+    this.transferClient = transferClient;
+    this.lookup = lookup;
+    this.fetcher = fetcher;
+    this.state = fetcher.getState();
+  }
+
+  void onTick() {
+    if (requesting || ++tickCount % REQUEST_TICK_COUNT != 0) {
+      return;
+    }
+    List<IntervalMap.Entry<Long>> losses = state.listLedLosses();
+    if (losses.isEmpty()) {
+      return;
+    }
+    if (!losses.equals(searchedLosses)) {
+      searchedLosses = losses;
+      repliedAddresses.clear();
+    }
+    List<String> addresses =
+        lookup.getPeerAddresses().stream()
+            .filter(address -> !repliedAddresses.contains(address))
+            .toList();
+    if (!addresses.isEmpty()) {
+      requestFirstPage(addresses.get(Math.floorMod(requestCount++, addresses.size())));
+    }
+  }
+
+  /** The first page has the table's coverage, so only a useful table is copied. */
+  private void requestFirstPage(String address) {
+    TransferRequest.Builder request = TransferRequest.newBuilder();
+    request.getFetchProducerStateBuilder().setTopicId(state.getTopicId());
+    requesting = true;
+    transferClient.send(address, request, response -> onFirstPage(address, response));
+  }
+
+  private void onFirstPage(String address, TransferResponse response) {
+    if (state.canRecoverLoss(response.getPage())) {
+      fetcher.copyTable(address, replied -> finishRequest(address, replied));
+    } else {
+      finishRequest(address, TransferClient.isReply(response));
+    }
+  }
+
+  private void finishRequest(String address, boolean replied) {
+    requesting = false;
+    if (replied) {
+      repliedAddresses.add(address);
+    }
+  }
+}
