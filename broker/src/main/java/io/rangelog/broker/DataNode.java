@@ -172,6 +172,9 @@ final class DataNode {
     if (command.hasDeletedTopicId()) {
       replicas.recordTopicDeletion(command.getDeletedTopicId());
     }
+    if (!command.hasStream()) {
+      return;
+    }
     if (command.hasDelete()) {
       replicas.delete(stream.getStreamId(), command.getDelete());
       return;

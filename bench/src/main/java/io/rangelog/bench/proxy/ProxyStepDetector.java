@@ -121,7 +121,7 @@ final class ProxyStepDetector {
   }
 
   private void onCommand(StreamCommand command) {
-    if (command.hasDelete()) {
+    if (command.hasDelete() || !command.hasStream()) {
       return;
     }
     StreamState stream = registerStream(command.getStream());

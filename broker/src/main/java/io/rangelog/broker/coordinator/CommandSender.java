@@ -173,6 +173,11 @@ public final class CommandSender {
     sendById(brokerId, stream.streamId(), command);
   }
 
+  /** Tells a broker that may have no copy of the topic, so that more brokers remember it. */
+  public void sendTopicDeletion(int brokerId, long topicId) {
+    sendCommand(brokerId, StreamCommand.newBuilder().setDeletedTopicId(topicId).build());
+  }
+
   /** Deletes the copy of a broker that {@code stream} does not list. */
   public void sendRedundantCopyDelete(int brokerId, ClosedStream stream) {
     StreamCommand.Builder command = createDelete();

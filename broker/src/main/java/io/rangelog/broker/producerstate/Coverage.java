@@ -1,10 +1,10 @@
 package io.rangelog.broker.producerstate;
 
-import io.rangelog.protocol.IntervalSet;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;

@@ -1,9 +1,9 @@
 package io.rangelog.broker.producerstate;
 
-import io.rangelog.protocol.IntervalSet;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

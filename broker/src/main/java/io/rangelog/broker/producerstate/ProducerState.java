@@ -1,6 +1,5 @@
 package io.rangelog.broker.producerstate;
 
-import io.rangelog.protocol.IntervalMap;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -10,6 +9,7 @@ import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferRequest.LookUpProducers;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProducerId;

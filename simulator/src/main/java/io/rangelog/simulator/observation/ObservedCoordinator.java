@@ -74,7 +74,9 @@ record ObservedCoordinator(ClusterModel model, int brokerId, ShardCoordinator de
     @Override
     public void sendCommands(int brokerId, StreamCommands commands) {
       for (StreamCommand command : commands.getCommandsList()) {
-        model.recordCommand(coordinatorId, brokerId, command);
+        if (command.hasStream()) {
+          model.recordCommand(coordinatorId, brokerId, command);
+        }
       }
       delegate.sendCommands(brokerId, commands);
     }

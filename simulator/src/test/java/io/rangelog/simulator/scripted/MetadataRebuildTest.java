@@ -137,6 +137,24 @@ class MetadataRebuildTest {
     assertThat(awaitResult(admin.listTopicsAsync())).isEmpty();
   }
 
+  @SeededTest
+  void brokerWithoutACopyRemembersTheDeletionOfATopic(long seed) {
+    startCluster(seed);
+    // Otherwise these could hold the topic's first stream.
+    secondIds.forEach(this::crashBroker);
+    runForSeconds(10);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    secondIds.forEach(brokerId -> cluster.getBroker(brokerId).start());
+    runForSeconds(5);
+    crashBroker(firstIds.getLast());
+    awaitResult(admin.deleteTopicAsync(TOPIC_NAME));
+
+    destroyBrokers(memberIds, firstIds.subList(0, 2));
+
+    assertThat(awaitResult(admin.listTopicsAsync())).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
   void deletedTopicIsNotRebuiltIfEveryTombstoneIsDestroyed() {

@@ -111,6 +111,11 @@ public final class ClosureDriver {
         deletions.addLast(new Deletion(stream, 1));
       }
     }
+    streams.stream()
+        .map(DeletedStream::topicId)
+        .distinct()
+        .filter(topicId -> services.metadata().findTopic(topicId) == null)
+        .forEach(this::announceTopicDeletion);
     if (!streams.isEmpty()) {
       sendDeletes();
     }
@@ -220,6 +225,13 @@ public final class ClosureDriver {
         streamIds.add(stream.streamId());
       }
     }
+  }
+
+  /** Any broker that survives a loss of the shard then keeps the topic from being rebuilt. */
+  private void announceTopicDeletion(long topicId) {
+    services.brokers().getView().getBrokerIds().stream()
+        .filter(services.brokers().getView()::isAlive)
+        .forEach(brokerId -> services.sender().sendTopicDeletion(brokerId, topicId));
   }
 
   private void sendDeletes() {
