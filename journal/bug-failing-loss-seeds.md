@@ -10,6 +10,6 @@ A later commit can shift their schedules, so each diagnosed seed has a directed 
 | 30010383, 30010925 | The final read lacks a record that a disk holds. | The symptom is that of [a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md). |
 | 30010793, 30011142, 30011191, 30011402, 30011412 | Metadata stays unavailable. | The symptom is that of [a shard without members](bug-memberless-shard-names-no-broker.md), but the registry is affected too in some. |
 | 30010859 | Redundancy does not return. | Nothing. |
-| 24000213 | A stream is closed at an end that one replica holds. | It may be the [suffix that is kept behind damage](bug-damaged-block-discards-suffix.md). |
-| 24001307 | A probe is refused. | Nothing. |
-| 24001915 | `LossDemandChecker` finds a demand for acceptance that no loss explains. | Nothing. |
+| 24000213 | A stream is closed at an end that one replica holds. | It is the [suffix that is kept behind damage](bug-damaged-block-discards-suffix.md). The closure is right, because two disks had lost writes and the suffix may have been acknowledged. The ordinary runs cannot model a lost run inside a stream, so such a seed still fails. |
+| 24001307 | A probe is refused. | It is the [documented refusal](../docs/java-client.md#how-far-back-a-repeat-is-recognized) of a producer above its share, in an outage of other keys. The seed has a budget of 68 spans, and the probe had 12 spans and a share of 10. With a default budget, no producer of up to 64 spans is refused. `AvailabilityChecker` does not excuse this, and was left as it is. |
+| 24001915 | `LossDemandChecker` finds a demand for acceptance that no loss explains. | The checker was wrong. Two replicas of a closed stream were destroyed and the third was isolated, which P13 counts as a missing majority. It now accepts a demand in just that state. |

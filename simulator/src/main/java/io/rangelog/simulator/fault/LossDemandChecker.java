@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 /**
  * Judges a demand for {@code --accept-data-loss} by the injected faults. The demand is justified
  * only if the brokers cannot tell the state of the named topic or shard from one in which
- * continuing loses acknowledged data. A closed stream justifies it only as the source of producer
- * state, because {@link LossBudget} leaves its blocks a listed copy.
+ * continuing loses acknowledged data. {@link LossBudget} leaves the blocks of a closed stream a
+ * listed copy, so that stream justifies it only while the copy is silent, or as the source of
+ * producer state.
  */
 final class LossDemandChecker {
   /** By this time after a fault, every running broker is known to be alive and has replied. */
@@ -81,7 +82,10 @@ final class LossDemandChecker {
                     stream.getInitialBrokerIds().contains(brokerId)
                         || stream.getMetadata().brokerIds().contains(brokerId))
             .filter(
-                stream -> stream.isClosed() ? mayLackProducerState(stream) : mayLackBlocks(stream))
+                stream ->
+                    stream.isClosed()
+                        ? mayLackCompleteCopy(stream) || mayLackProducerState(stream)
+                        : mayLackBlocks(stream))
             .map(stream -> "topic '%s',".formatted(model.getTopic(stream.getTopicId()).name()));
     Stream<String> shards =
         IntStream.range(ClusterView.ROOT_GROUP, cluster.getScenario().shardCount())
@@ -128,6 +132,19 @@ final class LossDemandChecker {
                             voter.getLineageId()))
             .count();
     return 2 * failedCount > membership.getVotersCount();
+  }
+
+  /** Returns whether a majority has lost its copies, and the remaining holder may be silent. */
+  private boolean mayLackCompleteCopy(StreamModel stream) {
+    List<Integer> brokerIds = stream.getMetadata().brokerIds();
+    List<Integer> holderIds =
+        brokerIds.stream()
+            .filter(id -> !cluster.getBroker(id).isDestroyed())
+            .filter(id -> stream.getDurablePosition(id) >= stream.getEndPosition())
+            .toList();
+    return !holderIds.isEmpty()
+        && holderIds.size() < stream.getMajoritySize()
+        && holderIds.stream().allMatch(this::mayBeSilent);
   }
 
   /**

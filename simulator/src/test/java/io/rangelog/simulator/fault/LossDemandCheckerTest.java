@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.proto.Marker;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.Redundancy;
@@ -88,6 +91,24 @@ class LossDemandCheckerTest {
 
     addImpairment(FaultKind.CRASH, "broker1");
     checker.checkRefusal(0, TOPIC_REFUSAL, List.of());
+  }
+
+  @Test
+  void closedStreamJustifiesADemandOnlyWhileItsLastCopyIsSilent() {
+    String subject = "topic 'closed',";
+    updateTopic(/* pendingOperationCount= */ 0, List.of(-1L));
+    Marker barrier = Marker.newBuilder().setKind(Marker.Kind.BARRIER).build();
+    Block block = new BlockBuilder(-1).buildMarkerBlock(1, List.of(barrier));
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      model.recordAppend(brokerId, block);
+      model.recordDurable(brokerId, -1, 1);
+    }
+    cluster.getBroker(0).destroy();
+    cluster.getBroker(1).destroy();
+    assertThat(checker.listJustifiedSubjects(0)).doesNotContain(subject);
+
+    addImpairment(FaultKind.ISOLATION, "broker2");
+    assertThat(checker.listJustifiedSubjects(0)).contains(subject);
   }
 
   private void addImpairment(FaultKind kind, String host) {

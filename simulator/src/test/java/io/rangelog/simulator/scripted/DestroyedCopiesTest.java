@@ -14,6 +14,7 @@ import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
@@ -29,8 +30,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every copy of some records is destroyed, while their metadata shard keeps its majority. The
@@ -96,10 +99,42 @@ class DestroyedCopiesTest {
     assertLossOfOneRecord(stream, holder, List.of(DATA_LOST));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-damaged-block-discards-suffix.md",
+      withExceptions = AssertionError.class)
+  void retryOfARecordBehindADamagedBlockIsAcknowledgedOnlyWithASecondCopy() {
+    startCluster(1);
+    StreamModel stream = handOffTopic(replicaIds);
+    List<BrokerHost> others = replicaIds.subList(0, 2).stream().map(cluster::getBroker).toList();
+    List<SimulatedDisk.Snapshot> snapshots =
+        others.stream().map(broker -> broker.getDisk().takeSnapshot()).toList();
+    IntStream.range(0, RECORD_COUNT).forEach(this::sendRecord);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    others.forEach(broker -> broker.restoreDisk(snapshots.get(others.indexOf(broker))));
+    BrokerHost holder = restartWithDamagedBlock(stream);
+    others.forEach(BrokerHost::start);
+    others.forEach(broker -> broker.getDisk().setSyncDelayNanos(Duration.ofMillis(50).toNanos()));
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+    SentRecord record = model.getHistory().getRecords().getLast();
+    CompletableFuture<Long> copyCount =
+        producer
+            .trySend(RECORD_COUNT - 1, record.encodeKey(), record.encodeValue())
+            .thenApply(_ -> stream.countCompleteReplicas());
+
+    acceptLosses(List.of(holder.getBrokerId()));
+
+    assertThat(awaitResult(copyCount)).isGreaterThan(1);
+  }
+
   /** Destroys two replicas, and restarts the third with a flipped bit in a middle block. */
   private BrokerHost damageLastCopy(StreamModel stream) {
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
     replicaIds.subList(0, 2).forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    return restartWithDamagedBlock(stream);
+  }
+
+  private BrokerHost restartWithDamagedBlock(StreamModel stream) {
     BrokerHost holder = cluster.getBroker(replicaIds.getLast());
     String fileName = DiskFiles.findDataFile(holder, stream);
     holder.crash();
