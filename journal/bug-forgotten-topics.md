@@ -67,14 +67,18 @@ open or end marker rewrites the copy's metadata, which holds all of its earlier 
 per 256 KiB of copies. The retention of a rebuilt stream starts again. A copy that misses the deletion of a rebuilt stream keeps its
 space, because its ID is a skipped one, and so does a stale copy of a deleted topic.
 
+## Later fixes
+
+- [The retry of an expired record](bug-rebuild-stores-expired-retry.md) was stored again.
+- An end marker counted as committed, so the unacknowledged records before it could be served beside their retries. The
+  [recovery log](bug-rebuild-gives-up-undecided-stream.md) now decides that.
+- Only the replicas of a topic's streams were told of its deletion. Now every running broker is, with one message and 12 stored bytes each
+  (`MetadataRebuildTest#brokerWithoutACopyRemembersTheDeletionOfATopic`).
+
 ## What remains
 
-The first two have tests in `HistoryBuilderTest` and `MetadataRebuildTest` that are expected to fail. The others come from reading.
-
-- An end marker counts as committed. If a leader failed with an uncommitted end marker, and only its copy survives, and no other descriptor
-  names its closed end, the unacknowledged records before the marker are served, possibly beside their retries.
-- A deletion that no surviving broker remembers is undone by a copy that missed it.
-- The retry of an expired record is stored again if its history is rebuilt as a lost run. An independent model tester showed it on real processes, although the leader and its
-  producer state had survived. `cases/known/rebuild-stores-expired-retry` is expected to fail. No fix was tried yet.
+- A deletion that no surviving broker remembers is undone by a copy that missed it. `MetadataRebuildTest#deletedTopicIsNotRebuiltIfEveryTombstoneIsDestroyed` is expected to fail.
+  No rebuild can avoid that: if every survivor was down at the deletion, their disks equal those of a history without it, in which D2 demands the records.
+  The other way, a deletion that waits for every broker, would let one failed broker block it, which A2 forbids.
 - [Topics](../docs/topics.md#rebuilt-topics) lists the streams that are given up although a disk holds them. Each is reported as a loss, unless no
   stream of its topic stores the name.

@@ -15,10 +15,11 @@ The rebuild already selects the latest record of all copies.
 **Cost.** Each change of the settings takes one Close and one metadata write per disk that holds the topic. Each new coordinator scans the closed streams of
 every topic that was ever altered, and repeats those Closes.
 
-**What remains, by reading.** The change is still lost with the shard in these cases:
+**Two further cases, found by reading.** If the updated copy left its disk, only older copies remained; `SettingsDriver` now selects again. And a shard with an outdated log did not list the streams that it knew as closed.
+Brokers now list those that have later settings (`#outdatedMetadataLearnsARaisedRetentionFromAStreamThatItHoldsClosed`).
 
-- The surviving brokers were down from the change until the loss, or the loss follows within about a second.
-- The updated copy has left its disk, and only older copies survive.
-- The shard continues from an outdated log that already knows the updated stream as closed, so the rebuild does not list that copy.
+**What remains.** The change is still lost if the surviving holders were down from the change until the loss, or if the loss follows within about a second.
+`#retentionThatWasRaisedWhileTheSurvivorWasDownDeletesNothing` is expected to fail. The surviving disks then equal those of a history without the change. C4 forbids the deletion in one
+history, and C5 demands it in the other, so no rebuild can keep both.
 
 **Rejected option.** A rebuild without a surviving open copy could suspend retention. That fills disks, and ignores the retention of topics that were never altered.

@@ -19,3 +19,6 @@ Hashing the rows by those bits would avoid the scan. It was dropped on paper, be
 **What remains.** A scoped row is not filled from the unscoped one, which may list lost records: a client that has not learned of the loss still reports them, at any later time. The retry of such a record
 would get `DUPLICATE`. So on the lost keys, the sequences that a gapless producer has stored elsewhere without reporting them count as gaps. Beyond the span budget, its old retries there get
 `STALE_SEQUENCE`. `#scopedRowOfAGaplessProducerIsRemembered` shows it.
+
+A fill of only the sequences above the unscoped row's watermark was examined on paper. It is safe only if every leader of the topic ignores the reports of clients that have not learned of the loss, from a known time on.
+The leaders of the other keys learn of a loss only with their next assignment, so no such time exists. An error there would drop a record as a duplicate, while the present limit is an explicit refusal.

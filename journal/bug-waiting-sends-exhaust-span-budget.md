@@ -31,3 +31,6 @@ keeps up to 3.5 M unresolved ones. And no leader refused a sequence between the 
 A named producer's waiting sends are gaps by its own choice of sequences. Above 2.9 M of them per 512 MiB of heap, a broker must refuse new ones or forget old ones. It refuses, in the topics with many spans. An import, or a follower with more spans than
 its leaders, can still reach the hard limit. Old retries then become stale, also those of a gapless producer whose row was not filled yet, and beyond 3.5 M unresolved spans so do waiting sends. Only a table on disk would avoid that.
 `SpanBudgetTest#waitingSendSurvivesAnImportBeyondTheHardLimit` shows it.
+
+No table in memory can be exact here. A named producer may have stored any subset of its sequences, and two different subsets need different answers for some sequence, so the table needs at least one bit per sequence in the worst case.
+Beyond its budget it must merge two subsets, and for a sequence in which they differ, a refusal is the only answer that is right for both.

@@ -217,7 +217,11 @@ final class DataNode {
         }
       }
       case FENCE -> replica.fenceForRound(command.getFence().getRoundId());
-      case COPY -> replica.copyThrough(command.getCopy().getThroughPosition());
+      case COPY -> {
+        // The fetched blocks may have open markers that are later than the stored topic record.
+        replica.updateTopic(stream.getTopic());
+        replica.copyThrough(command.getCopy().getThroughPosition());
+      }
       case CLOSE -> {
         replica.close(stream, command.getClose().getClosure());
         if (command.getClose().hasSurplusBrokerId()) {

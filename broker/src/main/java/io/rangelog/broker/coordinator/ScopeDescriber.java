@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ExpiryBounds;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
@@ -12,18 +13,25 @@ import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells a leader the {@link io.rangelog.broker.metadata.ProducerScopes} of an Open. */
 record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic) {
   List<ProducerScope> describeScopes(HashInterval interval) {
-    return topic.getProducerScopes().getChanges(interval).stream()
+    // A leader compares each scope's expired position with its coverage of the whole scope.
+    return ExpiryBounds.computeExpiredPositions(topic).getEntries(interval).stream()
+        .flatMap(part -> topic.getProducerScopes().getChanges(part.interval()).stream())
         .map(entry -> describeScope(entry.interval(), entry.value()))
         .toList();
   }
 
-  /** Returns the position up to which retention has deleted records of {@code interval}, or 0. */
+  /**
+   * Returns the position up to which retention may have deleted records of {@code interval}, or 0.
+   */
   static long getExpiredPosition(Topic topic, HashInterval interval) {
-    return topic.getFloors().stream()
+    return Stream.concat(
+            topic.getFloors().stream(),
+            ExpiryBounds.computeExpiredPositions(topic).getEntries().stream())
         .filter(floor -> floor.interval().overlaps(interval))
         .mapToLong(IntervalMap.Entry::value)
         .max()

@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.SealList.Seal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ final class RebuildChanges {
     if (record.getSettingsVersion() > topic.settingsVersion) {
       topic.settings = record.getSettings();
       topic.settingsVersion = record.getSettingsVersion();
+      topic.earlierExpiredPosition = record.getEarlierExpiredPosition();
     }
     topic.producerScopes.restoreChanges(record.getScopeChangesList());
     // An earlier coordinator may have adopted streams without reopening the topic.
@@ -88,6 +90,8 @@ final class RebuildChanges {
     topic.openStreams.clear();
     topic.pendingIntervals.put(HashInterval.ALL, null);
     topic.lossEpoch++;
+    // The streams that the rebuild closes may have uncommitted blocks on some copies.
+    topic.recoveryLog = RecoveryLogs.createLog(metadata.getLossFloorId());
     Map<Long, List<Run>> sealedRunsByStreamId = new LinkedHashMap<>();
     for (OpenStream stream : previousStreams) {
       stream.sealedRuns.forEach(topic.runIndex::remove);
@@ -98,6 +102,13 @@ final class RebuildChanges {
       addClosedStream(topic, stream, LossChanges.divideRuns(sealedRuns, stream.getEndPosition()));
     }
     long startPosition = computeLossEnd(topic, previousStreams, change.getForgottenPosition());
+    for (IntervalPosition bound : change.getExpiryBoundsList()) {
+      long position = Math.min(bound.getPosition(), startPosition);
+      topic.expiryBounds.update(
+          HashInterval.fromProto(bound.getInterval()),
+          0L,
+          previous -> Math.max(previous, position));
+    }
     List<Run> gaps = listGaps(topic.getSealedRuns(), knownEnds, startPosition);
     groupRanges(topic, change.getSuccessorsList())
         .forEach(

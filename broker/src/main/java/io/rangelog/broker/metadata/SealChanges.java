@@ -168,6 +168,12 @@ final class SealChanges {
       topic.getSealLog().append(Seal.Kind.RECOVERY, interval, position, rangeCount);
     }
     editor.closeStream(stream, change.getEndPosition());
+    topic.recoveryLog =
+        RecoveryLogs.addRecovery(
+            topic.recoveryLog,
+            stream.getStreamId(),
+            change.getEndPosition(),
+            metadata.elapsedNanos);
     if (change.getPossibleLoss()) {
       losses.markLostAbove(
           requireNonNull(metadata.findClosedStream(stream.getStreamId())), change.getEndPosition());

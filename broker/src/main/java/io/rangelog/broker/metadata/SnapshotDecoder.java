@@ -9,6 +9,7 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.io.IOException;
@@ -105,6 +106,15 @@ public final class SnapshotDecoder {
             encoded.getCreatedRangeCount(),
             new SealLog(encoded.getSealLog()));
     topic.settingsVersion = encoded.getSettingsVersion();
+    topic.earlierExpiredPosition = encoded.getEarlierExpiredPosition();
+    topic.recoveryLog =
+        encoded.hasRecoveryLog()
+            ? encoded.getRecoveryLog()
+            : RecoveryLogs.createLog(
+                ShardIds.createId(metadata.getShard(), metadata.lastStreamNumber));
+    for (IntervalPosition bound : encoded.getExpiryBoundsList()) {
+      topic.expiryBounds.put(HashInterval.fromProto(bound.getInterval()), bound.getPosition());
+    }
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {

@@ -70,6 +70,9 @@ public final class SnapshotEncoder {
             .addAllForcedRequests(topic.getForcedRequests())
             .setSealLog(topic.getSealLog().toProto())
             .setSettingsVersion(topic.settingsVersion)
+            .setEarlierExpiredPosition(topic.earlierExpiredPosition)
+            .setRecoveryLog(topic.recoveryLog)
+            .addAllExpiryBounds(encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)
             .build());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
@@ -34,12 +35,15 @@ public final class Topic {
 
   TopicSettings settings;
   long settingsVersion;
+  long earlierExpiredPosition;
+  RecoveryLog recoveryLog = RecoveryLogs.createLog(0);
   long lossEpoch;
   final ProducerScopes producerScopes = new ProducerScopes();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
   final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
   final IntervalMap<Long> floors = new IntervalMap<>();
+  final IntervalMap<Long> expiryBounds = new IntervalMap<>();
   final LinkedHashMap<Long, ForcedRequest> forcedRequests = new LinkedHashMap<>();
 
   // Derived from the streams, and therefore not part of a snapshot.
@@ -98,6 +102,8 @@ public final class Topic {
         .setCreationWallClockNanos(sealLog.getStartWallClockNanos())
         .setSettings(settings)
         .setSettingsVersion(settingsVersion)
+        .setEarlierExpiredPosition(earlierExpiredPosition)
+        .setRecoveryLog(recoveryLog)
         .setAppliedScopeChangeCount(scopeChanges.size())
         .addAllScopeChanges(
             scopeChanges.size() <= MAX_RECORDED_SCOPE_CHANGE_COUNT ? scopeChanges : List.of())

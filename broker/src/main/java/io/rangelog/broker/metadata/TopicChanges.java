@@ -82,6 +82,7 @@ final class TopicChanges {
       topic.settings = topic.settings.toBuilder().mergeFrom(change.getSettings()).build();
       // A member with a snapshot of an earlier release has not counted the earlier changes.
       topic.settingsVersion = Math.max(topic.settingsVersion + 1, metadata.elapsedNanos);
+      topic.earlierExpiredPosition = ExpiryBounds.computeHighestExpiredPosition(topic);
       // An assignment carries the retention.
       topic.openStreams.values().forEach(editor::raiseVersion);
     }

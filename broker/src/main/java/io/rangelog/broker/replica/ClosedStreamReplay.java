@@ -32,7 +32,7 @@ final class ClosedStreamReplay {
 
   /** The replica must hold all blocks through the closed end. */
   void start() {
-    for (SealedRun run : closure.getRunsList()) {
+    for (SealedRun run : listCoveredRuns()) {
       long coveredPosition =
           producerState.getCoveredThrough(
               HashInterval.fromProto(run.getInterval()), run.getStartPosition());
@@ -47,9 +47,19 @@ final class ClosedStreamReplay {
     }
   }
 
+  /**
+   * A lost run without any block may stand for history that retention had deleted. Its coverage
+   * would hide that the table lacks those records.
+   */
+  private List<SealedRun> listCoveredRuns() {
+    return closure.getRunsList().stream()
+        .filter(run -> !run.getLost() || closure.getEndPosition() > 0)
+        .toList();
+  }
+
   private void replayAfter(long position) {
     if (position >= closure.getEndPosition()) {
-      for (SealedRun run : closure.getRunsList()) {
+      for (SealedRun run : listCoveredRuns()) {
         // Earlier positions are covered too, but perhaps by an import.
         producerState.addCoverage(
             HashInterval.fromProto(run.getInterval()),

@@ -14,6 +14,7 @@ import io.rangelog.protocol.proto.Marker;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.Storage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,8 @@ final class ReplicaMetadata {
   static Optional<StoredStream> updateTopic(StoredStream metadata, TopicRecord topic) {
     TopicRecord stored = metadata.getStream().getTopic();
     if (topic.getSettingsVersion() <= stored.getSettingsVersion()
-        && topic.getAppliedScopeChangeCount() <= stored.getAppliedScopeChangeCount()) {
+        && topic.getAppliedScopeChangeCount() <= stored.getAppliedScopeChangeCount()
+        && topic.getRecoveryLog().getVersion() <= stored.getRecoveryLog().getVersion()) {
       return Optional.empty();
     }
     StoredStream.Builder updated = metadata.toBuilder();
@@ -70,9 +72,37 @@ final class ReplicaMetadata {
     return Optional.of(updated.build());
   }
 
-  static boolean hasLostRuns(@Nullable RecoveredStream stream) {
-    return stream != null
-        && parseMetadata(stream).getClosure().getRunsList().stream().anyMatch(SealedRun::getLost);
+  /**
+   * Returns {@code descriptor} with the stored recovery log. A repeated Close would otherwise
+   * rewrite the metadata after each recovery in the topic.
+   */
+  static StreamDescriptor retainRecoveryLog(StoredStream metadata, StreamDescriptor descriptor) {
+    TopicRecord stored = metadata.getStream().getTopic();
+    if (!stored.hasRecoveryLog()) {
+      return descriptor;
+    }
+    StreamDescriptor.Builder updated = descriptor.toBuilder();
+    updated.getTopicBuilder().setRecoveryLog(stored.getRecoveryLog());
+    return updated.build();
+  }
+
+  /**
+   * Returns whether a rebuild needs a copy although the shard knows its stream as closed: it has a
+   * lost run, or later settings than {@code settingsVersionsByTopicId}, which this updates.
+   */
+  static boolean hasRebuildEvidence(
+      @Nullable RecoveredStream stream, Map<Long, Long> settingsVersionsByTopicId) {
+    if (stream == null) {
+      return false;
+    }
+    StoredStream metadata = parseMetadata(stream);
+    long topicId = metadata.getStream().getTopicId();
+    long settingsVersion = metadata.getStream().getTopic().getSettingsVersion();
+    if (settingsVersion > settingsVersionsByTopicId.getOrDefault(topicId, 0L)) {
+      settingsVersionsByTopicId.put(topicId, settingsVersion);
+      return true;
+    }
+    return metadata.getClosure().getRunsList().stream().anyMatch(SealedRun::getLost);
   }
 
   static CopyList.Copy.Builder describeCopy(StreamReplica replica) {

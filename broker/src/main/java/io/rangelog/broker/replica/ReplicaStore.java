@@ -228,6 +228,7 @@ public final class ReplicaStore {
                 || ShardIds.getShard(id) != ShardIds.getShard(floorId));
     CopyList.Builder page =
         CopyList.newBuilder().setFloorId(floorId).setAfterStreamId(request.getAfterStreamId());
+    Map<Long, Long> settingsVersionsByTopicId = new HashMap<>();
     boolean scanning = false;
     Iterator<Long> remainingIds = streamIds.iterator();
     for (int sizeBytes = 0; remainingIds.hasNext() && sizeBytes < TARGET_COPY_LIST_BYTES; ) {
@@ -235,7 +236,8 @@ public final class ReplicaStore {
       boolean isSelected =
           streamId >= request.getFirstForgottenStreamId()
               || openStreamIds.contains(streamId)
-              || ReplicaMetadata.hasLostRuns(context.storage().findStream(streamId));
+              || ReplicaMetadata.hasRebuildEvidence(
+                  context.storage().findStream(streamId), settingsVersionsByTopicId);
       StreamReplica replica = isSelected ? find(streamId) : null;
       if (replica != null) {
         CopyList.Copy.Builder copy = ReplicaMetadata.describeCopy(replica);
@@ -245,6 +247,14 @@ public final class ReplicaStore {
                   streamId, _ -> new MarkerScanner(context, replica));
           scanning |= !scanner.advanceScan();
           scanner.findMarkers().ifPresent(copy::setMarkers);
+          if (copy.getMarkers().getEntriesCount()
+              > replica.getMetadata().getMarkers().getEntriesCount()) {
+            // The stored recovery log may be older than an open marker, so it excludes no recovery.
+            copy.getStreamBuilder()
+                .getTopicBuilder()
+                .getRecoveryLogBuilder()
+                .clearCompleteAfterStreamId();
+          }
         }
         page.addCopies(copy);
         sizeBytes += copy.build().getSerializedSize();

@@ -302,9 +302,11 @@ public final class StreamReplica {
     stopRole();
     boolean isOutdated =
         descriptor.getReplicaListVersion() < getDescriptor().getReplicaListVersion();
-    if (!wasClosed || (!isOutdated && !descriptor.equals(getDescriptor()))) {
+    StreamDescriptor updated =
+        wasClosed ? ReplicaMetadata.retainRecoveryLog(metadata, descriptor) : descriptor;
+    if (!wasClosed || (!isOutdated && !updated.equals(getDescriptor()))) {
       storeMetadata(
-          metadata.toBuilder().setStream(descriptor).setClosure(closure).clearMarkers().build());
+          metadata.toBuilder().setStream(updated).setClosure(closure).clearMarkers().build());
     }
     if (!wasClosed) {
       setState(new Closed(closure));

@@ -2,13 +2,16 @@ package io.rangelog.simulator.scripted;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
@@ -207,6 +210,124 @@ class MetadataRebuildTest {
   }
 
   @SeededTest
+  void retryOfAnExpiredRecordIsRefusedAndThatOfANewRecordIsStored(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendAndExpireRecord();
+
+    destroyBrokers(memberIds, firstIds.subList(1, 3));
+
+    assertRefused(0);
+    assertThat(sendRecord(1, Keys.UPPER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @SeededTest
+  void leaderWithoutTheStateOfExpiredRecordsCopiesIt(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    awaitResult(admin.forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
+    sendAndExpireRecord();
+    // The lower keys keep the table on these brokers, and the upper keys lose all their copies.
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    runForSeconds(10);
+
+    destroyBrokers(memberIds, List.of());
+
+    assertRefused(0);
+  }
+
+  @SeededTest
+  void retryOfARecordThatAnEarlierRetentionDeletedIsRefused(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendAndExpireRecord();
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(3_600_000));
+
+    destroyBrokers(memberIds, List.of());
+
+    assertRefused(0);
+    assertThat(sendRecord(1, Keys.UPPER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @SeededTest
+  void retryOfARecordThatTheSizeLimitDeletedIsRefused(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionBytes(1));
+    sendRecord(0, Keys.UPPER);
+    runForSeconds(5);
+    sendRecord(1, Keys.UPPER);
+    runForSeconds(10);
+    assertThat(readSequences(Keys.UPPER)).containsExactly(1);
+
+    destroyBrokers(memberIds, List.of());
+
+    assertRefused(0);
+    assertThat(sendRecord(2, Keys.UPPER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @SeededTest
+  void retryIsRefusedIfItsRecordMayHaveExpiredWithAllItsProducerState(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(4_000));
+    runForSeconds(1);
+    crashBroker(firstIds.getLast());
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    sendAndExpireRecord();
+
+    destroyBrokers(
+        memberIds, Stream.concat(firstIds.stream().limit(2), secondIds.stream()).toList());
+
+    assertRefused(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rebuild-stores-expired-retry.md",
+      withExceptions = AssertionError.class)
+  void retryIsRefusedIfItsRecordExpiredWhileTheOnlySurvivorWasCutOff() {
+    startCluster(1);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(4_000));
+    runForSeconds(1);
+    new FrameRules(network).hold(Frames.isTo(firstIds.getLast()));
+    runForSeconds(2);
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    sendAndExpireRecord();
+    List<Integer> otherIds = Stream.concat(firstIds.stream().limit(2), secondIds.stream()).toList();
+    Stream.concat(memberIds.stream(), otherIds.stream())
+        .forEach(brokerId -> cluster.getBroker(brokerId).losePower());
+    network.setInterceptor(null);
+
+    destroyBrokers(memberIds, otherIds);
+
+    assertRefused(0);
+  }
+
+  @SeededTest
+  void onlyCopyOnARestartedBrokerIsKeptIfItsStreamWasHandedOff(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    BrokerHost holder = cluster.getBroker(firstIds.getLast());
+    runForSeconds(1);
+    SimulatedDisk.Snapshot backup = holder.getDisk().takeSnapshot();
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    sendRecord(1, Keys.UPPER);
+    handOff(Keys.UPPER, secondIds);
+    sendRecord(2, Keys.UPPER);
+    holder.crash();
+    holder.restoreDisk(backup);
+    holder.crash();
+
+    destroyBrokers(memberIds, firstIds.subList(0, 2));
+
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 2, DATA_LOST);
+    assertThat(sendRecord(0, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  @SeededTest
   void followersKnowTheLatestSettings(long seed) {
     startCluster(seed);
     createTopic(firstIds);
@@ -241,6 +362,45 @@ class MetadataRebuildTest {
     assertThat(readSequences(Keys.UPPER)).contains(0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rebuild-reverts-retention.md",
+      withExceptions = AssertionError.class)
+  void retentionThatWasRaisedWhileTheSurvivorWasDownDeletesNothing() {
+    startCluster(1);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(60_000));
+    sendRecord(0, Keys.UPPER);
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    runForSeconds(3);
+    crashBroker(firstIds.getFirst());
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(3_600_000));
+
+    destroyBrokers(
+        memberIds, Stream.concat(firstIds.stream().skip(1), secondIds.stream()).toList());
+    runForSeconds(70);
+
+    assertThat(readSequences(Keys.UPPER)).contains(0);
+  }
+
+  @SeededTest
+  void outdatedMetadataLearnsARaisedRetentionFromAStreamThatItHoldsClosed(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(60_000));
+    sendRecord(0, Keys.UPPER);
+    handOff(Keys.UPPER, memberIds.subList(0, 3));
+    runForSeconds(3);
+    crashBroker(memberIds.getLast());
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(3_600_000));
+    runForSeconds(2);
+
+    destroyBrokers(memberIds.subList(0, 4), List.of());
+    runForSeconds(70);
+
+    assertThat(readSequences(Keys.UPPER)).contains(0);
+  }
+
   @SeededTest
   void unacknowledgedRecordOfAFailedLeaderIsNotServedBesideItsRetry(long seed) {
     startCluster(seed);
@@ -262,7 +422,7 @@ class MetadataRebuildTest {
     // Record 1 survives if its stream has a replica outside the destroyed brokers.
     List<Integer> sequences = readSequences(Keys.UPPER);
     assertThat(sequences.stream().filter(sequence -> sequence != DATA_LOST).toList())
-        .isIn(List.of(0, 1, 2), List.of(2));
+        .isIn(List.of(0, 1, 2), List.of(0, 2));
     assertThat(sendRecord(1, Keys.UPPER))
         .isEqualTo(sequences.contains(1) ? SendResult.DUPLICATE : SendResult.APPENDED);
   }
@@ -424,6 +584,21 @@ class MetadataRebuildTest {
     handOff(Keys.UPPER, brokerIds);
     producer = awaitResult(client.createProducerAsync(TOPIC_NAME, "producer"));
     runForSeconds(1);
+  }
+
+  private void sendAndExpireRecord() {
+    alterTopic(TopicSettings.newBuilder().setRetentionMillis(4_000));
+    sendRecord(0, Keys.UPPER);
+    runForSeconds(15);
+    assertThat(readSequences(Keys.UPPER)).isEmpty();
+  }
+
+  private void assertRefused(int sequence) {
+    assertThatThrownBy(() -> sendRecord(sequence, Keys.UPPER))
+        .cause()
+        .isInstanceOfSatisfying(
+            RangelogException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.STALE_SEQUENCE));
   }
 
   private void alterTopic(TopicSettings.Builder settings) {

@@ -1,6 +1,8 @@
 package io.rangelog.broker.coordinator.rebuild;
 
+import io.rangelog.broker.metadata.RecoveryLogs;
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
@@ -8,6 +10,7 @@ import io.rangelog.protocol.IntervalMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,12 @@ final class HistoryBuilder {
     }
     StreamEvidence stream = getStream(descriptor.getStreamId());
     TopicRecord topic = descriptor.getTopic();
+    for (RecoveryLog.Entry recovery : topic.getRecoveryLog().getEntriesList()) {
+      StreamEvidence recovered = streamsById.get(recovery.getStreamId());
+      if (recovered != null) {
+        recovered.limitEnd(recovery.getEndPosition());
+      }
+    }
     // Without the masks of its producer IDs, the retries of its records would be stored again.
     if (stream.isForgotten() && topic.getScopeChangesCount() < topic.getAppliedScopeChangeCount()) {
       stream.limitEnd(0);
@@ -65,25 +74,53 @@ final class HistoryBuilder {
   }
 
   /**
-   * A later run that does not continue a stream's span proves a recovery of that stream, at an
+   * If a later run does not continue a stream's span, a recovery may have closed that stream, at an
    * unknown end. The records above that end were never acknowledged, and the later run may have
-   * their retries, so the stream keeps only what is known to be committed.
+   * their retries, so the stream keeps only what is known to be committed. That includes the whole
+   * span if the later run's stream knows that there was no such recovery.
    */
   private void limitUndecidedEnds(List<Run> spans) {
     Set<Long> startPositions = new HashSet<>();
     spans.forEach(span -> startPositions.add(span.startPosition()));
     knownEnds.getEntries().forEach(end -> startPositions.add(end.value()));
-    IntervalMap<Long> nextStarts = createNextStarts();
+    Map<Long, Long> provenEndsByStreamId = new HashMap<>();
+    Map<Long, Long> unprovenEndsByStreamId = new HashMap<>();
+    IntervalMap<Run> nextSpans = new IntervalMap<>();
     for (Run span : selectUnknownRuns(spans)) {
       StreamEvidence stream = getStream(span.streamId());
-      if (stream.hasUndecidedEnd()
-          && nextStarts.getEntries(span.interval()).stream()
-              .map(IntervalMap.Entry::value)
-              .anyMatch(next -> next < span.endPosition() && next != stream.getEndPosition())) {
-        stream.limitEnd(stream.computeCommittedPosition(startPositions));
+      long endPosition = Math.min(span.endPosition(), stream.getEndPosition());
+      for (IntervalMap.Entry<Run> next : nextSpans.getEntries(span.interval())) {
+        if (stream.hasUndecidedEnd() && next.value().startPosition() != endPosition) {
+          (isHandedOff(stream, endPosition, next.value())
+                  ? provenEndsByStreamId
+                  : unprovenEndsByStreamId)
+              .merge(span.streamId(), endPosition, Math::max);
+        }
       }
-      nextStarts.put(span.interval(), span.startPosition());
+      nextSpans.put(span.interval(), span);
     }
+    unprovenEndsByStreamId.forEach(
+        (streamId, endPosition) -> {
+          StreamEvidence stream = getStream(streamId);
+          long committedPosition =
+              Math.max(
+                  stream.computeCommittedPosition(startPositions),
+                  provenEndsByStreamId.getOrDefault(streamId, 0L));
+          if (committedPosition < endPosition) {
+            stream.limitEnd(committedPosition);
+          }
+        });
+  }
+
+  /**
+   * Returns whether a committed end marker at or above {@code endPosition} has ended a span of
+   * {@code stream}. Without a recovery, nothing else lets {@code next} own those keys.
+   */
+  private boolean isHandedOff(StreamEvidence stream, long endPosition, Run next) {
+    return stream.hasMarkers()
+        && endPosition < next.startPosition()
+        && RecoveryLogs.excludesRecovery(
+            getStream(next.streamId()).getRecoveryLog(), stream.getStreamId());
   }
 
   /** Returns the parts of {@code runs} that start at or above the known history, latest first. */

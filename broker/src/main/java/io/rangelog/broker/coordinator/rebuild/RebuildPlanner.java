@@ -1,8 +1,11 @@
 package io.rangelog.broker.coordinator.rebuild;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ExpiryBounds;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,7 @@ public final class RebuildPlanner {
   private final long forgottenPosition;
   private final Map<Long, NavigableMap<Long, StreamEvidence>> streamsByTopicId = new TreeMap<>();
   private final Map<Long, StreamClosure> closuresByStreamId = new HashMap<>();
+  private final Map<Long, List<TopicRecord>> closedRecordsByTopicId = new HashMap<>();
   private final Set<Long> deletedStreamIds = new HashSet<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final List<Change.Builder> changes = new ArrayList<>();
@@ -91,6 +96,11 @@ public final class RebuildPlanner {
             stream.getStreamId(),
             copy.getClosure(),
             (first, second) -> first.getLossEpoch() >= second.getLossEpoch() ? first : second);
+        if (stream.hasTopic() && metadata.findClosedStream(stream.getStreamId()) != null) {
+          closedRecordsByTopicId
+              .computeIfAbsent(stream.getTopicId(), _ -> new ArrayList<>())
+              .add(stream.getTopic());
+        }
       } else if (!isForgotten || stream.hasTopic()) {
         // Earlier releases stored no topic record.
         getStreams(stream.getTopicId())
@@ -146,12 +156,14 @@ public final class RebuildPlanner {
   /** Combines the latest settings with the latest complete list of scope changes. */
   private TopicRecord selectRecord(long topicId) {
     List<TopicRecord> records =
-        Stream.concat(
+        Stream.of(
                 Stream.ofNullable(metadata.findTopic(topicId)).map(Topic::createRecord),
+                closedRecordsByTopicId.getOrDefault(topicId, List.of()).stream(),
                 getStreams(topicId).values().stream()
                     .flatMap(StreamEvidence::listDescriptors)
                     .filter(StreamDescriptor::hasTopic)
                     .map(StreamDescriptor::getTopic))
+            .flatMap(Function.identity())
             .toList();
     return selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion))
         .toBuilder()
@@ -217,7 +229,44 @@ public final class RebuildPlanner {
       }
     }
     addSuccessors(reopening, streams, lastOwnerIds);
+    addExpiryBounds(reopening, record, streams, runs);
     changes.add(Change.newBuilder().setReopenTopic(reopening));
+  }
+
+  /**
+   * Retention deletes the oldest streams first, so nothing has expired above the start of a key's
+   * last run if its stream is still open. {@code runs} has the earliest first.
+   */
+  private void addExpiryBounds(
+      Change.ReopenTopic.Builder reopening,
+      TopicRecord record,
+      Map<Long, StreamEvidence> streams,
+      List<Run> runs) {
+    long topicBound =
+        ExpiryBounds.computeBound(
+            record, Math.max(forgottenPosition, services.loop().getWallClockNanos()));
+    IntervalMap<Long> bounds = new IntervalMap<>();
+    bounds.put(HashInterval.ALL, topicBound);
+    Map<Long, IntervalMap<Long>> openStartsByStreamId = new HashMap<>();
+    for (Run run : runs) {
+      bounds.put(run.interval(), topicBound);
+      if (!deletedStreamIds.contains(run.streamId())) {
+        openStartsByStreamId
+            .computeIfAbsent(run.streamId(), id -> requireNonNull(streams.get(id)).getOpenStarts())
+            .getEntries(run.interval())
+            .stream()
+            .filter(start -> start.value() == run.startPosition())
+            .forEach(start -> bounds.put(start.interval(), Math.min(topicBound, start.value())));
+      }
+    }
+    for (IntervalMap.Entry<Long> bound : bounds.getEntries()) {
+      if (bound.value() > 0) {
+        reopening
+            .addExpiryBoundsBuilder()
+            .setInterval(bound.interval().toProto())
+            .setPosition(bound.value());
+      }
+    }
   }
 
   /** A filler block would otherwise hide a loss whose log entry is lost. */

@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.proto.CopyList.Copy;
 import io.rangelog.broker.proto.OwnershipMarkers;
 import io.rangelog.broker.proto.SealedRun;
@@ -100,19 +101,43 @@ final class StreamEvidence {
     if (closure.isPresent()) {
       return closure.get().getRunsList().stream().map(this::createSpan).toList();
     }
-    Optional<Copy> marked =
-        copiesByBrokerId.values().stream()
-            .filter(Copy::hasMarkers)
-            .filter(copy -> copy.getLastPosition() >= getEndPosition())
-            .findFirst();
-    if (marked.isPresent()) {
-      return readSpans(marked.get().getMarkers());
+    Optional<OwnershipMarkers> markers = findMarkers();
+    if (markers.isPresent()) {
+      return readSpans(markers.get());
     }
     return openStream == null
         ? List.of()
         : openStream.getOwnershipStarts().stream()
             .map(start -> new Run(streamId, start.interval(), start.value(), OPEN_END, 0))
             .toList();
+  }
+
+  /**
+   * Returns the starts of the spans that the stream is taken to own still. A single copy on a
+   * restarted broker gives none, because that broker may have been down for any time.
+   */
+  IntervalMap<Long> getOpenStarts() {
+    IntervalMap<Long> starts = new IntervalMap<>();
+    if (hasUndecidedEnd() && computeCommittedPosition(Set.of()) > 0) {
+      listSpans().stream()
+          .filter(span -> span.endPosition() == OPEN_END)
+          .forEach(span -> starts.put(span.interval(), span.startPosition()));
+    }
+    return starts;
+  }
+
+  /** Returns the latest log of any copy, which is no older than the Open of any surviving span. */
+  RecoveryLog getRecoveryLog() {
+    return copiesByBrokerId.values().stream()
+        .filter(copy -> copy.hasClosure() || copy.getLastPosition() >= getEndPosition())
+        .map(copy -> copy.getStream().getTopic().getRecoveryLog())
+        .max(Comparator.comparingLong(RecoveryLog::getVersion))
+        .orElse(RecoveryLog.getDefaultInstance());
+  }
+
+  /** Returns whether {@link #listSpans} has each end marker of the blocks that count. */
+  boolean hasMarkers() {
+    return findMarkers().isPresent();
   }
 
   /** Returns the parts of the spans of which a copy holds every record. */
@@ -199,6 +224,13 @@ final class StreamEvidence {
         .filter(Copy::hasClosure)
         .map(Copy::getClosure)
         .max(Comparator.comparingLong(StreamClosure::getLossEpoch));
+  }
+
+  private Optional<OwnershipMarkers> findMarkers() {
+    return copiesByBrokerId.values().stream()
+        .filter(copy -> copy.hasMarkers() && copy.getLastPosition() >= getEndPosition())
+        .map(Copy::getMarkers)
+        .findFirst();
   }
 
   private Run createSpan(SealedRun run) {

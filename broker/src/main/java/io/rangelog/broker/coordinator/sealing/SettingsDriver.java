@@ -7,13 +7,17 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.proto.ReplicaStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats Close for each disk's newest closed copy of an altered topic, until that copy stores the
  * present settings. A rebuild from closed copies alone would otherwise apply an outdated retention.
  */
 public final class SettingsDriver {
-  private record Update(long settingsVersion, Map<ReplicaId, Long> pendingStreamIdsByReplica) {}
+  private record Update(
+      long settingsVersion,
+      Map<ReplicaId, Long> streamIdsByReplica,
+      Map<ReplicaId, Long> pendingStreamIdsByReplica) {}
 
   private final Services services;
   private final Map<Long, Update> updatesByTopicId = new LinkedHashMap<>();
@@ -36,7 +40,9 @@ public final class SettingsDriver {
         continue;
       }
       Update update = updatesByTopicId.get(topic.getTopicId());
-      if (update == null || update.settingsVersion() != topic.getSettingsVersion()) {
+      if (update == null
+          || update.settingsVersion() != topic.getSettingsVersion()
+          || hasRemovedCopy(update)) {
         update = createUpdate(topic);
         updatesByTopicId.put(topic.getTopicId(), update);
       }
@@ -52,13 +58,24 @@ public final class SettingsDriver {
         stream.replicas().forEach(replica -> streamIdsByReplica.put(replica, stream.streamId()));
       }
     }
-    return new Update(topic.getSettingsVersion(), streamIdsByReplica);
+    return new Update(
+        topic.getSettingsVersion(), streamIdsByReplica, new LinkedHashMap<>(streamIdsByReplica));
+  }
+
+  /** Returns whether a selected copy has left its disk, whose older copies may be outdated. */
+  private boolean hasRemovedCopy(Update update) {
+    return update.streamIdsByReplica().entrySet().stream()
+        .anyMatch(copy -> findListingStream(copy.getKey(), copy.getValue()) == null);
+  }
+
+  private @Nullable ClosedStream findListingStream(ReplicaId replica, long streamId) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    return stream != null && stream.replicas().contains(replica) ? stream : null;
   }
 
   private void sendCloseIfListed(ReplicaId replica, long streamId) {
-    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    ClosedStream stream = findListingStream(replica, streamId);
     if (stream != null
-        && stream.replicas().contains(replica)
         && services.brokers().getView().isAlive(replica.brokerId())
         && services.brokers().getCurrentReplica(replica).equals(replica)) {
       services.sender().sendClose(replica.brokerId(), stream);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.proto.CopyList.Copy;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -37,7 +38,6 @@ class HistoryBuilderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
   void endMarkerThatNoRunContinuesProvesNoCommit() {
     Copy.Builder copy = createOpenCopy(1, 0, 80).setCommittedPosition(40);
     copy.getMarkersBuilder()
@@ -49,6 +49,61 @@ class HistoryBuilderTest {
 
     assertThat(buildRuns(copy, createOpenCopy(3, 100, 200)))
         .containsExactly(tuple(1L, 0L, 40L), tuple(3L, 100L, 200L));
+  }
+
+  @Test
+  void copyKeepsAllBlocksIfALaterStreamExcludesItsRecovery() {
+    Copy.Builder later = createOpenCopy(3, 100, 200);
+    getRecoveryLog(later).setCompleteAfterStreamId(0);
+
+    assertThat(buildRuns(createOpenCopy(1, 0, 80), later))
+        .containsExactly(tuple(1L, 0L, 80L), tuple(3L, 100L, 200L));
+  }
+
+  @Test
+  void recoveryLogThatMayHaveDroppedTheStreamProvesNoCommit() {
+    Copy.Builder later = createOpenCopy(3, 100, 200);
+    getRecoveryLog(later).setCompleteAfterStreamId(1);
+
+    assertThat(buildRuns(createOpenCopy(1, 0, 80).setCommittedPosition(40), later))
+        .containsExactly(tuple(1L, 0L, 40L), tuple(3L, 100L, 200L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rebuild-gives-up-undecided-stream.md",
+      withExceptions = AssertionError.class)
+  void onlyCopyIsKeptAfterMoreRecoveriesThanTheLogHolds() {
+    Copy.Builder later = createOpenCopy(20, 100, 200);
+    getRecoveryLog(later).setCompleteAfterStreamId(2);
+
+    assertThat(buildRuns(createOpenCopy(1, 0, 80), later))
+        .containsExactly(tuple(1L, 0L, 80L), tuple(20L, 100L, 200L));
+  }
+
+  @Test
+  void ownRecoveryLogProvesNoCommit() {
+    Copy.Builder copy = createOpenCopy(1, 0, 80).setCommittedPosition(40);
+    getRecoveryLog(copy).setCompleteAfterStreamId(0);
+
+    assertThat(buildRuns(copy, createOpenCopy(3, 100, 200)))
+        .containsExactly(tuple(1L, 0L, 40L), tuple(3L, 100L, 200L));
+  }
+
+  @Test
+  void loggedRecoveryCutsAnUncommittedEndMarkerThatARunContinues() {
+    Copy.Builder copy = createOpenCopy(1, 0, 80);
+    copy.getMarkersBuilder()
+        .addEntriesBuilder()
+        .setPosition(80)
+        .getMarkerBuilder()
+        .setKind(Marker.Kind.END)
+        .setInterval(HashInterval.ALL.toProto());
+    Copy.Builder successor = createOpenCopy(2, 80, 200);
+    getRecoveryLog(successor).addEntriesBuilder().setStreamId(1).setEndPosition(50);
+
+    assertThat(buildRuns(copy, successor))
+        .containsExactly(tuple(1L, 0L, 50L), tuple(2L, 80L, 200L));
   }
 
   @Test
@@ -79,6 +134,10 @@ class HistoryBuilderTest {
     copy.getStreamBuilder().getTopicBuilder().setAppliedScopeChangeCount(100);
 
     assertThat(buildRuns(copy)).isEmpty();
+  }
+
+  private static RecoveryLog.Builder getRecoveryLog(Copy.Builder copy) {
+    return copy.getStreamBuilder().getTopicBuilder().getRecoveryLogBuilder();
   }
 
   private static Copy.Builder createOpenCopy(long streamId, long startPosition, long lastPosition) {
