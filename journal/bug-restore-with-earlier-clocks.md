@@ -1,28 +1,55 @@
 # After a restore with earlier clocks, cursors skipped records and generations fell
 
 This was left open by the fixes of [stream IDs](bug-reused-stream-ids.md) and [generations](bug-generations-reused-after-restore.md), whose bugs
-independent model testers found. **It is fixed unless every machine is replaced too.**
+independent model testers found.
 
 **How it showed.** In the simulator, a cluster was restored with its clocks a day behind. A cursor from after the backup then skipped every new
 record, and a new worker got a lower generation than an earlier one. D13 says that no promise depends on clocks.
 
 **Cause.** Only the wall clock put the new positions and generations above those of the abandoned history.
 
-**Fix.** The state directory, which is never restored, holds the highest position and generation that its broker has had (`MachineWatermarks`).
+## First fix: the machines remember
+
+The state directory, which is never restored, holds the highest position and generation that its broker has had (`MachineWatermarks`).
 The ballot after a restore of the whole cluster asks every broker, and its first entry carries the maximum. The shard seals the restored open streams at
-that position or above, and continues above that generation. The cursor's format is unchanged, and running consumers need to learn nothing.
+that position or above, and continues above that generation. New machines remember nothing, so cursors still skipped there.
 
-**Test.** `CursorRestoreTest`. Four tests of `GroupRestoreTest` now replace the machines, so that they still need the rules that they cover.
+## Second fix: cursors name their timeline
 
-**Cost.** The watermark covers all topics. If the append times of one topic are ahead at a restore, those of every topic continue from there.
+Each such ballot adds a *fork* to the shard's `Timeline`: a random ID, and that seal position, which now also covers every block on the disks and
+every seal in the metadata. So all that survived is at or below the fork, and every new record is above it. A cursor carries its timeline.
+When it meets another one, its positions fall to the first fork that it lacks. That changes no cursor of the surviving history.
+
+| Holder of positions | Learns of a fork from | Then |
+|---|---|---|
+| A new consumer, an end cursor, a reset | The routes | Starts from the rebased cursor |
+| A running consumer | `Locate`, which it needs to leave a recovered stream | Drops its subscriptions, and rebases in the order of its prefetch queue |
+| A worker | A lookup at each new epoch of its group's shard, or its consumer | Rebases its lines, and each older batch or row that it meets |
+| A group's cursor | A commit | Takes the commit's timeline if that is later, or if the worker has looked it up in the present epoch |
+
+Cursors of the released formats stand for the timeline without forks, which is true of them, so they are covered too. A start time in the future is
+marked in the cursor, because it would otherwise fall at a plain reboot of all machines.
+
+### Options that were dropped
+
+- An epoch for each step of the cursor, as first designed. One position per fork for all keys makes the rebase a function of two timelines, so `merge` can apply it by itself.
+- The epoch's ID alone. A backup is often followed by a reboot, so the abandoned cursor has an epoch that the restored cluster never knew. Only its ancestors tell where it left.
+- Accepting a position that lies in the downtime of any restart. After the clocks are corrected and the cluster is restarted again, the abandoned position lies in that second gap.
+- Refusing an abandoned cursor. With right clocks it has always worked.
+
+**Tests.** `TimelineRestoreTest`, `TimelineTest` and `CursorRestoreTest`. Four tests of `GroupRestoreTest` replace the machines, so that they still need the rules that they cover.
+
+## Cost
+
+- A reboot of all machines cannot be told from a restore. Each adds 13 bytes to every cursor, up to 115 in all, and such cursors have version 2.
+- `merge` refuses two cursors whose timelines both have a fork that the other lacks, since either could be the abandoned one. `resolveCursor` rebases them.
+- After such a reboot, a running consumer subscribes again, and a worker waits for its topic's coordinator before it takes its new generation.
+- The fork's position covers all topics. If the append times of one topic are ahead at a restore, those of every topic continue from there.
 
 ## What remains
 
-If every broker is also restored on a new machine, the cluster holds no evidence of the abandoned history
-(`CursorRestoreTest#cursorOfTheAbandonedHistoryYieldsTheNewRecordsOnNewMachines`, expected to fail). After a power loss, the watermarks may lack their
-last half minute, so clocks that also go back can hide that much.
-
-- For generations, no fix is possible then: no worker, store or broker remembers the later value.
-- For cursors, an epoch in the cursor would work. It was designed, but not built. `merge` and a group's commits combine positions from different
-  times, so each step of the cursor needs its own epoch. A position of an earlier epoch must then fall to the restore's seal, but the group table, the
-  stores' claims and `CursorHistory` all rely on positions that only rise. Cursors of the released formats would still have no epoch.
+- For generations on new machines with earlier clocks, no fix is possible if every worker has ended and there is no store. The restored disks, the new machines and
+  the new worker are then the same whatever the abandoned history has issued, so some abandoned history has passed any value that they choose.
+- A timeline lists 8 forks. If the one at which a cursor left is older, the cursor falls only to a later fork, and so depends on the clocks as before.
+- If an older backup is restored and then a newer one, a cursor from between the two restores passes the records that only the newer backup has, whatever the clocks say.
+  That is by reading, and was so before.

@@ -10,6 +10,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.Base64;
 import java.util.List;
@@ -22,7 +23,7 @@ class CursorFuzzTest {
     IntervalMap<Long> positions = new IntervalMap<>();
     positions.put(HashInterval.ALL.getLowerHalf(), 1L << 60);
     positions.put(new HashInterval(-1000, -7), 5L);
-    byte[] bytes = CursorCodec.encode(new TopicCursor(1, 2, positions));
+    byte[] bytes = CursorCodec.encode(new TopicCursor(1, 2, positions, Timeline.INITIAL));
     return Stream.of(bytes, Cursor.parse(bytes).encode().getBytes(UTF_8));
   }
 

@@ -7,6 +7,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
@@ -41,6 +42,9 @@ final class Group {
    */
   @Nullable IntervalMap<Long> startLine;
 
+  /** Of both lines. */
+  Timeline timeline;
+
   boolean usesCheckpointStore;
 
   // Both describe a reset that no checkpoint store is known to have applied, or are 0.
@@ -59,16 +63,17 @@ final class Group {
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
 
-  Group(GroupKey key, IntervalMap<Long> line, LongSupplier generations) {
+  Group(GroupKey key, TopicCursor cursor, LongSupplier generations) {
     this.key = key;
-    this.line = line;
+    this.line = cursor.positions();
+    this.timeline = cursor.timeline();
     this.generations = generations;
   }
 
   static Group fromSnapshot(GroupSnapshot.Group snapshot, LongSupplier generations) {
     TopicCursor cursor = CursorCodec.decode(snapshot.getCursor().toByteArray());
     GroupKey key = new GroupKey(snapshot.getTopicName(), cursor.topicId(), snapshot.getName());
-    Group group = new Group(key, cursor.positions(), generations);
+    Group group = new Group(key, cursor, generations);
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
     group.resetGeneration = snapshot.getResetGeneration();
     group.resetId = snapshot.getResetId();
@@ -308,6 +313,6 @@ final class Group {
     }
     int topicNameHash = TopicCursor.hashTopicName(key.topicName());
     return ByteString.copyFrom(
-        CursorCodec.encode(new TopicCursor(key.topicId(), topicNameHash, positions)));
+        CursorCodec.encode(new TopicCursor(key.topicId(), topicNameHash, positions, timeline)));
   }
 }

@@ -10,6 +10,8 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupStatus;
 import java.util.Collection;
@@ -113,7 +115,7 @@ final class GroupTable {
     Group group =
         existing != null
             ? existing
-            : new Group(key, decodeLine(join.getStartCursor()), generations::createGeneration);
+            : new Group(key, decodeCursor(join.getStartCursor()), generations::createGeneration);
     Outcome admission = existing == null ? checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
@@ -164,7 +166,7 @@ final class GroupTable {
     if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
       // The progress so far is that of another store, and thus the start of this one.
       group.storeId = heartbeat.getStoreId();
-      setLines(group, group.line, null);
+      setLines(group, group.timeline, group.line, null);
     }
     if (!heartbeat.getCursor().isEmpty()) {
       Outcome outcome = commitCursor(group, worker, heartbeat);
@@ -193,24 +195,37 @@ final class GroupTable {
   }
 
   private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {
+    TopicCursor cursor = decodeCursor(heartbeat.getCursor());
+    // A worker looks up the topic's timeline before it names a new epoch.
+    Timeline timeline =
+        heartbeat.getEpochId() == generations.getEpochId()
+                || group.timeline.isPrefixOf(cursor.timeline())
+            ? group.timeline.advanceTo(cursor.timeline())
+            : group.timeline;
+    IntervalMap<Long> line = timeline.rebaseLine(group.line, group.timeline);
     IntervalMap<Long> committed =
-        PositionLines.restrictLine(decodeLine(heartbeat.getCursor()), worker.ownedKeys());
+        PositionLines.restrictLine(cursor.rebaseOnto(timeline).positions(), worker.ownedKeys());
     if (heartbeat.getCursorSequence() == 0) {
-      return setLines(group, PositionLines.mergeLines(group.line, committed), null);
+      return setLines(group, timeline, PositionLines.mergeLines(line, committed), null);
     }
     if (heartbeat.getCursorSequence() < worker.cursorSequence()) {
       return Outcome.OK;
     }
     // The store decides, and a restore of it moves the cursor back.
     group.setCursorSequence(worker.workerId(), heartbeat.getCursorSequence());
-    return setLines(group, PositionLines.overlayLine(group.line, committed), group.getStartLine());
+    return setLines(
+        group,
+        timeline,
+        PositionLines.overlayLine(line, committed),
+        timeline.rebaseLine(group.getStartLine(), group.timeline));
   }
 
   private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset, long resetId) {
     if (group == null || !group.getWorkers().isEmpty()) {
       return refuseChange(group);
     }
-    Outcome outcome = setLines(group, decodeLine(reset.getCursor()), null);
+    TopicCursor cursor = decodeCursor(reset.getCursor());
+    Outcome outcome = setLines(group, cursor.timeline(), cursor.positions(), null);
     if (outcome.isOk()) {
       group.startReset(resetId);
     }
@@ -257,11 +272,15 @@ final class GroupTable {
   }
 
   private Outcome setLines(
-      Group group, IntervalMap<Long> line, @Nullable IntervalMap<Long> startLine) {
+      Group group,
+      Timeline timeline,
+      IntervalMap<Long> line,
+      @Nullable IntervalMap<Long> startLine) {
     int stepCount = Group.countSteps(line, startLine);
     Outcome outcome = checkStepCount(group.getStepCount(), stepCount);
     if (outcome.isOk()) {
       cursorStepCount += stepCount - group.getStepCount();
+      group.timeline = timeline;
       group.line = line;
       group.startLine = startLine;
     }
@@ -280,7 +299,7 @@ final class GroupTable {
     return Outcome.OK;
   }
 
-  private static IntervalMap<Long> decodeLine(ByteString cursor) {
-    return CursorCodec.decode(cursor.toByteArray()).positions();
+  private static TopicCursor decodeCursor(ByteString cursor) {
+    return CursorCodec.decode(cursor.toByteArray());
   }
 }

@@ -21,6 +21,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -367,7 +368,8 @@ class GroupShardTest {
 
   private static ByteString encodeLine(IntervalMap<Long> line) {
     return ByteString.copyFrom(
-        CursorCodec.encode(new TopicCursor(TOPIC_ID, TopicCursor.hashTopicName(TOPIC), line)));
+        CursorCodec.encode(
+            new TopicCursor(TOPIC_ID, TopicCursor.hashTopicName(TOPIC), line, Timeline.INITIAL)));
   }
 
   private final class Context implements ShardContext<GroupShard.Result<Effects>> {

@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.PrefetchQueue.Advance;
 import io.rangelog.client.consume.PrefetchQueue.Item;
+import io.rangelog.client.consume.PrefetchQueue.Rebase;
 import io.rangelog.client.consume.PrefetchQueue.Records;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.IntervalMap;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchReader {
   private final PrefetchQueue queue;
-  private final @Nullable IntervalMap<Long> endLine;
+  private @Nullable IntervalMap<Long> endLine;
 
   /** Null to return all keys. The cursor selects a hash, which other keys may share. */
   private final byte @Nullable [] key;
@@ -42,8 +43,7 @@ final class BatchReader {
   BatchReader(PrefetchQueue queue, ResolvedStart start, @Nullable ByteString key) {
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
-    // Without its key, a record cannot be compared with the end line.
-    this.endLine = start.positionsOnly() ? null : start.endLine();
+    this.endLine = findComparableEndLine(start);
     this.cursor = new CursorHistory(start.cursor(), start.endLine());
   }
 
@@ -88,6 +88,9 @@ final class BatchReader {
         for (IntervalMap.Entry<Long> entry : advance.positions().getEntries()) {
           cursor = cursor.advanceIntervals(IntervalSet.of(entry.interval()), entry.value());
         }
+      } else if (item instanceof Rebase rebase) {
+        cursor = cursor.rebaseOnto(rebase.start());
+        endLine = findComparableEndLine(rebase.start());
       } else if (item instanceof Records next
           && decodeRecords(next, batchToken, records, maxRecordCount)) {
         releasedBytes += next.sizeBytes();
@@ -135,6 +138,11 @@ final class BatchReader {
     readRecordCount = 0;
     cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getThroughPosition());
     return true;
+  }
+
+  /** Without its key, a record cannot be compared with the end line. */
+  private static @Nullable IntervalMap<Long> findComparableEndLine(ResolvedStart start) {
+    return start.positionsOnly() ? null : start.endLine();
   }
 
   private boolean matchesKey(RecordView record) {

@@ -75,6 +75,12 @@ final class CursorHistory {
     return new CursorHistory(start, advancedIntervals, newPosition);
   }
 
+  /** Returns this cursor in the timeline of {@code start}, and with its end line. */
+  CursorHistory rebaseOnto(ResolvedStart start) {
+    return new CursorHistory(
+        computeTopicCursor().rebaseOnto(start.cursor().timeline()), start.endLine());
+  }
+
   Cursor computeCursor() {
     return toCursor(computeTopicCursor());
   }

@@ -4,15 +4,15 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The fetch positions of one consumer. Each advance is also put into the prefetch queue. */
 final class FetchProgress {
   private final PrefetchQueue queue;
-  private final IntervalMap<Long> positions;
-  private final @Nullable IntervalMap<Long> endLine;
+  private ResolvedStart start;
+  private IntervalMap<Long> positions;
 
   /** The keys that have not reached their end. */
   private IntervalSet unfinishedIntervals;
@@ -20,11 +20,9 @@ final class FetchProgress {
   FetchProgress(ResolvedStart start, PrefetchQueue queue) {
     this.queue = queue;
     this.positions = new IntervalMap<>(start.cursor().positions());
-    this.endLine = start.endLine();
+    this.start = start;
     this.unfinishedIntervals = start.cursor().getIntervals();
-    for (IntervalMap.Entry<Long> entry : positions.getEntries()) {
-      removeFinishedIntervals(IntervalSet.of(entry.interval()), entry.value());
-    }
+    removeAllFinishedIntervals();
   }
 
   static List<IntervalPosition> toProto(IntervalMap<Long> line) {
@@ -36,6 +34,20 @@ final class FetchProgress {
                     .setPosition(entry.value())
                     .build())
         .toList();
+  }
+
+  /** Returns the consumer's bounds in the timeline of the positions. */
+  ResolvedStart getStart() {
+    return start;
+  }
+
+  /** Lowers the positions and the end line that {@code timeline} has abandoned. */
+  void rebaseOnto(Timeline timeline) {
+    positions =
+        new IntervalMap<>(start.cursor().withPositions(positions).rebaseOnto(timeline).positions());
+    start = start.rebaseOnto(timeline);
+    removeAllFinishedIntervals();
+    queue.addRebase(start);
   }
 
   IntervalSet getUnfinishedIntervals() {
@@ -56,7 +68,7 @@ final class FetchProgress {
     IntervalSet intervals = delivery.getIntervals();
     if (delivery.getRecordCount() == 0) {
       advanceIntervals(intervals, delivery.getThroughPosition());
-    } else if (endLine == null || !unfinishedIntervals.intersect(intervals).isEmpty()) {
+    } else if (start.endLine() == null || !unfinishedIntervals.intersect(intervals).isEmpty()) {
       CursorHistory.raisePositions(positions, intervals, delivery.getThroughPosition());
       boolean reachesEnd = removeFinishedIntervals(intervals, delivery.getThroughPosition());
       queue.addRecords(delivery, payloadBytes, reachesEnd);
@@ -70,8 +82,15 @@ final class FetchProgress {
     queue.addAdvance(intervals, position);
   }
 
+  private void removeAllFinishedIntervals() {
+    for (IntervalMap.Entry<Long> entry : positions.getEntries()) {
+      removeFinishedIntervals(IntervalSet.of(entry.interval()), entry.value());
+    }
+  }
+
   /** Returns whether the end of any of {@code intervals} is at or below {@code position}. */
   private boolean removeFinishedIntervals(IntervalSet intervals, long position) {
+    IntervalMap<Long> endLine = start.endLine();
     if (endLine == null) {
       return false;
     }

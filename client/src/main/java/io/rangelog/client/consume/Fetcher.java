@@ -11,6 +11,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.protocol.proto.TopicState;
@@ -61,11 +62,11 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final boolean positionsOnly;
   private final FetchProgress progress;
   private final Locator locator;
-  private final LossTracker losses;
   private final Supplier<CompletableFuture<IntervalMap<Long>>> endResolver;
   private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
   private final ReadReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
+  private LossTracker losses;
   private long tickCount;
   private int refusalCount;
   private boolean resolvingEnd;
@@ -115,8 +116,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     stopped = true;
     locator.stop();
     context.ticker().removeListener(this);
-    connections.values().forEach(ReplicaConnection::close);
-    connections.clear();
+    closeConnections();
   }
 
   @Override
@@ -146,6 +146,20 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   public void onLost(IntervalSet intervals, List<TopicState.Run> lostRuns) {
     sources.put(intervals, null);
     losses.stopIntervals(intervals.intersect(progress.getUnfinishedIntervals()), lostRuns);
+    stopIfFinished();
+  }
+
+  @Override
+  public void onTimelineForked(Timeline timeline) {
+    if (progress.getStart().stopsAtFork()) {
+      onFailure(new TimelineForkedException(timeline));
+      return;
+    }
+    // A subscription could continue from an abandoned position into the new timeline's streams.
+    closeConnections();
+    sources.put(HashInterval.ALL, null);
+    progress.rebaseOnto(timeline);
+    losses = new LossTracker(progress.getStart(), progress);
     stopIfFinished();
   }
 
@@ -310,6 +324,11 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
         && queue.checkSpace(() -> connections.values().forEach(this::grantCredit))) {
       connection.raiseCredit(targetBytes);
     }
+  }
+
+  private void closeConnections() {
+    connections.values().forEach(ReplicaConnection::close);
+    connections.clear();
   }
 
   private void closeUnusedConnections() {

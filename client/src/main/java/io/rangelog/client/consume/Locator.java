@@ -6,6 +6,7 @@ import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.proto.Locations;
@@ -31,6 +32,9 @@ final class Locator {
 
     /** The positions of {@code intervals} are in some of the topic's {@code lostRuns}. */
     void onLost(IntervalSet intervals, List<TopicState.Run> lostRuns);
+
+    /** The topic has left the timeline of the positions. */
+    void onTimelineForked(Timeline timeline);
 
     /** Metadata has not answered for a while; called repeatedly while that lasts. */
     void onLocateStalled();
@@ -135,6 +139,12 @@ final class Locator {
   }
 
   private void applyLocations(IntervalMap<Long> requested, Locations locations) {
+    Timeline timeline = Timeline.fromBytes(locations.getTimeline());
+    if (!timeline.isPrefixOf(progress.getStart().cursor().timeline())) {
+      locatedPositions.put(HashInterval.ALL, null);
+      listener.onTimelineForked(timeline);
+      return;
+    }
     IntervalSet unassigned = listener.findUnassignedIntervals();
     Map<Integer, List<HashInterval>> intervalsByStreamIndex = new TreeMap<>();
     IntervalSet lostIntervals = IntervalSet.EMPTY;

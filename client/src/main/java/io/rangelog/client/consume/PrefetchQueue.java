@@ -24,6 +24,9 @@ final class PrefetchQueue {
   /** Positions that were reached without a record. Consecutive advances share one item. */
   record Advance(IntervalMap<Long> positions) implements Item {}
 
+  /** The later items belong to the timeline of {@code start}. */
+  record Rebase(ResolvedStart start) implements Item {}
+
   private final EventLoop loop;
   private final long limitBytes;
   private final ReentrantLock lock = new ReentrantLock();
@@ -67,6 +70,10 @@ final class PrefetchQueue {
           }
           CursorHistory.raisePositions(advance.positions(), intervals, position);
         });
+  }
+
+  void addRebase(ResolvedStart start) {
+    runLocked(() -> items.add(new Rebase(start)));
   }
 
   /** Says that no item follows, because the end was reached or, if not null, {@code error}. */

@@ -15,6 +15,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.Routes;
@@ -108,10 +109,10 @@ public final class StartResolver {
     if (start instanceof StartPosition.AfterCursor after) {
       TopicCursor cursor = decodeCursor(after.cursor());
       if (checkTopic(routes, "cursor", cursor)) {
-        restrictCursor(routes, cursor);
+        restrictCursor(routes, cursor.rebaseOnto(Timeline.fromBytes(routes.getTimeline())));
       }
     } else if (start instanceof StartPosition.AtTime at) {
-      resolveEnd(routes, createCursor(routes, createFlatLine(getPositionBefore(at.time()))));
+      resolveEnd(routes, createTimeCursor(routes, getPositionBefore(at.time())));
     } else if (start instanceof StartPosition.Latest) {
       barriers.resolveEndLine(
           routes,
@@ -291,7 +292,7 @@ public final class StartResolver {
       capLine(line, createFlatLine(getPositionBefore(options.until())));
     }
     if (options.end() != null) {
-      capLine(line, decodeCursor(options.end()).positions());
+      capLine(line, decodeCursor(options.end()).rebaseOnto(cursor.timeline()).positions());
     }
     return cursor.merge(cursor.withPositions(line)).positions();
   }
@@ -312,7 +313,20 @@ public final class StartResolver {
   }
 
   private TopicCursor createCursor(Routes routes, IntervalMap<Long> line) {
-    return new TopicCursor(routes.getTopicId(), TopicCursor.hashTopicName(topicName), line);
+    return new TopicCursor(
+        routes.getTopicId(),
+        TopicCursor.hashTopicName(topicName),
+        line,
+        Timeline.fromBytes(routes.getTimeline()));
+  }
+
+  private TopicCursor createTimeCursor(Routes routes, long position) {
+    return new TopicCursor(
+        routes.getTopicId(),
+        TopicCursor.hashTopicName(topicName),
+        createFlatLine(position),
+        Timeline.fromBytes(routes.getTimeline()),
+        position > routes.getClockNanos() ? position : 0);
   }
 
   private static HashInterval getKeyInterval(@Nullable ByteString key) {

@@ -1,7 +1,10 @@
 package io.rangelog.client.group;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.List;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param reset moves the store to {@code startLine}, unless the store has applied it before
  * @param storeId of the last store in which a worker has claimed keys, or 0
  * @param rewinds the latest resets that have moved the store back
+ * @param timeline of both lines
  */
 record Assignment(
     long workerId,
@@ -27,10 +31,19 @@ record Assignment(
     IntervalMap<Long> startLine,
     @Nullable Reset reset,
     long storeId,
-    List<StoreRewind> rewinds) {
+    List<StoreRewind> rewinds,
+    Timeline timeline) {
   static final Assignment NONE =
       new Assignment(
-          0, 0, new IntervalMap<>(), IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of());
+          0,
+          0,
+          new IntervalMap<>(),
+          IntervalSet.EMPTY,
+          new IntervalMap<>(),
+          null,
+          0,
+          List.of(),
+          Timeline.INITIAL);
 
   /**
    * A reset of the group.
@@ -41,6 +54,8 @@ record Assignment(
   record Reset(long id, long generation, List<Long> replacedIds) {}
 
   static Assignment fromProto(WorkerAssignment assignment) {
+    ByteString cursor =
+        assignment.getCursor().isEmpty() ? assignment.getStartCursor() : assignment.getCursor();
     return new Assignment(
         assignment.getWorkerId(),
         assignment.getGeneration(),
@@ -54,7 +69,21 @@ record Assignment(
                 assignment.getResetGeneration(),
                 assignment.getReplacedResetIdsList()),
         assignment.getStoreId(),
-        assignment.getRewindsList());
+        assignment.getRewindsList(),
+        cursor.isEmpty() ? Timeline.INITIAL : CursorCodec.decode(cursor.toByteArray()).timeline());
+  }
+
+  Assignment rebaseOnto(Timeline target) {
+    return new Assignment(
+        workerId,
+        generation,
+        target.rebaseLine(line, timeline),
+        revokedKeys,
+        target.rebaseLine(startLine, timeline),
+        reset,
+        storeId,
+        rewinds,
+        timeline.advanceTo(target));
   }
 
   boolean isJoined() {

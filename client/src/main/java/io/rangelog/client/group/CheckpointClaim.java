@@ -9,6 +9,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.StoreRewind;
 import java.util.ArrayList;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private final GroupId group;
-  private final Assignment assignment;
   private final long storeId;
+  private Assignment assignment;
   private @Nullable Checkpoint result;
   private long replacedCursorHash;
   private long maxStoredGeneration;
@@ -70,6 +71,14 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     result = null;
     usesCopiedProgress = false;
     maxStoredGeneration = checkpoints.stream().mapToLong(Checkpoint::generation).max().orElse(0);
+    for (Checkpoint row : checkpoints) {
+      // Another worker may have learned of a fork earlier.
+      TopicCursor cursor = GroupId.decodeCursor(row.cursor());
+      if (cursor.topicId() == group.topicId()
+          && assignment.timeline().isPrefixOf(cursor.timeline())) {
+        assignment = assignment.rebaseOnto(cursor.timeline());
+      }
+    }
     Assignment.Reset reset = assignment.reset();
     if (reset == null) {
       checkRewinds(checkpoints);
@@ -77,7 +86,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     }
     for (Checkpoint row : checkpoints) {
       if (row.generation() == -reset.id()) {
-        replacedCursorHash = hashRewoundLine(GroupId.toLine(row.cursor()));
+        replacedCursorHash = hashRewoundLine(rebaseLine(GroupId.decodeCursor(row.cursor())));
         return claimKeys(checkpoints);
       }
     }
@@ -88,14 +97,13 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     if (maxStoredGeneration > assignment.generation()) {
       return checkpoints;
     }
-    Cursor cursor = group.toCursor(assignment.startLine());
+    Cursor cursor = toCursor(assignment.startLine());
     List<Checkpoint> updated =
         new ArrayList<>(checkpoints.stream().filter(CheckpointClaim::isResetMarker).toList());
     IntervalMap<Long> replacedLine = mergeStoredLines(checkpoints);
     replacedCursorHash = hashRewoundLine(replacedLine);
     updated.add(
-        new Checkpoint(
-            -reset.id(), replacedCursorHash == 0 ? cursor : group.toCursor(replacedLine)));
+        new Checkpoint(-reset.id(), replacedCursorHash == 0 ? cursor : toCursor(replacedLine)));
     for (long replacedId : reset.replacedIds()) {
       if (updated.stream().noneMatch(row -> row.generation() == -replacedId)) {
         updated.add(new Checkpoint(-replacedId, cursor));
@@ -120,7 +128,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
                   "the checkpoint store of %s was restored to the cursor that a reset has since"
                       + " moved back. If the backup was taken after that reset, repeat the reset."
                       + " Otherwise reset the group to the restored cursor, %s",
-                  group, group.toCursor(line).encode()));
+                  group, toCursor(line).encode()));
         }
       }
     }
@@ -146,7 +154,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     for (Checkpoint row : checkpoints) {
       TopicCursor cursor = CursorCodec.decode(row.cursor().toBytes());
       if (!isResetMarker(row) && cursor.topicId() == group.topicId()) {
-        cursor.positions().getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
+        rebaseLine(cursor).getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
       }
     }
     return line;
@@ -159,7 +167,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   }
 
   private long hashLine(IntervalMap<Long> line) {
-    return Hashes.hashKey(group.encodeLine(line).toByteArray());
+    return Hashes.hashKey(group.encodeLine(line, Timeline.INITIAL).toByteArray());
   }
 
   /** Earlier releases applied a reset key by key, so only the generations tell what is left. */
@@ -196,7 +204,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
       if (claimedLine.isEmpty()) {
         updated.add(checkpoint);
       } else if (!remainingLine.isEmpty()) {
-        updated.add(new Checkpoint(checkpoint.generation(), group.toCursor(remainingLine)));
+        updated.add(new Checkpoint(checkpoint.generation(), toCursor(remainingLine)));
       }
     }
     usesCopiedProgress =
@@ -205,7 +213,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     if (assignment.reset() == null) {
       checkMissingKeys(checkpoints);
     }
-    result = new Checkpoint(assignment.generation(), group.toCursor(line));
+    result = new Checkpoint(assignment.generation(), toCursor(line));
     updated.add(result);
     return updated;
   }
@@ -224,6 +232,14 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
               "the checkpoint store has a cursor of topic ID %016x for %s, expected %016x; reset the group, or delete its checkpoints",
               cursor.topicId(), group, group.topicId()));
     }
-    return cursor.positions();
+    return rebaseLine(cursor);
+  }
+
+  private IntervalMap<Long> rebaseLine(TopicCursor cursor) {
+    return cursor.rebaseOnto(assignment.timeline()).positions();
+  }
+
+  private Cursor toCursor(IntervalMap<Long> line) {
+    return group.toCursor(line, assignment.timeline());
   }
 }

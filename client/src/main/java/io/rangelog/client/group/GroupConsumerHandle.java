@@ -137,7 +137,9 @@ final class GroupConsumerHandle implements GroupConsumer {
         return true;
       }
       Checkpoint next =
-          new Checkpoint(expected.generation(), group.toCursor(workerBatch.computeLine()));
+          new Checkpoint(
+              expected.generation(),
+              group.toCursor(workerBatch.computeLine(), workerBatch.getOrigin().timeline()));
       if (next.equals(expected)) {
         return true;
       }

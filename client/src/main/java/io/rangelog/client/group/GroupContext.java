@@ -43,7 +43,8 @@ public record GroupContext(
             start,
             resolved -> {
               if (resolved.cursor().topicId() == group.topicId()) {
-                onResolved.accept(group.encodeLine(resolved.cursor().positions()));
+                onResolved.accept(
+                    group.encodeLine(resolved.cursor().positions(), resolved.cursor().timeline()));
               } else {
                 onFailure.accept(
                     new RangelogException(

@@ -8,7 +8,10 @@ import io.rangelog.client.group.LagProbe.Measurement;
 import io.rangelog.client.group.LagProbe.TopicEnd;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.TopicState;
@@ -55,7 +58,10 @@ final class GroupDescriber {
   }
 
   private CompletableFuture<Measurement> measureLag(GroupSummary summary, long nowNanos) {
-    IntervalMap<Long> line = GroupId.decodeLine(summary.getCursor());
+    TopicCursor cursor =
+        CursorCodec.decode(summary.getCursor().toByteArray())
+            .rebaseOnto(Timeline.fromBytes(topic.getTimeline()));
+    IntervalMap<Long> line = cursor.positions();
     long minPosition = PositionLines.findMinPosition(line);
     CompletableFuture<Measurement> upperBound =
         CompletableFuture.completedFuture(
@@ -82,7 +88,7 @@ final class GroupDescriber {
                         : new LagProbe(
                                 context,
                                 group,
-                                line,
+                                cursor,
                                 end.get(),
                                 slices,
                                 nowNanos,

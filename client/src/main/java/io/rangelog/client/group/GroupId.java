@@ -6,6 +6,7 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -20,21 +21,25 @@ record GroupId(String topic, long topicId, String name) {
   }
 
   static IntervalMap<Long> toLine(Cursor cursor) {
-    return CursorCodec.decode(cursor.toBytes()).positions();
+    return decodeCursor(cursor).positions();
   }
 
-  ByteString encodeLine(IntervalMap<Long> line) {
+  static TopicCursor decodeCursor(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes());
+  }
+
+  ByteString encodeLine(IntervalMap<Long> line, Timeline timeline) {
     return line.isEmpty()
         ? ByteString.EMPTY
-        : ByteString.copyFrom(CursorCodec.encode(toTopicCursor(line)));
+        : ByteString.copyFrom(CursorCodec.encode(toTopicCursor(line, timeline)));
   }
 
-  TopicCursor toTopicCursor(IntervalMap<Long> line) {
-    return new TopicCursor(topicId, TopicCursor.hashTopicName(topic), line);
+  TopicCursor toTopicCursor(IntervalMap<Long> line, Timeline timeline) {
+    return new TopicCursor(topicId, TopicCursor.hashTopicName(topic), line, timeline);
   }
 
-  Cursor toCursor(IntervalMap<Long> line) {
-    return Cursor.parse(CursorCodec.encode(toTopicCursor(line)));
+  Cursor toCursor(IntervalMap<Long> line, Timeline timeline) {
+    return Cursor.parse(CursorCodec.encode(toTopicCursor(line, timeline)));
   }
 
   ControlRequest.Builder createRequest(GroupRequest.Builder body) {

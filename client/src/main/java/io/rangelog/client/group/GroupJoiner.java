@@ -10,6 +10,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import java.util.LinkedHashSet;
@@ -35,7 +36,7 @@ public final class GroupJoiner {
           StartPosition.latest(),
           end -> {
             GroupId group = new GroupId(topic, end.cursor().topicId(), name);
-            startWorker(group, options, end.cursor().positions(), future);
+            startWorker(group, options, end.cursor(), future);
           },
           future::completeExceptionally);
       return;
@@ -71,11 +72,12 @@ public final class GroupJoiner {
   private void startWorker(
       GroupId group,
       GroupOptions options,
-      @Nullable IntervalMap<Long> endLine,
+      @Nullable TopicCursor end,
       CompletableFuture<GroupConsumer> future) {
     SliceReader reader =
         new SliceReader(
-            line -> startConsumer(group, options, line, endLine),
+            (line, timeline) ->
+                startConsumer(group, options, group.toTopicCursor(line, timeline), end),
             options.checkpointStore() != null);
     Worker worker = new Worker(context.getLoop(), reader, options);
     GroupSession session = new GroupSession(context, group, options, worker);
@@ -107,15 +109,15 @@ public final class GroupJoiner {
   }
 
   private Consumer startConsumer(
-      GroupId group,
-      GroupOptions options,
-      IntervalMap<Long> line,
-      @Nullable IntervalMap<Long> endLine) {
+      GroupId group, GroupOptions options, TopicCursor cursor, @Nullable TopicCursor end) {
+    IntervalMap<Long> endLine =
+        end == null
+            ? null
+            : PositionLines.raiseLine(
+                cursor.positions(), end.rebaseOnto(cursor.timeline()).positions());
     ResolvedStart start =
         new ResolvedStart(
-            group.topic(),
-            group.toTopicCursor(line),
-            endLine == null ? null : PositionLines.raiseLine(line, endLine));
+            group.topic(), cursor, endLine, /* positionsOnly= */ false, /* stopsAtFork= */ true);
     return context.consumerFactory().apply(start, options.consumerOptions());
   }
 }

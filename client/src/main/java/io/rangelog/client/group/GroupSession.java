@@ -7,6 +7,9 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
@@ -180,7 +183,7 @@ final class GroupSession implements Ticker.Listener {
             .setRelease(progress.canRelease())
             .setLeave(leave);
     if (!progress.committedLine().equals(storedLine)) {
-      heartbeat.setCursor(group.encodeLine(progress.committedLine()));
+      heartbeat.setCursor(group.encodeLine(progress.committedLine(), progress.timeline()));
       if (options.checkpointStore() != null) {
         heartbeat.setCursorSequence(++lastCursorSequence);
       }
@@ -242,7 +245,34 @@ final class GroupSession implements Ticker.Listener {
         .control()
         .sendRequest(
             group.createRequest(body),
-            response -> finishRequest(() -> onResponse.accept(response.getGroupResponse())),
+            response -> {
+              GroupResponse answer = response.getGroupResponse();
+              Runnable handler = () -> onResponse.accept(answer);
+              if (answer.hasAssignment()
+                  && answer.getAssignment().getEpochId() != membership.getEpochId()) {
+                lookUpTimeline(handler, onFailure);
+              } else {
+                finishRequest(handler);
+              }
+            },
+            error -> finishRequest(() -> onFailure.accept(error)));
+  }
+
+  /**
+   * A new epoch may follow a restore. Only the topic's coordinator then knows which of the
+   * timelines of this worker, the group and the checkpoint store were abandoned.
+   */
+  private void lookUpTimeline(Runnable onRebased, Consumer<RangelogException> onFailure) {
+    context
+        .control()
+        .sendRequest(
+            ControlRequest.newBuilder()
+                .setTopicId(group.topicId())
+                .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+            response -> {
+              worker.rebaseOnto(Timeline.fromBytes(response.getRoutes().getTimeline()));
+              finishRequest(onRebased);
+            },
             error -> finishRequest(() -> onFailure.accept(error)));
   }
 

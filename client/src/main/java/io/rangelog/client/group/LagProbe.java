@@ -14,6 +14,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
@@ -71,11 +72,11 @@ final class LagProbe {
   private Consumer consumer;
   private long oldestRecordNanos = Long.MAX_VALUE;
 
-  /** Starts reading between {@code line} and {@code topicEnd}; {@code nowNanos} is Unix time. */
+  /** Starts reading between {@code cursor} and {@code topicEnd}; {@code nowNanos} is Unix time. */
   LagProbe(
       GroupContext context,
       GroupId group,
-      IntervalMap<Long> line,
+      TopicCursor cursor,
       TopicEnd topicEnd,
       List<IntervalSet> workerSlices,
       long nowNanos,
@@ -83,7 +84,7 @@ final class LagProbe {
     IntervalMap<Long> endLine = topicEnd.line();
     this.loop = context.getLoop();
     this.positionsOnly = topicEnd.positionsOnly();
-    this.line = line;
+    this.line = cursor.positions();
     workerSlices.forEach(slice -> slices.put(slice, slice));
     this.nowNanos = nowNanos;
     this.settings = settings;
@@ -96,9 +97,10 @@ final class LagProbe {
                 .apply(
                     new ResolvedStart(
                         group.topic(),
-                        group.toTopicCursor(startLine),
+                        cursor.withPositions(startLine),
                         PositionLines.raiseLine(startLine, endLine),
-                        positionsOnly),
+                        positionsOnly,
+                        /* stopsAtFork= */ false),
                     OPTIONS);
     this.consumer = consumerFactory.apply(line);
   }

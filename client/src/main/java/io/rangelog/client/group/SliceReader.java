@@ -5,10 +5,13 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.TimelineForkedException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
-import java.util.function.Function;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +23,15 @@ import org.slf4j.LoggerFactory;
 final class SliceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SliceReader.class);
 
-  private final Function<IntervalMap<Long>, Consumer> consumerFactory;
+  private final BiFunction<IntervalMap<Long>, Timeline, Consumer> consumerFactory;
   private final boolean usesStore;
   private Assignment assignment = Assignment.NONE;
   private Object epoch = new Object();
   private @Nullable Consumer consumer;
   private boolean suspended;
+
+  /** Of the assignment, the consumer and both lines. */
+  private Timeline timeline = Timeline.INITIAL;
 
   // Both lines cover exactly the owned keys.
   private IntervalMap<Long> startLine = new IntervalMap<>();
@@ -40,7 +46,8 @@ final class SliceReader {
   /** The batch after a loss is empty, so that its commit passes the loss and no record. */
   private boolean passedLoss;
 
-  SliceReader(Function<IntervalMap<Long>, Consumer> consumerFactory, boolean usesStore) {
+  SliceReader(
+      BiFunction<IntervalMap<Long>, Timeline, Consumer> consumerFactory, boolean usesStore) {
     this.consumerFactory = consumerFactory;
     this.usesStore = usesStore;
   }
@@ -57,13 +64,29 @@ final class SliceReader {
     return consumer;
   }
 
+  Timeline getTimeline() {
+    return timeline;
+  }
+
+  /** Lowers all positions that the topic's timeline, {@code reported}, has abandoned. */
+  void rebaseOnto(Timeline reported) {
+    if (!reported.isPrefixOf(timeline)) {
+      IntervalMap<Long> polledLine = reported.rebaseLine(computePolledLine(), timeline);
+      committedLine = reported.rebaseLine(committedLine, timeline);
+      assignment = assignment.rebaseOnto(reported);
+      timeline = reported;
+      restartAt(polledLine);
+    }
+  }
+
   void setAssignment(Assignment newAssignment) {
+    adoptLaterTimeline(newAssignment.timeline());
     IntervalMap<Long> polledLine = computePolledLine();
     if (newAssignment.workerId() != assignment.workerId()) {
       epoch = new Object();
       lastBatch = null;
     }
-    assignment = newAssignment;
+    assignment = newAssignment.rebaseOnto(timeline);
     committedLine = PositionLines.raiseLine(assignment.line(), committedLine);
     restartAt(PositionLines.raiseLine(assignment.line(), polledLine));
   }
@@ -103,11 +126,13 @@ final class SliceReader {
   }
 
   void startAtCheckpoint(Checkpoint claimed) {
+    TopicCursor cursor = GroupId.decodeCursor(claimed.cursor());
+    adoptLaterTimeline(cursor.timeline());
     checkpoint = claimed;
-    startLine = GroupId.toLine(claimed.cursor());
+    startLine = cursor.rebaseOnto(timeline).positions();
     // A store that was restored is behind the cluster's copy.
     committedLine = startLine;
-    consumer = consumerFactory.apply(startLine);
+    consumer = startConsumer(startLine);
   }
 
   WorkerBatch readBatch(int maxRecordCount) {
@@ -120,12 +145,15 @@ final class SliceReader {
     try {
       batch =
           new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
+    } catch (TimelineForkedException e) {
+      rebaseOnto(e.getTimeline());
+      return createEmptyBatch();
     } catch (DataLostException e) {
       // Until a later batch is committed, a rewind or another worker reports the loss again.
       IntervalMap<Long> resumeLine = GroupId.toLine(e.getResumeCursor());
       closeConsumer();
       startLine = PositionLines.raiseLine(startLine, resumeLine);
-      consumer = consumerFactory.apply(resumeLine);
+      consumer = startConsumer(resumeLine);
       passedLoss = !usesStore;
       throw e;
     } catch (RangelogException e) {
@@ -137,7 +165,7 @@ final class SliceReader {
       IntervalMap<Long> line = GroupId.toLine(consumer.getCursor());
       closeConsumer();
       startLine = PositionLines.raiseLine(startLine, line);
-      consumer = consumerFactory.apply(line);
+      consumer = startConsumer(line);
       return createEmptyBatch();
     }
     if (!batch.isEmpty()) {
@@ -150,12 +178,17 @@ final class SliceReader {
   WorkerBatch createEmptyBatch() {
     // Its commit must still cover all earlier batches.
     IntervalMap<Long> line =
-        lastBatch == null ? startLine : PositionLines.raiseLine(startLine, lastBatch.computeLine());
+        lastBatch == null ? startLine : PositionLines.raiseLine(startLine, computeLine(lastBatch));
     return new WorkerBatch(createOrigin(line, null), null);
   }
 
   boolean isCurrent(WorkerBatch batch) {
     return batch.getOrigin().epoch().equals(epoch);
+  }
+
+  /** Returns the positions after {@code batch}, which may have been polled before a fork. */
+  IntervalMap<Long> computeLine(WorkerBatch batch) {
+    return timeline.rebaseLine(batch.computeLine(), batch.getOrigin().timeline());
   }
 
   void markCommitted(IntervalMap<Long> line) {
@@ -171,12 +204,12 @@ final class SliceReader {
 
   /** Records that the store has replaced {@code expected} with {@code next}. */
   void markStored(Checkpoint expected, Checkpoint next) {
-    IntervalMap<Long> line = GroupId.toLine(next.cursor());
+    IntervalMap<Long> line = GroupId.decodeCursor(next.cursor()).rebaseOnto(timeline).positions();
     markCommitted(line);
     if (expected.equals(checkpoint)) {
       checkpoint = next;
     }
-    if (lastBatch != null && coversLine(line, lastBatch.computeLine())) {
+    if (lastBatch != null && coversLine(line, computeLine(lastBatch))) {
       lastBatch = null;
     }
   }
@@ -190,7 +223,7 @@ final class SliceReader {
     // With a store, the next owner's claim would make the open batch fail for all its keys.
     return !usesStore
         && coversLine(
-            committedLine, PositionLines.restrictLine(lastBatch.computeLine(), revokedKeys));
+            committedLine, PositionLines.restrictLine(computeLine(lastBatch), revokedKeys));
   }
 
   boolean isAtEnd() {
@@ -207,6 +240,17 @@ final class SliceReader {
     }
   }
 
+  /** The timeline of a stored cursor counts only if it continues the known one. */
+  private void adoptLaterTimeline(Timeline stored) {
+    if (timeline.isPrefixOf(stored)) {
+      rebaseOnto(stored);
+    }
+  }
+
+  private Consumer startConsumer(IntervalMap<Long> line) {
+    return consumerFactory.apply(line, timeline);
+  }
+
   private IntervalMap<Long> computePolledLine() {
     return consumer == null
         ? startLine
@@ -221,13 +265,13 @@ final class SliceReader {
     IntervalMap<Long> activeLine =
         PositionLines.restrictLine(line, assignment.revokedKeys().getComplement());
     if (!usesStore && !activeLine.isEmpty()) {
-      consumer = consumerFactory.apply(activeLine);
+      consumer = startConsumer(activeLine);
     }
   }
 
   private WorkerBatch.Origin createOrigin(IntervalMap<Long> line, @Nullable Checkpoint expected) {
     return new WorkerBatch.Origin(
-        epoch, assignment.workerId(), assignment.generation(), line, expected);
+        epoch, assignment.workerId(), assignment.generation(), line, timeline, expected);
   }
 
   private static boolean coversLine(IntervalMap<Long> line, IntervalMap<Long> other) {

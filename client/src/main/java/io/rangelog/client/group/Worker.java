@@ -5,6 +5,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ final class Worker {
   record Progress(
       Assignment assignment,
       IntervalMap<Long> committedLine,
+      Timeline timeline,
       boolean canRelease,
       long maxSeenGeneration,
       boolean claimRefused,
@@ -156,7 +158,7 @@ final class Worker {
   synchronized boolean markCommitted(WorkerBatch batch) {
     boolean isCurrent = isCurrent(batch);
     if (isCurrent) {
-      reader.markCommitted(batch.computeLine());
+      reader.markCommitted(reader.computeLine(batch));
       batchSizeLimit.markCommitted();
     }
     return isCurrent;
@@ -182,6 +184,13 @@ final class Worker {
     }
   }
 
+  synchronized void rebaseOnto(Timeline timeline) {
+    if (failure == null) {
+      reader.rebaseOnto(timeline);
+      watchReadiness();
+    }
+  }
+
   synchronized boolean isAtEnd() {
     return endConfirmed && hasLease() && reader.isAtEnd();
   }
@@ -202,6 +211,7 @@ final class Worker {
     return new Progress(
         reader.getAssignment(),
         reader.getCommittedLine(),
+        reader.getTimeline(),
         reader.canRelease(),
         maxSeenGeneration,
         claimRefused,

@@ -6,6 +6,7 @@ import io.rangelog.client.GroupBatch;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.StreamSupport;
@@ -19,6 +20,7 @@ final class WorkerBatch implements GroupBatch {
    * @param epoch identifies the reads between two rewinds of one worker
    * @param startLine all owned keys, at the positions where the consumer started. It keeps revoked
    *     keys in the commit of a batch that was polled after their revocation.
+   * @param timeline of {@code startLine} and of the batch's cursors
    * @param checkpoint what the checkpoint store is expected to hold
    */
   record Origin(
@@ -26,6 +28,7 @@ final class WorkerBatch implements GroupBatch {
       long workerId,
       long generation,
       IntervalMap<Long> startLine,
+      Timeline timeline,
       @Nullable Checkpoint checkpoint) {}
 
   private final Origin origin;
@@ -93,6 +96,7 @@ final class WorkerBatch implements GroupBatch {
             origin.workerId(),
             origin.generation(),
             computeLine(),
+            origin.timeline(),
             origin.checkpoint()),
         null);
   }

@@ -12,6 +12,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.simulated.Scheduler;
 import java.util.List;
@@ -48,6 +49,6 @@ class BatchReaderTest {
   private static TopicCursor createCursor(long position) {
     IntervalMap<Long> line = new IntervalMap<>();
     line.put(HashInterval.ALL, position);
-    return new TopicCursor(1, 1, line);
+    return new TopicCursor(1, 1, line, Timeline.INITIAL);
   }
 }

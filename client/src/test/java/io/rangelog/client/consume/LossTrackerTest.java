@@ -6,6 +6,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.EventLoop;
@@ -58,7 +59,8 @@ class LossTrackerTest {
 
   private void startTracker(IntervalMap<Long> endLine) {
     ResolvedStart start =
-        new ResolvedStart("parcels", new TopicCursor(1, 1, createLine(0)), endLine);
+        new ResolvedStart(
+            "parcels", new TopicCursor(1, 1, createLine(0), Timeline.INITIAL), endLine);
     EventLoop loop = new Scheduler(1).createProcess("client").createLoop("io");
     progress = new FetchProgress(start, new PrefetchQueue(loop, 1));
     tracker = new LossTracker(start, progress);

@@ -8,6 +8,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,8 @@ class CheckpointClaimTest {
 
     IntervalMap<Long> expected =
         PositionLines.mergeLines(createLine(LOWER, 10), createLine(UPPER, COPIED_POSITION));
-    assertThat(updated).containsExactly(new Checkpoint(2, GROUP.toCursor(expected)));
+    assertThat(updated)
+        .containsExactly(new Checkpoint(2, GROUP.toCursor(expected, Timeline.INITIAL)));
     assertThat(claim.usesCopiedProgress()).isTrue();
   }
 
@@ -57,7 +59,8 @@ class CheckpointClaimTest {
   @Test
   void checkpointOfADeletedTopicIsAnError() {
     Checkpoint stale =
-        new Checkpoint(1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10)));
+        new Checkpoint(
+            1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
 
     assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(stale)))
         .hasMessageStartingWith("CURSOR_TOPIC_DELETED");
@@ -66,7 +69,8 @@ class CheckpointClaimTest {
   @Test
   void resetReplacesAllCheckpointsEvenOfADeletedTopicAndIsAppliedOnce() {
     Checkpoint stale =
-        new Checkpoint(1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10)));
+        new Checkpoint(
+            1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
     Assignment.Reset reset = new Assignment.Reset(/* id= */ 77, /* generation= */ 2, List.of());
     Checkpoint marker = createCheckpoint(-77, HashInterval.ALL, CLUSTER_POSITION);
     Checkpoint unclaimed = createCheckpoint(2, LOWER, CLUSTER_POSITION);
@@ -99,7 +103,8 @@ class CheckpointClaimTest {
 
     IntervalMap<Long> expected =
         PositionLines.mergeLines(createLine(LOWER, CLUSTER_POSITION), createLine(UPPER, 20));
-    assertThat(updated).containsExactly(new Checkpoint(4, GROUP.toCursor(expected)));
+    assertThat(updated)
+        .containsExactly(new Checkpoint(4, GROUP.toCursor(expected, Timeline.INITIAL)));
   }
 
   @Test
@@ -129,12 +134,13 @@ class CheckpointClaimTest {
             startLine,
             reset,
             /* storeId= */ 0,
-            List.of()),
+            List.of(),
+            Timeline.INITIAL),
         /* storeId= */ 0);
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {
-    return new Checkpoint(generation, GROUP.toCursor(createLine(keys, position)));
+    return new Checkpoint(generation, GROUP.toCursor(createLine(keys, position), Timeline.INITIAL));
   }
 
   private static IntervalMap<Long> createLine(HashInterval keys, long position) {

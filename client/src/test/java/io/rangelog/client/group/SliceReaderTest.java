@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Timeline;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,14 +25,23 @@ class SliceReaderTest {
     line.put(HashInterval.ALL, 10L);
     SliceReader reader = new SliceReader(this::createRefusedConsumer, /* usesStore= */ false);
     reader.setAssignment(
-        new Assignment(1, 1, line, IntervalSet.EMPTY, new IntervalMap<>(), null, 0, List.of()));
+        new Assignment(
+            1,
+            1,
+            line,
+            IntervalSet.EMPTY,
+            new IntervalMap<>(),
+            null,
+            0,
+            List.of(),
+            Timeline.INITIAL));
 
     assertThat(reader.readBatch(1).isEmpty()).isTrue();
 
     assertThat(startLines).containsExactly(line, line);
   }
 
-  private Consumer createRefusedConsumer(IntervalMap<Long> line) {
+  private Consumer createRefusedConsumer(IntervalMap<Long> line, Timeline timeline) {
     startLines.add(line);
     return (Consumer)
         Proxy.newProxyInstance(
@@ -39,7 +49,7 @@ class SliceReaderTest {
             new Class<?>[] {Consumer.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
-                  case "getCursor" -> GROUP.toCursor(line);
+                  case "getCursor" -> GROUP.toCursor(line, Timeline.INITIAL);
                   case "close" -> null;
                   default -> throw new RangelogException(ErrorCode.RESOURCE_EXHAUSTED, "no socket");
                 });

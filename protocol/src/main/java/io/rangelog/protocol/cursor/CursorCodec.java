@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * int8   format version
  * int64  topic ID
  * int32  topic name hash
+ * from version 2:
+ *   varint count of the timeline's forks
+ *   the latest 8 forks, each an int32 ID and a varint position
+ *   varint future position, or 0
  * varint highest position
  * steps that cover the hash space in order, each:
  *   int8   bits 0 to 5: trailing zero bits of the step's hash count, or 63 for the last step
@@ -25,9 +29,12 @@ import org.jspecify.annotations.Nullable;
  *   varint highest position minus the step's position; absent outside the key slice
  * int32  CRC32C of all preceding bytes
  * </pre>
+ *
+ * <p>Version 1 stands for the initial timeline without a future position, and is written for that.
  */
 public final class CursorCodec {
-  private static final int VERSION = 1;
+  private static final int MIN_VERSION = 1;
+  private static final int VERSION = 2;
   private static final int SHIFT_MASK = 0x3f;
   private static final int LAST_STEP = SHIFT_MASK;
   private static final int MAX_SHIFT = LAST_STEP - 1;
@@ -43,7 +50,15 @@ public final class CursorCodec {
       highestPosition = Math.max(highestPosition, entry.value());
     }
     WireWriter writer = new WireWriter();
-    writer.writeByte(VERSION).writeLong(cursor.topicId()).writeInt(cursor.topicNameHash());
+    int version =
+        cursor.timeline().equals(Timeline.INITIAL) && cursor.futurePosition() == 0
+            ? MIN_VERSION
+            : VERSION;
+    writer.writeByte(version).writeLong(cursor.topicId()).writeInt(cursor.topicNameHash());
+    if (version == VERSION) {
+      cursor.timeline().writeTo(writer);
+      writer.writeVarint(cursor.futurePosition());
+    }
     writer.writeVarint(highestPosition);
     long first = 0;
     for (IntervalMap.Entry<Long> entry : entries) {
@@ -70,11 +85,14 @@ public final class CursorCodec {
     }
     WireReader reader = new WireReader(bytes, 0, contentLength);
     byte version = reader.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException("cursor has version " + version + ", expected " + VERSION);
+    if (version < MIN_VERSION || version > VERSION) {
+      throw new MalformedDataException(
+          "cursor has version %d, expected %d to %d".formatted(version, MIN_VERSION, VERSION));
     }
     long topicId = reader.readLong();
     int topicNameHash = reader.readInt();
+    Timeline timeline = version == VERSION ? Timeline.readFrom(reader) : Timeline.INITIAL;
+    long futurePosition = version == VERSION ? reader.readVarint() : 0;
     long highestPosition = reader.readVarint();
     IntervalMap<Long> positions = new IntervalMap<>();
     long first = 0;
@@ -87,7 +105,7 @@ public final class CursorCodec {
     if (reader.hasRemaining() || positions.isEmpty()) {
       throw new MalformedDataException("cursor has trailing bytes or an empty key slice");
     }
-    return new TopicCursor(topicId, topicNameHash, positions);
+    return new TopicCursor(topicId, topicNameHash, positions, timeline, futurePosition);
   }
 
   private static void writeStep(WireWriter writer, HashInterval interval, int flags) {

@@ -15,8 +15,16 @@ import java.util.List;
  *
  * @param topicNameHash distinguishes another topic from a deleted topic of the same name
  * @param positions not empty, not negative, and not modified after construction
+ * @param timeline the history to which the positions belong
+ * @param futurePosition stands for a start time that had not passed, and so belongs to every
+ *     timeline. It is 0 if no key is at such a position.
  */
-public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> positions) {
+public record TopicCursor(
+    long topicId,
+    int topicNameHash,
+    IntervalMap<Long> positions,
+    Timeline timeline,
+    long futurePosition) {
   public static final int MAX_SLICE_COUNT = 1 << 16;
 
   /** Slices are equal to within 2^-12 of their size, which keeps their boundaries short. */
@@ -26,6 +34,14 @@ public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> pos
     if (positions.isEmpty()) {
       throw new IllegalArgumentException("positions must not be empty");
     }
+    if (futurePosition != 0 && findKeysAt(positions, futurePosition).isEmpty()) {
+      futurePosition = 0;
+    }
+  }
+
+  public TopicCursor(
+      long topicId, int topicNameHash, IntervalMap<Long> positions, Timeline timeline) {
+    this(topicId, topicNameHash, positions, timeline, /* futurePosition= */ 0);
   }
 
   public static int hashTopicName(String topicName) {
@@ -38,7 +54,22 @@ public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> pos
   }
 
   public TopicCursor withPositions(IntervalMap<Long> newPositions) {
-    return new TopicCursor(topicId, topicNameHash, newPositions);
+    return new TopicCursor(topicId, topicNameHash, newPositions, timeline, futurePosition);
+  }
+
+  /** Returns the cursor that has consumed the same records of timeline {@code target}. */
+  public TopicCursor rebaseOnto(Timeline target) {
+    if (target.isPrefixOf(timeline)) {
+      return this;
+    }
+    IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline));
+    rebased.put(findKeysAt(positions, futurePosition), futurePosition);
+    return new TopicCursor(topicId, topicNameHash, rebased, target, futurePosition);
+  }
+
+  /** Returns false if only the cluster can tell which of the two timelines was abandoned. */
+  public boolean hasComparableTimeline(TopicCursor other) {
+    return timeline.mayPrecede(other.timeline) || other.timeline.mayPrecede(timeline);
   }
 
   /**
@@ -71,13 +102,26 @@ public record TopicCursor(long topicId, int topicNameHash, IntervalMap<Long> pos
     return slices;
   }
 
-  /** Returns the pointwise maximum with a cursor of the same topic, over both key slices. */
+  /**
+   * Returns the pointwise maximum over both key slices, in the later timeline. {@code other} must
+   * have the same topic and a comparable timeline.
+   */
   public TopicCursor merge(TopicCursor other) {
     if (other.topicId != topicId) {
       throw new IllegalArgumentException(
           String.format("topic IDs %016x and %016x differ", topicId, other.topicId));
     }
-    return withPositions(PositionLines.mergeLines(positions, other.positions));
+    Timeline later = timeline.mayPrecede(other.timeline) ? other.timeline : timeline;
+    return new TopicCursor(
+        topicId,
+        topicNameHash,
+        PositionLines.mergeLines(rebaseOnto(later).positions, other.rebaseOnto(later).positions),
+        later,
+        Math.max(futurePosition, other.futurePosition));
+  }
+
+  private static IntervalSet findKeysAt(IntervalMap<Long> line, long expectedPosition) {
+    return line.findIntervals(position -> position == expectedPosition);
   }
 
   private TopicCursor restrictTo(HashInterval interval) {

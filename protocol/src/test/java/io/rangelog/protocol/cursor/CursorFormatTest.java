@@ -35,7 +35,7 @@ class CursorFormatTest {
     byte[] content =
         HexFormat.of()
             .parseHex("01" + "0700000000000000" + "09000000" + "ac02" + "7e01" + "3e0100" + "3f01");
-    assertThat(CursorCodec.encode(new TopicCursor(7, 9, positions)))
+    assertThat(CursorCodec.encode(new TopicCursor(7, 9, positions, Timeline.INITIAL)))
         .isEqualTo(appendChecksum(content));
   }
 
@@ -81,7 +81,7 @@ class CursorFormatTest {
       positions.put(
           new HashInterval(first << 49, -1), NOW_NANOS - random.nextLong(3_600_000_000_000L));
     }
-    int sizeBytes = CursorCodec.encode(new TopicCursor(1, 1, positions)).length;
+    int sizeBytes = CursorCodec.encode(new TopicCursor(1, 1, positions, Timeline.INITIAL)).length;
     assertThat(sizeBytes).isLessThan(26 + 10 * positions.getEntries().size());
   }
 
@@ -130,7 +130,7 @@ class CursorFormatTest {
   private static TopicCursor createFlatCursor(HashInterval interval, long position) {
     IntervalMap<Long> positions = new IntervalMap<>();
     positions.put(interval, position);
-    return new TopicCursor(1, 1, positions);
+    return new TopicCursor(1, 1, positions, Timeline.INITIAL);
   }
 
   private static TopicCursor createRandomCursor(Random random) {
@@ -145,7 +145,7 @@ class CursorFormatTest {
       positions.put(interval, random.nextLong() >>> (1 + random.nextInt(63)));
     }
     positions.put(new HashInterval(1L << 40, 1L << 41), NOW_NANOS);
-    return new TopicCursor(random.nextLong(), random.nextInt(), positions);
+    return new TopicCursor(random.nextLong(), random.nextInt(), positions, Timeline.INITIAL);
   }
 
   private static byte[] appendChecksum(byte[] content) {

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applications keep cursors and generations while the cluster and its clocks are turned back. */
 class CursorRestoreTest {
@@ -40,9 +39,6 @@ class CursorRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-with-earlier-clocks.md",
-      withExceptions = AssertionError.class)
   void cursorOfTheAbandonedHistoryYieldsTheNewRecordsOnNewMachines() {
     cluster.replaceMachinesAtEachStop();
 

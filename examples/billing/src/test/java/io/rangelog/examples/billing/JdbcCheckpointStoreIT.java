@@ -15,6 +15,7 @@ import io.rangelog.client.JdbcCheckpointStore.OutputWriter;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -494,7 +495,8 @@ class JdbcCheckpointStoreIT {
   private static Checkpoint createCheckpoint(long generation, long position) {
     IntervalMap<Long> line = new IntervalMap<>();
     line.put(HashInterval.ALL, position);
-    TopicCursor cursor = new TopicCursor(1, TopicCursor.hashTopicName("topic"), line);
+    TopicCursor cursor =
+        new TopicCursor(1, TopicCursor.hashTopicName("topic"), line, Timeline.INITIAL);
     return new Checkpoint(generation, Cursor.parse(CursorCodec.encode(cursor)));
   }
 }

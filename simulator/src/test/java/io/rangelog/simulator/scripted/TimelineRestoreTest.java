@@ -1,0 +1,255 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.MemoryCheckpointStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each stop moves the disks to new machines, so only cursors remember an abandoned history. */
+class TimelineRestoreTest {
+  private static final String TOPIC = "topic";
+  private static final int KEY_COUNT = 8;
+
+  private final RestorableCluster cluster = new RestorableCluster();
+  private final ClientHost host = cluster.createClient();
+  private final RangelogClient client = host.getSession().client();
+  private final MemoryCheckpointStore store = new MemoryCheckpointStore();
+  private final List<String> output = new ArrayList<>();
+  private Runnable restoreBackup = () -> {};
+
+  @BeforeEach
+  void takeBackup() {
+    cluster.replaceMachinesAtEachStop();
+    cluster.await(client.getAdmin().createTopicAsync(TOPIC, 6, TopicSettings.getDefaultInstance()));
+    produceRecords("saved");
+    restoreBackup = cluster.takeBackup();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,2", "2,0", "9,0"})
+  void abandonedCursorYieldsTheNewRecordsAfterTheClocksHavePassedIt(
+      int abandonedRestartCount, int laterRestartCount) {
+    restartCluster(abandonedRestartCount);
+    produceRecords("abandoned");
+    Cursor cursor = resolveCursor(StartPosition.latest());
+    restoreWithEarlierClocks();
+    produceRecords("present");
+    cluster.setClockOffset(Duration.ZERO);
+    restartCluster(laterRestartCount);
+    produceRecords("later");
+
+    assertThat(readToEnd(cursor))
+        .containsExactlyInAnyOrderElementsOf(listValues("present", "later"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void restartsWithEarlierClocksRepeatNoRecord(int restartCount) {
+    Consumer running = createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault());
+    produceRecords("read");
+    assertThat(pollValues(running)).hasSize(2 * KEY_COUNT);
+    Cursor cursor = running.getCursor();
+    cluster.setClockOffset(Duration.ofDays(-1));
+
+    restartCluster(restartCount);
+    produceRecords("new");
+
+    assertThat(pollValues(running)).containsExactlyInAnyOrderElementsOf(listValues("new"));
+    assertThat(readToEnd(cursor)).containsExactlyInAnyOrderElementsOf(listValues("new"));
+    assertThat(readToEnd(running.getCursor())).isEmpty();
+    assertThat(readToEnd(cursor.merge(running.getCursor()))).isEmpty();
+  }
+
+  @Test
+  void abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution() {
+    produceRecords("abandoned");
+    Cursor abandoned = resolveCursor(StartPosition.latest());
+    restoreWithEarlierClocks();
+    produceRecords("read");
+    Cursor present = resolveCursor(StartPosition.latest());
+    produceRecords("unread");
+
+    assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT");
+    assertThat(readToEnd(resolveCursor(StartPosition.after(abandoned)).merge(present)))
+        .containsExactlyInAnyOrderElementsOf(listValues("unread"));
+  }
+
+  @Test
+  void abandonedEndCursorAdmitsNoNewRecord() {
+    produceRecords("abandoned");
+    Cursor end = resolveCursor(StartPosition.latest());
+    restoreWithEarlierClocks();
+    produceRecords("present");
+
+    Consumer consumer =
+        createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault().withEnd(end));
+
+    assertThat(pollValues(consumer)).containsExactlyInAnyOrderElementsOf(listValues("saved"));
+    assertThat(consumer.isAtEnd()).isTrue();
+  }
+
+  @Test
+  void futureStartOutlivesARestart() {
+    Instant time = Instant.ofEpochSecond(3600, host.getProcess().getWallClockNanos());
+    Consumer running = createConsumer(StartPosition.at(time), ConsumerOptions.createDefault());
+    Cursor cursor = running.getCursor();
+
+    restartCluster(1);
+    produceRecords("early");
+
+    assertThat(pollValues(running)).isEmpty();
+    assertThat(readToEnd(cursor)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void groupProcessesEachNewRecordOnce(boolean usesStore, boolean keepsWorker) {
+    GroupConsumer worker = joinGroup(usesStore);
+    processRecords(worker, usesStore);
+    restoreBackup = cluster.takeBackup();
+    produceRecords("abandoned");
+    processRecords(worker, usesStore);
+    if (!keepsWorker) {
+      cluster.await(worker.closeAsync());
+    }
+
+    restoreWithEarlierClocks();
+    produceRecords("present");
+    if (!keepsWorker) {
+      worker = joinGroup(usesStore);
+    }
+    processRecords(worker, usesStore);
+    cluster.await(worker.closeAsync());
+    restartCluster(1);
+    produceRecords("later");
+    processRecords(joinGroup(usesStore), usesStore);
+
+    assertThat(output)
+        .containsExactlyInAnyOrderElementsOf(listValues("saved", "abandoned", "present", "later"));
+  }
+
+  @Test
+  void commitOfAnAbandonedBatchSkipsNoNewRecord() {
+    GroupConsumer worker = joinGroup(/* usesStore= */ false);
+    processRecords(worker, /* usesStore= */ false);
+    restoreBackup = cluster.takeBackup();
+    produceRecords("abandoned");
+    cluster.runFor(Duration.ofSeconds(2));
+    GroupBatch batch = worker.pollNow();
+    assertThat(batch).isNotEmpty();
+
+    restoreWithEarlierClocks();
+    assertThat(cluster.await(worker.commitAsync(batch))).isTrue();
+    cluster.await(worker.closeAsync());
+    produceRecords("present");
+
+    assertThat(cluster.await(client.getGroupAdmin().describeGroupAsync(TOPIC, GROUP)).cursor())
+        .extracting(this::readToEnd)
+        .satisfies(
+            values ->
+                assertThat(values).containsExactlyInAnyOrderElementsOf(listValues("present")));
+  }
+
+  private void restoreWithEarlierClocks() {
+    cluster.setClockOffset(Duration.ofDays(-1));
+    restoreBackup.run();
+  }
+
+  private void restartCluster(int restartCount) {
+    for (int count = 0; count < restartCount; count++) {
+      cluster.takeBackup();
+    }
+  }
+
+  private static List<String> listValues(String... prefixes) {
+    return List.of(prefixes).stream()
+        .flatMap(prefix -> IntStream.range(0, KEY_COUNT).mapToObj(key -> prefix + key))
+        .toList();
+  }
+
+  private void produceRecords(String prefix) {
+    Producer producer =
+        cluster.await(cluster.createClient().getSession().client().createProducerAsync(TOPIC));
+    for (int key = 0; key < KEY_COUNT; key++) {
+      cluster.await(producer.trySend(new byte[] {(byte) key}, (prefix + key).getBytes(UTF_8)));
+    }
+  }
+
+  private Cursor resolveCursor(StartPosition start) {
+    return cluster.await(client.resolveCursorAsync(TOPIC, start));
+  }
+
+  private Consumer createConsumer(StartPosition start, ConsumerOptions options) {
+    return cluster.await(client.createConsumerAsync(TOPIC, start, options));
+  }
+
+  private List<String> readToEnd(Cursor cursor) {
+    try (Consumer consumer =
+        createConsumer(
+            StartPosition.after(Cursor.parse(cursor.encode())),
+            ConsumerOptions.createDefault().withStopAtEnd(true))) {
+      List<String> values = pollValues(consumer);
+      assertThat(consumer.isAtEnd()).isTrue();
+      return values;
+    }
+  }
+
+  private List<String> pollValues(Consumer consumer) {
+    List<String> values = new ArrayList<>();
+    for (int count = 0; count < 50; count++) {
+      consumer.pollNow().forEach(record -> values.add(decodeValue(record)));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    return values;
+  }
+
+  private GroupConsumer joinGroup(boolean usesStore) {
+    GroupOptions options = GroupOptions.createDefault();
+    return cluster.await(
+        client.joinGroupAsync(
+            TOPIC, GROUP, usesStore ? options.withCheckpointStore(store) : options));
+  }
+
+  private void processRecords(GroupConsumer worker, boolean usesStore) {
+    for (int count = 0; count < 80; count++) {
+      GroupBatch batch = worker.pollNow();
+      Runnable writer = () -> batch.forEach(record -> output.add(decodeValue(record)));
+      if (usesStore) {
+        worker.commit(
+            batch, (_, _, expected, next) -> store.commitCheckpoint(expected, next, writer));
+      } else {
+        writer.run();
+        cluster.await(worker.commitAsync(batch));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private static String decodeValue(ConsumerRecord record) {
+    return new String(record.getValue(), UTF_8);
+  }
+}
