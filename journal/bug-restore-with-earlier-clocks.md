@@ -37,6 +37,8 @@ marked in the cursor, because it would otherwise fall at a plain reboot of all m
 - Accepting a position that lies in the downtime of any restart. After the clocks are corrected and the cluster is restarted again, the abandoned position lies in that second gap.
 - Refusing an abandoned cursor. With right clocks it has always worked.
 
+A consumer's first cursor no longer always equals its start cursor. `consume` had relied on that to compare their keys, which `ReleasedFormatsIT` showed.
+
 **Tests.** `TimelineRestoreTest`, `TimelineTest` and `CursorRestoreTest`. Four tests of `GroupRestoreTest` replace the machines, so that they still need the rules that they cover.
 
 ## Cost

@@ -98,6 +98,11 @@ public final class Cursor {
     return state.positions().get(Hashes.hashKey(key)) != null;
   }
 
+  /** Returns whether both cursors have the same key slice, at whatever positions. */
+  public boolean hasSameKeys(Cursor other) {
+    return state.getIntervals().equals(other.state.getIntervals());
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Cursor cursor && state.equals(cursor.state);

@@ -40,7 +40,7 @@ final class SelectionOptions {
   /** Saving a cursor that was narrowed to one key would lose the positions of all other keys. */
   static void requireWholeCursor(StartPosition start, Consumer consumer) {
     if (start instanceof StartPosition.AfterCursor(Cursor saved)
-        && !saved.equals(consumer.getCursor())) {
+        && !saved.hasSameKeys(consumer.getCursor())) {
       throw new IllegalArgumentException(
           "--cursor-file covers other keys than --key; use a file of its own for the key");
     }
