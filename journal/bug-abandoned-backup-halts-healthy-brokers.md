@@ -25,8 +25,24 @@ brokers used to. Its directory is unchanged, and it starts again once the fork h
 
 **Wrong guess.** The first version checked only restored and moved disks, on the assumption that an untouched disk is always in the right history.
 
-**What remains.** The broker serves while it waits for the answer, because its disk may be needed while the root group has no leader. A
-snapshot from the same root term as the restored backup passes the check, and so does a history that ended in an accepted loss of the root
-group. Only the Raft groups of which the disk is a member notice those. If the whole cluster restarts together with such a broker, the others
-have no root leader yet, and can still cache its registry (`AbandonedHistoryTest#abandonedRegistryIsIgnoredWhileTheWholeClusterStarts`, expected to fail).
-Ignoring every unconfirmed registry is no fix, because a lagging voter needs the newer one to answer a candidate that has joined since.
+## A start together with the whole cluster, and snapshots
+
+Without a root leader, the others still took such a broker's registry, whose version was higher, and its declarations. A declaration from the abandoned history retired a healthy disk
+for good. A later snapshot from the same root term as the restored one passed the check.
+
+**Fix.** The registry lists each restore of the cluster with the last version before it, so any two states show whether one descends from the other (`ClusterView.containsPosition`).
+
+- An unconfirmed broker's registry is taken only if it descends from the receiver's, and its declarations only if both have the same last restore.
+- Each disk stores the position of its last confirmed registry, and the history check compares that too.
+- A restored backup has no such list yet, and can still cache the abandoned registry. The answer to its own check replaces that.
+
+**Test.** `AbandonedHistoryTest`: the two tests that end in `WhileTheWholeClusterStarts`, `#laterSnapshotOfTheSameRootTermStops` and `#restoredBackupReplacesAnAbandonedRegistryThatItHasCached`.
+
+**Cost.** One command and about 15 bytes of the registry per restore, and one more small write on each broker per version of the registry.
+
+**Rejected.** Ignoring every unconfirmed registry: a lagging voter needs the newer one to answer a candidate that has joined since. Raising the version at a restore: the original cluster would then adopt the
+registry of a [fork](bug-metadata-fork.md).
+
+**What remains.** The broker serves while it waits for the answer, because its disk may be needed while the root group has no leader. A later snapshot passes the check if neither the root term nor the registry
+has changed since the restored one (`AbandonedHistoryTest#laterSnapshotOfTheSameRootTermAndRegistryStops`, expected to fail). Only the Raft groups of which it is a member notice it. A fix would record each
+restored disk's sync counter. An abandoned disk that has not changed its registry since the backup, or a restore by an earlier release, is also not recognized until the root group has a leader.

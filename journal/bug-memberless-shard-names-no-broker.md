@@ -1,23 +1,33 @@
-# Health names no broker for a shard that has lost all its members
+# Health named no broker for a shard that had lost all its members
 
-The [loss runs](loss-simulation.md) of the simulator found this. **It is open.**
+The [loss runs](loss-simulation.md) of the simulator found this, also in the seeds 30011142, 30011402 and 30011412 at commit `b338c3d7`.
 
-## How it shows
+## How it showed
 
-All members of a shard lose their disks, while the root group keeps a majority. Health reports only that the shard "has no reachable
-coordinator", without awaited brokers or a command, also after the machines are replaced. The shard waits forever for an operator who follows `cluster status`.
+All members of a shard lost their disks, or were stopped, while the root group kept a majority. Health reported only that the shard "has no reachable
+coordinator", without awaited brokers or a command. `declare-lost` did not demand the flag, because it judges by the same waits.
 
 ## Cause
 
-Only a member with a log holds a ballot, and only a ballot yields a wait. By reading, `declare-lost --accept-data-loss` for each former member
-lets the shard continue, and `declare-lost` does not demand the flag, because it judges by the same waits.
+Only a member with a log holds a ballot, and only a ballot yielded a wait.
 
-## Considered
+## Fix
 
-`LeaderTable.findWait` could name the last announced voters if no member reports a wait. It knows their broker IDs but not their disks, so it
-cannot tell an emptied voter from one that replaced its disk long ago. It would then propose an accepted loss during an ordinary election.
-The leader's announcement would need the voters' disk IDs.
+A broker that is asked for a leader and knows none now says whether its log of that group is empty. If every voter of the last announced leader is down or has said so,
+`LeaderTable` names those whose loss is not accepted yet. A voter that runs and has not said so holds a ballot of its own, so an ordinary election yields no such wait.
+
+An acceptance also covered the next loss of all members: any accepted disk of a broker sufficed, and a former member's log names only disks that were given up long ago.
+Now every earlier disk of each voter needs the acceptance. A ballot that knows of a missing committed entry waits for those disks too (`DiskRegistry.listReplacedDisks`).
 
 ## Test
 
-`MemberlessShardTest` is expected to fail.
+`MemberlessShardTest` and `LostShardTest`.
+
+## Cost
+
+A broker without a leader answers each request for one with a second small frame. After a loss of committed entries, a disk that a voter replaced long ago needs `declare-lost` too. Health names its broker.
+
+## Rejected
+
+Naming the last voters whenever no member reports a wait would propose an accepted loss during an ordinary election. Disk IDs in the leader's announcement
+would not cover a broker that has restarted and knows only the placement.

@@ -30,6 +30,10 @@ of three that is backed up and destroyed, and one that is backed up, grows, and 
 disks, state directories, settings and messages in both. P16 demands that they serve by themselves in the first case, so they do in the second.
 Only a command for every restore on new machines would separate the two.
 
+A second review checked that against the text of P16. Its first sentence makes an older backup wait "for the brokers that it knows", and all of those answer. Its second says that "a whole backup on new machines serves
+by itself", which rules out a command as well as a wait that only a later broker could end. A delay would let a reachable later broker speak first, but ends the same way behind a partition.
+The later brokers could leave evidence only on the founders' old machines, which the restore has replaced.
+
 The healing is repaired. If both sides had been restored at some time, a healthy leader could stop. That tie now goes against the log with the
 later restore of the whole cluster, which is how a fork starts (`RaftDivergenceTest#followerWithTheLaterClusterRestoreStopsIfBothWereRestored`).
 The wrong side can still stop if the original was restored after the backup was taken.

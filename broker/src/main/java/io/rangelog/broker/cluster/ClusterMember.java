@@ -142,7 +142,7 @@ final class ClusterMember implements ControlPlane {
         groups.sendWait(sender, frame.getLeaderRequest().getGroup());
       }
       case HISTORY_RESPONSE -> groups.onHistoryResponse(frame.getHistoryResponse());
-      case GROUP_WAIT -> leaders.offerWait(frame.getGroupWait());
+      case GROUP_WAIT -> leaders.offerWait(sender, frame.getGroupWait());
       case GROUP_LEADER -> onGroupLeader(sender, frame.getGroupLeader(), frame.getStateVersion());
       case CONTROL_RESPONSE -> requests.onResponse(frame.getControlResponse());
       case REGISTRATION_REFUSAL -> registrar.onRefusal(frame.getRegistrationRefusal());

@@ -152,9 +152,9 @@ final class ControlLoopState implements PeerLinks.Listener {
       case RELAYED -> onRelayedFrame(sender, frame.getRelayed());
       case MOVED_ADDRESSES -> addressExchange.onMessage(sender, frame.getMovedAddresses());
       case STATE_REQUEST -> stateSync.onRequest(sender);
-      case STATE -> stateSync.offerState(frame.getState());
+      case STATE -> stateSync.onPeerState(sender, frame.getState());
       case LOSS_DECLARATIONS -> {
-        if (store.hasCluster() && !awaitsConfirmation(sender)) {
+        if (store.hasCluster() && !awaitsConfirmation(sender) && !lacksLastRestore(sender)) {
           lossTable.onDeclarations(frame.getLossDeclarations());
         }
       }
@@ -182,6 +182,12 @@ final class ControlLoopState implements PeerLinks.Listener {
    */
   private boolean awaitsConfirmation(Sender sender) {
     return sender.getHistoryUnconfirmed() && member != null && member.hasRootLeader();
+  }
+
+  /** A disk of the present history soon caches the state with that restore. */
+  private boolean lacksLastRestore(Sender sender) {
+    return sender.getHistoryUnconfirmed()
+        && sender.getRestoreId() != store.getView().getRestoreId();
   }
 
   private boolean isLost(Sender sender) {

@@ -49,7 +49,12 @@ final class Registrar {
     if (isRegistered() || local.getUptimeNanos() < nextRequestNanos) {
       return;
     }
-    GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
+    // A leader on an unregistered disk counts as unreachable, also to itself.
+    GroupLeader leader =
+        leaders.getOwnHints().stream()
+            .filter(hint -> hint.getGroup() == ClusterView.ROOT_GROUP && !hint.getResigned())
+            .findFirst()
+            .orElseGet(() -> leaders.findOrRequestLeader(ClusterView.ROOT_GROUP));
     if (leader != null) {
       nextRequestNanos = local.getUptimeNanos() + RETRY_INTERVAL_NANOS;
       RegistrationRequest.Builder request =

@@ -29,6 +29,10 @@ class AbandonedHistoryTest {
       setMode(BrokerMode.DRAINED);
     }
     abandonedBackups = takeBackups();
+    restoreCluster();
+  }
+
+  private void restoreCluster() {
     cluster.brokers.forEach(TestBroker::crash);
     cluster.brokers.forEach(
         broker -> broker.disk.restoreSnapshot(restoredBackups.get(broker.getBrokerId())));
@@ -98,21 +102,95 @@ class AbandonedHistoryTest {
   }
 
   @Test
+  void abandonedRegistryIsIgnoredWhileTheWholeClusterStarts() {
+    abandonHistory(4);
+
+    startClusterWithAbandonedBackup(cluster.getBroker(3));
+
+    assertThat(cluster.getBroker(1).node.getMemberStatus().mode()).isEqualTo(BrokerMode.ACTIVE);
+  }
+
+  @Test
+  void abandonedDeclarationsAreIgnoredWhileTheWholeClusterStarts() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    restoredBackups = takeBackups();
+    TestBroker subject = cluster.getBroker(3);
+    TestBroker retired = cluster.getBroker(2);
+    retired.crash();
+    cluster.runFor(3_000);
+    setMode(BrokerMode.DRAINED);
+    assertThat(cluster.declareLost(subject, retired.getBrokerId(), false).hasBrokerLost()).isTrue();
+    abandonedBackups = takeSnapshots();
+    restoreCluster();
+
+    startClusterWithAbandonedBackup(subject);
+
+    assertThat(retired.isServing()).isTrue();
+    cluster.waitUntilHealthy(5_000);
+  }
+
+  @Test
+  void laterSnapshotOfTheSameRootTermStops() {
+    cluster = new TestCluster(1, 4, 1, ClusterTimeouts.createDefault()).startAll();
+    cluster.writeName(cluster.getBroker(0), "saved");
+    cluster.runFor(1_000);
+    restoredBackups = takeSnapshots();
+    setMode(BrokerMode.DRAINED);
+    cluster.runFor(1_000);
+    abandonedBackups = takeSnapshots();
+    cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, restoredBackups));
+    cluster.startAll().writeName(cluster.getBroker(0), "present");
+    cluster.runFor(2_000);
+
+    assertAbandonedBackupStops(cluster.getBroker(3));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-abandoned-backup-halts-healthy-brokers.md",
       withExceptions = AssertionError.class)
-  void abandonedRegistryIsIgnoredWhileTheWholeClusterStarts() {
+  void laterSnapshotOfTheSameRootTermAndRegistryStops() {
+    cluster = new TestCluster(1, 12, 1, ClusterTimeouts.createDefault()).startAll();
+    cluster.runFor(1_000);
+    restoredBackups = takeSnapshots();
+    cluster.runFor(1_000);
+    abandonedBackups = takeSnapshots();
+    cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, restoredBackups));
+    cluster.startAll().runFor(2_000);
+    TestBroker subject = cluster.brokers.getLast();
+    moveBackupToNewMachine(subject, abandonedBackups);
+
+    subject.startProcess();
+
+    assertThatThrownBy(() -> cluster.runFor(10_000)).isInstanceOf(MembershipException.class);
+  }
+
+  @Test
+  void restoredBackupReplacesAnAbandonedRegistryThatItHasCached() {
     abandonHistory(4);
     cluster.brokers.forEach(TestBroker::crash);
     TestBroker subject = cluster.getBroker(3);
+    TestBroker restored = cluster.getBroker(1);
     moveBackupToNewMachine(subject, abandonedBackups);
-
-    cluster.brokers.forEach(TestBroker::startProcess);
-    assertThatThrownBy(() -> cluster.runFor(10_000)).isInstanceOf(MembershipException.class);
+    moveBackupToNewMachine(restored, restoredBackups);
+    List.of(subject, restored).forEach(TestBroker::startProcess);
+    cluster.runFor(1_000);
+    assertThat(restored.node.getMemberStatus().mode()).isEqualTo(BrokerMode.DRAINED);
     subject.crash();
+
+    List.of(cluster.getBroker(0), cluster.getBroker(2)).forEach(TestBroker::startProcess);
     cluster.runFor(5_000);
 
-    assertThat(cluster.getBroker(1).node.getMemberStatus().mode()).isEqualTo(BrokerMode.ACTIVE);
+    assertThat(restored.node.getMemberStatus().mode()).isEqualTo(BrokerMode.ACTIVE);
+  }
+
+  private void startClusterWithAbandonedBackup(TestBroker subject) {
+    cluster.brokers.forEach(TestBroker::crash);
+    moveBackupToNewMachine(subject, abandonedBackups);
+    cluster.brokers.forEach(TestBroker::startProcess);
+    assertThatThrownBy(() -> cluster.runFor(10_000)).isInstanceOf(MembershipException.class).hasMessageContaining("abandoned");
+    subject.crash();
+    cluster.runFor(5_000);
   }
 
   private void assertAbandonedBackupStops(TestBroker subject) {
@@ -163,10 +241,13 @@ class AbandonedHistoryTest {
   private List<SimulatedDisk.Snapshot> takeBackups() {
     cluster.runFor(1_000);
     cluster.brokers.forEach(TestBroker::crash);
-    List<SimulatedDisk.Snapshot> backups =
-        cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
+    List<SimulatedDisk.Snapshot> backups = takeSnapshots();
     cluster.startAll();
     return backups;
+  }
+
+  private List<SimulatedDisk.Snapshot> takeSnapshots() {
+    return cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
   }
 
   private void setMode(BrokerMode mode) {

@@ -203,7 +203,13 @@ final class Ballot {
   }
 
   private Stream<MemberId> listRequiredMembers() {
-    return recipientsByDisk.values().stream().filter(member -> !disks.isDeclaredLost(member));
+    // The members that committed a missing entry may be in no surviving log.
+    Stream<MemberId> replacedDisks =
+        evidence.isCommittedEntryMissing(self)
+            ? disks.listReplacedDisks().stream().filter(disk -> !recipientsByDisk.containsKey(disk))
+            : Stream.empty();
+    return Stream.concat(recipientsByDisk.values().stream(), replacedDisks)
+        .filter(member -> !disks.isDeclaredLost(member));
   }
 
   /**

@@ -49,4 +49,7 @@ public interface DiskRegistry {
 
   /** Returns the disks that may have become members without this member's log showing it. */
   List<MemberId> listWitnesses();
+
+  /** Returns the earlier disks of the brokers that the last known leader had as voters. */
+  List<MemberId> listReplacedDisks();
 }

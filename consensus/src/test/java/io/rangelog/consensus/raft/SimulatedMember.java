@@ -190,6 +190,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public List<MemberId> listReplacedDisks() {
+    return List.of();
+  }
+
+  @Override
   public void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;

@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Every member of a shard returns with an empty disk. */
+/** No member of a shard can hold a ballot. */
 class MemberlessShardTest {
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(12).start();
+  private final List<Integer> memberIds = run.getShardMemberIds();
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-memberless-shard-names-no-broker.md",
-      withExceptions = AssertionError.class)
   void healthNamesEveryFormerMember() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(12).start();
-    List<Integer> memberIds = run.getShardMemberIds();
     run.getModel().removeListeners();
 
     memberIds.forEach(brokerId -> run.getBroker(brokerId).wipeDisk());
@@ -23,5 +20,16 @@ class MemberlessShardTest {
     run.runFor(Duration.ofSeconds(20));
 
     assertThat(run.listAwaitedBrokerIds()).containsAll(memberIds);
+  }
+
+  @Test
+  void healthNamesStoppedMembersUntilTheyReturn() {
+    memberIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+    run.runFor(Duration.ofSeconds(20));
+    assertThat(run.listAwaitedBrokerIds()).containsAll(memberIds);
+
+    memberIds.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(10));
+    assertThat(run.listAwaitedBrokerIds()).isEmpty();
   }
 }

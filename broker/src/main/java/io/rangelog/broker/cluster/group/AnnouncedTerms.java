@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.proto.RegistryPosition;
+import io.rangelog.protocol.Messages;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
@@ -13,6 +15,7 @@ import java.util.TreeMap;
  * leader announces a term once it has committed an entry in it. A disk that knows a later term than
  * a group's logs therefore proves that they were restored without it. So does a disk that has not
  * been restored itself since it last heard of a leader, so the lineage of that time is stored too.
+ * So is the position of the registry, for the {@link HistoryCheck}.
  */
 final class AnnouncedTerms {
   private static final String LOG_NAME = "cluster-announced-terms-v1";
@@ -21,6 +24,7 @@ final class AnnouncedTerms {
   private final Map<Integer, Long> termsByGroup = new TreeMap<>();
   private final Map<Integer, Long> lineageIdsByGroup = new TreeMap<>();
   private final long lineageId;
+  private RegistryPosition registryPosition = RegistryPosition.getDefaultInstance();
   private boolean changed;
   private boolean writing;
 
@@ -32,8 +36,21 @@ final class AnnouncedTerms {
       decodeValues(entries.getFirst(), termsByGroup);
     }
     if (entries.size() > 1) {
-      decodeValues(entries.getLast(), lineageIdsByGroup);
+      decodeValues(entries.get(1), lineageIdsByGroup);
     }
+    if (entries.size() > 2) {
+      registryPosition = Messages.parse(RegistryPosition.parser(), entries.get(2));
+    }
+  }
+
+  /** Returns the last registry that the disk held while its history was confirmed. */
+  RegistryPosition getRegistryPosition() {
+    return registryPosition;
+  }
+
+  void setRegistryPosition(RegistryPosition position) {
+    changed |= !position.equals(registryPosition);
+    registryPosition = position;
   }
 
   long getTerm(int group) {
@@ -65,7 +82,7 @@ final class AnnouncedTerms {
     writing = true;
     changed = false;
     log.replace(
-        List.of(encodeValues(termsByGroup), encodeValues(lineageIdsByGroup)),
+        List.of(encodeValues(termsByGroup), encodeValues(lineageIdsByGroup), registryPosition.toByteArray()),
         () -> {
           writing = false;
           writeChanges();

@@ -50,6 +50,17 @@ final class GroupWitnesses {
     return witnesses;
   }
 
+  /** Returns the earlier disks of the brokers {@code voterIds}. */
+  static List<MemberId> listReplacedDisks(ClusterView view, List<Integer> voterIds) {
+    return view.getBrokers().stream()
+        .filter(broker -> voterIds.contains(broker.getEndpoint().getBrokerId()))
+        .flatMap(
+            broker ->
+                broker.getRetiredDiskIdsList().stream()
+                    .map(diskId -> new MemberId(broker.getEndpoint().getBrokerId(), diskId)))
+        .toList();
+  }
+
   private static List<Integer> listRegisteredIds(ClusterView view) {
     return view.getBrokers().stream()
         .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED)

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.proto.HistoryRequest;
+import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupLeader;
@@ -11,22 +13,28 @@ import io.rangelog.broker.cluster.routing.LeaderTable;
 /**
  * Stops a broker whose disk belongs to a history that a restore of the cluster has abandoned: a
  * newer backup, or a disk that the restore left out. It would otherwise spread that history's
- * registry and producer state. Each process asks the root group's leader whether the last term that
- * its disk knows is part of the present history.
+ * registry and producer state. Each process asks the root group's leader whether the last term and
+ * registry that its disk knows are part of the present history.
  */
 final class HistoryCheck {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
 
   private final LocalBroker local;
   private final LeaderTable leaders;
-  private final long announcedTerm;
+  private final StateSync stateSync;
+  private final HistoryRequest request;
   private long nextRequestNanos;
 
-  HistoryCheck(LocalBroker local, LeaderTable leaders, AnnouncedTerms announcedTerms) {
-    this.local = local;
+  HistoryCheck(GroupEnvironment environment, LeaderTable leaders, AnnouncedTerms announcedTerms) {
+    this.local = environment.local();
+    this.stateSync = environment.stateSync();
     this.leaders = leaders;
-    this.announcedTerm = announcedTerms.getTerm(ClusterView.ROOT_GROUP);
-    if (announcedTerm == 0) {
+    this.request =
+        HistoryRequest.newBuilder()
+            .setTerm(announcedTerms.getTerm(ClusterView.ROOT_GROUP))
+            .setRegistryPosition(announcedTerms.getRegistryPosition())
+            .build();
+    if (request.getTerm() == 0) {
       local.confirmHistory();
     }
   }
@@ -42,13 +50,13 @@ final class HistoryCheck {
           leader,
           LeaderMessage.newBuilder()
               .setGroup(ClusterView.ROOT_GROUP)
-              .setCheckedTerm(announcedTerm)
+              .setHistoryRequest(request)
               .build());
     }
   }
 
   void onResponse(HistoryResponse response) {
-    if (local.isHistoryConfirmed() || response.getTerm() != announcedTerm) {
+    if (local.isHistoryConfirmed() || response.getTerm() != request.getTerm()) {
       return;
     }
     if (response.getAbandoned()) {
@@ -57,6 +65,10 @@ final class HistoryCheck {
                   + " abandoned; move it away, and start the broker with an empty one, or stop the"
                   + " restored brokers if the restore was a mistake")
               .formatted(local.getBrokerId()));
+    }
+    // It may have cached an abandoned registry while the root group had no leader.
+    if (response.hasState()) {
+      stateSync.onLeaderState(response.getState());
     }
     local.confirmHistory();
   }

@@ -4,7 +4,6 @@ import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
-import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -125,11 +124,7 @@ final class RaftGroup<R> implements RaftHost {
     if (leadership == null) {
       return false;
     }
-    if (message.hasCheckedTerm()) {
-      node.confirmLeadership(() -> sendHistoryResponse(sender, message.getCheckedTerm()));
-    } else {
-      leadership.role().onMessage(sender, message);
-    }
+    leadership.role().onMessage(sender, message);
     return true;
   }
 
@@ -245,6 +240,11 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public List<MemberId> listReplacedDisks() {
+    return GroupWitnesses.listReplacedDisks(environment.store().getView(), leaders.getVoterIds(group));
+  }
+
+  @Override
   public void requestFlush() {
     flushTask.request();
   }
@@ -283,14 +283,6 @@ final class RaftGroup<R> implements RaftHost {
       announcedVoterIds = voterIds;
       leaders.setOwnHint(group, leadership.term(), false, voterIds);
     }
-  }
-
-  private void sendHistoryResponse(Sender recipient, long term) {
-    HistoryResponse.Builder response =
-        HistoryResponse.newBuilder().setTerm(term).setAbandoned(node.isTermAbandoned(term));
-    environment
-        .directory()
-        .sendResponse(recipient, PeerFrame.newBuilder().setHistoryResponse(response));
   }
 
   private WriteLoss getLossSince(long lineageId) {

@@ -1,6 +1,6 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.DeclaredLosses;
+import java.util.stream.IntStream;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
@@ -56,7 +56,7 @@ public final class RaftGroups {
     this.config = local.getConfig().raft();
     this.leaders = leaders;
     this.announcedTerms = new AnnouncedTerms(local);
-    this.historyCheck = new HistoryCheck(local, leaders, announcedTerms);
+    this.historyCheck = new HistoryCheck(environment, leaders, announcedTerms);
     this.shardFactory = shardFactory;
   }
 
@@ -149,7 +149,15 @@ public final class RaftGroups {
   }
 
   public List<DiskWait> listWaits() {
-    return groups.values().stream().map(RaftGroup::findWait).filter(Objects::nonNull).toList();
+    return IntStream.range(ClusterView.ROOT_GROUP, environment.store().getView().getShardCount())
+        .mapToObj(
+            group -> {
+              RaftGroup<?> member = groups.get(group);
+              DiskWait wait = member == null ? null : member.findWait();
+              return wait != null ? wait : leaders.findMemberlessWait(group);
+            })
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public void logWaits() {
@@ -166,16 +174,19 @@ public final class RaftGroups {
 
   /** Tells a broker that looks for the leader of {@code group} why there is none. */
   public void sendWait(Sender recipient, int group) {
+    if (leaders.findLeader(group) != null) {
+      return;
+    }
     RaftGroup<?> member = groups.get(group);
+    GroupWait.Builder response =
+        GroupWait.newBuilder()
+            .setGroup(group)
+            .setLogEmpty(member == null || member.getNode().getStatus().lastIndex() == 0);
     DiskWait wait = member == null ? null : member.findWait();
     if (wait != null) {
-      environment
-          .links()
-          .send(
-              recipient.getAddress(),
-              PeerFrame.newBuilder()
-                  .setGroupWait(GroupWait.newBuilder().setGroup(group).setWait(wait)));
+      response.setWait(wait);
     }
+    environment.links().send(recipient.getAddress(), PeerFrame.newBuilder().setGroupWait(response));
   }
 
   public void reconcile() {
@@ -219,19 +230,10 @@ public final class RaftGroups {
       return;
     }
     for (int group = ClusterView.ROOT_GROUP; view.hasGroup(group); group++) {
-      if (leaders.findLeader(group) == null
-          && leaders.getVoterIds(group).stream().allMatch(this::hasAcceptedLoss)) {
+      if (leaders.findLeader(group) == null && leaders.listUnacceptedVoterIds(group).isEmpty()) {
         openGroup(group).getNode().bootstrap(listFounders(group));
       }
     }
-  }
-
-  private boolean hasAcceptedLoss(int brokerId) {
-    Registration broker = environment.store().getView().findBroker(brokerId);
-    DeclaredLosses losses = local.getLosses();
-    return broker != null
-        && (losses.isLossAccepted(broker.getDiskId())
-            || broker.getRetiredDiskIdsList().stream().anyMatch(losses::isLossAccepted));
   }
 
   private void tickGroups() {
@@ -242,6 +244,9 @@ public final class RaftGroups {
       if (group != ClusterView.ROOT_GROUP || local.isHistoryConfirmed()) {
         announcedTerms.raiseTerm(group, leaders.getTerm(group));
       }
+    }
+    if (local.isHistoryConfirmed()) {
+      announcedTerms.setRegistryPosition(environment.store().getDurablePosition());
     }
     announcedTerms.writeChanges();
     groups.values().forEach(RaftGroup::tickNode);

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.proto.HistoryRequest;
+import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
@@ -78,7 +80,8 @@ final class RegistryLeader implements GroupService.Role {
   private EventLoop.Timer reviewTimer;
   private EventLoop.@Nullable Timer pauseTimer;
 
-  RegistryLeader(GroupEnvironment environment, RaftNode<ClusterState> node, ClusterState state) {
+  /** Proposes {@code nextState} first, unless it equals the committed {@code state}. */
+  RegistryLeader(GroupEnvironment environment, RaftNode<ClusterState> node, ClusterState state, ClusterState nextState) {
     this.local = environment.local();
     this.links = environment.links();
     this.directory = environment.directory();
@@ -87,17 +90,23 @@ final class RegistryLeader implements GroupService.Role {
     this.modeGate =
         new CallGate(local.getLoop().getRandom(), node::confirmLeadership, this::setMode);
     this.state = state;
-    for (Registration broker : state.getBrokersList()) {
+    for (Registration broker : nextState.getBrokersList()) {
       brokersById.put(broker.getEndpoint().getBrokerId(), broker);
     }
     this.nextPlanningNanos = local.getUptimeNanos() + PLANNING_DELAY_NANOS;
     this.reviewTimer = local.getLoop().schedule(REVIEW_INTERVAL_NANOS, this::reviewCluster);
+    if (!nextState.equals(state)) {
+      proposeState(nextState, List.of());
+    }
   }
 
   @Override
   public void onMessage(Sender sender, LeaderMessage message) {
     if (message.hasRegistration()) {
       registerBroker(message.getRegistration());
+    } else if (message.hasHistoryRequest()) {
+      commitCallbacks.add(() -> sendHistoryResponse(sender, message.getHistoryRequest()));
+      proposeChanges(state.toBuilder());
     } else if (message.getRequest().hasSetBrokerMode()) {
       Consumer<ControlResponse.Builder> responder = createResponder(sender, message.getRequest());
       modeGate.onRequest(message.getRequest(), response -> responder.accept(response.toBuilder()));
@@ -128,6 +137,20 @@ final class RegistryLeader implements GroupService.Role {
             sender,
             PeerFrame.newBuilder()
                 .setControlResponse(response.setRequestId(request.getRequestId())));
+  }
+
+  private void sendHistoryResponse(Sender recipient, HistoryRequest request) {
+    ClusterView view = new ClusterView(state);
+    HistoryResponse.Builder response =
+        HistoryResponse.newBuilder()
+            .setTerm(request.getTerm())
+            .setAbandoned(
+                node.isTermAbandoned(request.getTerm())
+                    || !view.containsPosition(request.getRegistryPosition()));
+    if (recipient.getRestoreId() != view.getRestoreId()) {
+      response.setState(state);
+    }
+    directory.sendResponse(recipient, PeerFrame.newBuilder().setHistoryResponse(response));
   }
 
   private void setMode(ControlRequest call, Consumer<ControlResponse> responder) {
@@ -289,16 +312,20 @@ final class RegistryLeader implements GroupService.Role {
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     if (!next.build().equals(state)) {
-      proposing = true;
-      node.propose(
-          next.setVersion(state.getVersion() + 1).build().toByteArray(),
-          applied -> {
-            callbacks.forEach(Runnable::run);
-            onApplied(applied);
-          });
+      proposeState(next.setVersion(state.getVersion() + 1).build(), callbacks);
     } else if (!callbacks.isEmpty()) {
       node.confirmLeadership(() -> callbacks.forEach(Runnable::run));
     }
+  }
+
+  private void proposeState(ClusterState next, List<Runnable> callbacks) {
+    proposing = true;
+    node.propose(
+        next.toByteArray(),
+        applied -> {
+          callbacks.forEach(Runnable::run);
+          onApplied(applied);
+        });
   }
 
   private void onApplied(ClusterState applied) {

@@ -1,6 +1,8 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
 
@@ -12,6 +14,10 @@ final class RootService implements GroupService<ClusterState> {
   private final GroupEnvironment environment;
   private ClusterState state;
 
+  // Each is set until the next command, in which the leader reacts to it.
+  private boolean entriesLost;
+  private boolean clusterRestored;
+
   RootService(GroupEnvironment environment) {
     this.environment = environment;
     this.state = environment.store().getInitialView().getState();
@@ -19,19 +25,23 @@ final class RootService implements GroupService<ClusterState> {
 
   @Override
   public ClusterState apply(byte[] command) {
-    long expectedVersion = state.getVersion() + 1;
+    long previousVersion = state.getVersion();
     restoreSnapshot(command);
-    if (state.getVersion() != expectedVersion) {
+    if (state.getVersion() <= previousVersion) {
       throw new IllegalStateException(
-          "cluster state version is " + state.getVersion() + ", expected " + expectedVersion);
+          "cluster state version is " + state.getVersion() + ", expected more than " + previousVersion);
     }
     return state;
   }
 
-  /** Brokers may have cached the lost versions, so the next one must exceed them. */
   @Override
   public void onEntriesLost(long term) {
-    restoreSnapshot(state.toBuilder().setVersion(state.getVersion() + term).build().toByteArray());
+    entriesLost = true;
+  }
+
+  @Override
+  public void onClusterRestored(Watermarks watermarks) {
+    clusterRestored = true;
   }
 
   @Override
@@ -42,11 +52,35 @@ final class RootService implements GroupService<ClusterState> {
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     state = Messages.parse(ClusterState.parser(), snapshot);
+    entriesLost = false;
+    clusterRestored = false;
     environment.stateSync().offerState(state);
   }
 
   @Override
   public Role startLeading(RaftNode<ClusterState> node) {
-    return new RegistryLeader(environment, node, state);
+    return new RegistryLeader(environment, node, state, createNextState(node.getStatus().term()));
+  }
+
+  /**
+   * Returns the state that a new leader must commit first, or the present one. The cache holds a
+   * committed state too, which is newer if the log has lost entries.
+   */
+  private ClusterState createNextState(long term) {
+    ClusterView cached = environment.store().getView();
+    boolean isCacheNewer =
+        cached.getVersion() > state.getVersion()
+            && (entriesLost || cached.containsPosition(new ClusterView(state).getPosition()));
+    if (!isCacheNewer && !entriesLost && !clusterRestored) {
+      return state;
+    }
+    ClusterState base = isCacheNewer ? cached.getState() : state;
+    // A silent broker may have cached further lost versions, so the next one must exceed them.
+    ClusterState.Builder next =
+        base.toBuilder().setVersion(base.getVersion() + (entriesLost ? term : 1));
+    if (clusterRestored) {
+      next.addRestoresBuilder().setId(term).setBaseVersion(base.getVersion());
+    }
+    return next.build();
   }
 }

@@ -175,10 +175,10 @@ public final class LocalBroker {
     sender = sender.toBuilder().setServing(serving).build();
   }
 
-  public void setCluster(long clusterId, long newStateVersion) {
+  public void setCluster(long clusterId, long restoreId, long newStateVersion) {
     stateVersion = newStateVersion;
-    if (sender.getClusterId() != clusterId) {
-      sender = sender.toBuilder().setClusterId(clusterId).build();
+    if (sender.getClusterId() != clusterId || sender.getRestoreId() != restoreId) {
+      sender = sender.toBuilder().setClusterId(clusterId).setRestoreId(restoreId).build();
     }
   }
 

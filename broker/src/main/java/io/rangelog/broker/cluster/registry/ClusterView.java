@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.registry;
 
+import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -36,6 +37,30 @@ public final class ClusterView {
 
   public long getVersion() {
     return state.getVersion();
+  }
+
+  /** Returns the ID of the last restore of the whole cluster, or 0. */
+  public long getRestoreId() {
+    return state.getRestoresCount() == 0 ? 0 : state.getRestoresList().getLast().getId();
+  }
+
+  public RegistryPosition getPosition() {
+    return RegistryPosition.newBuilder()
+        .setRestoreId(getRestoreId())
+        .setVersion(getVersion())
+        .build();
+  }
+
+  /** Returns false if a restore separates this history from the state at {@code position}. */
+  public boolean containsPosition(RegistryPosition position) {
+    long restoreId = 0;
+    for (ClusterState.Restore restore : state.getRestoresList()) {
+      if (restoreId == position.getRestoreId()) {
+        return position.getVersion() <= restore.getBaseVersion();
+      }
+      restoreId = restore.getId();
+    }
+    return restoreId == position.getRestoreId();
   }
 
   /** Returns the registered brokers in ID order. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.registry;
 
+import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.ClusterState;
@@ -33,7 +34,7 @@ public final class MembershipStore {
   private volatile boolean durable;
   private boolean writable;
   private boolean writing;
-  private long writtenVersion;
+  private RegistryPosition writtenPosition = RegistryPosition.getDefaultInstance();
 
   /**
    * Recovers the membership, and sets the disk ID and cluster of {@code local}.
@@ -88,6 +89,10 @@ public final class MembershipStore {
     return durableView.getVersion();
   }
 
+  public RegistryPosition getDurablePosition() {
+    return durableView.getPosition();
+  }
+
   /** The root group's leader is below the watermark only if the whole cluster was restored. */
   public void onRootLeaderVersion(long version) {
     watermark.lowerVersion(Math.max(version, getDurableVersion()));
@@ -137,9 +142,14 @@ public final class MembershipStore {
         || state.getVersion() <= view.getVersion()) {
       return false;
     }
+    replaceState(state);
+    return true;
+  }
+
+  /** Caches {@code state}, whatever its version. */
+  void replaceState(ClusterState state) {
     setState(state);
     writeNewerState();
-    return true;
   }
 
   /** Writes the membership, and from then on each newer state. */
@@ -156,11 +166,11 @@ public final class MembershipStore {
 
   private void setState(ClusterState state) {
     view = new ClusterView(state);
-    local.setCluster(state.getClusterId(), state.getVersion());
+    local.setCluster(state.getClusterId(), view.getRestoreId(), state.getVersion());
   }
 
   private void writeNewerState() {
-    if (writable && !writing && view.getVersion() > writtenVersion) {
+    if (writable && !writing && !view.getPosition().equals(writtenPosition)) {
       write(() -> {});
     }
   }
@@ -168,7 +178,7 @@ public final class MembershipStore {
   private void write(Runnable onDurable) {
     writing = true;
     ClusterView writtenView = view;
-    writtenVersion = view.getVersion();
+    writtenPosition = view.getPosition();
     log.replace(
         List.of(encodeMembership()),
         () -> {

@@ -47,13 +47,33 @@ public final class StateSync {
     links.send(sender.getAddress(), PeerFrame.newBuilder().setState(store.getView().getState()));
   }
 
+  /** An unconfirmed peer's state may be from a history that a restore has abandoned. */
+  public void onPeerState(Sender sender, ClusterState state) {
+    if (!sender.getHistoryUnconfirmed()
+        || new ClusterView(state).containsPosition(store.getView().getPosition())) {
+      offerState(state);
+    }
+  }
+
   /** Accepts a committed state, from a peer or from the local root group. */
   public void offerState(ClusterState state) {
     if (store.offerState(state)) {
-      nextRequestNanos = 0;
-      notificationDue = true;
-      onViewChanged.run();
+      onStateChanged();
     }
+  }
+
+  /** Takes the state of the root group's leader, which replaces that of any other history. */
+  public void onLeaderState(ClusterState state) {
+    if (new ClusterView(state).getRestoreId() != store.getView().getRestoreId()) {
+      store.replaceState(state);
+      onStateChanged();
+    }
+  }
+
+  private void onStateChanged() {
+    nextRequestNanos = 0;
+    notificationDue = true;
+    onViewChanged.run();
   }
 
   public void tick() {

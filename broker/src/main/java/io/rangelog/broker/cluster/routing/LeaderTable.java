@@ -1,5 +1,8 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.protocol.proto.BrokerIdentity;
+import java.util.HashSet;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
@@ -34,6 +37,8 @@ public final class LeaderTable {
   /** The requests for a group whose leader has been unknown since {@code startNanos}. */
   private record Search(long startNanos, long nextRequestNanos) {}
 
+  private record ReportedWait(int brokerId, DiskWait diskWait) {}
+
   private final LocalBroker local;
   private final PeerLinks links;
   private final MembershipStore store;
@@ -41,7 +46,11 @@ public final class LeaderTable {
   private final Runnable onChange;
   private final Map<Integer, GroupLeader> leadersByGroup = new TreeMap<>();
   private final Map<Integer, Search> searchesByGroup = new HashMap<>();
-  private final Map<Integer, DiskWait> waitsByGroup = new HashMap<>();
+  private final Map<Integer, ReportedWait> waitsByGroup = new HashMap<>();
+
+  /** The brokers whose last answer, since the group's last hint, was that their log is empty. */
+  private final Map<Integer, Set<Integer>> emptyLogBrokerIdsByGroup = new HashMap<>();
+
   private long lastRevision;
 
   public LeaderTable(
@@ -111,7 +120,47 @@ public final class LeaderTable {
 
   /** Returns what a member last reported as the reason why the group has no leader. */
   public @Nullable DiskWait findWait(int group) {
-    return findLeader(group) == null ? waitsByGroup.get(group) : null;
+    if (findLeader(group) != null) {
+      return null;
+    }
+    ReportedWait reported = waitsByGroup.get(group);
+    boolean isCurrent = reported != null && mayHoldBallot(group, reported.brokerId());
+    DiskWait memberlessWait = isCurrent ? null : findMemberlessWait(group);
+    return memberlessWait == null && reported != null ? reported.diskWait() : memberlessWait;
+  }
+
+  /** Returns the wait of a group whose voters are all down or have empty logs, or else null. */
+  public @Nullable DiskWait findMemberlessWait(int group) {
+    if (findLeader(group) != null
+        || getVoterIds(group).stream().anyMatch(brokerId -> mayHoldBallot(group, brokerId))) {
+      return null;
+    }
+    List<Integer> brokerIds = listUnacceptedVoterIds(group);
+    return brokerIds.isEmpty()
+        ? null
+        : DiskWait.newBuilder().addAllBrokerIds(brokerIds).setNeedsDataLoss(true).build();
+  }
+
+  /** Returns the voters for whose logs no operator has accepted a loss, in ID order. */
+  public List<Integer> listUnacceptedVoterIds(int group) {
+    return getVoterIds(group).stream().filter(id -> !hasAcceptedLoss(id)).sorted().toList();
+  }
+
+  private boolean hasAcceptedLoss(int brokerId) {
+    Registration broker = store.getView().findBroker(brokerId);
+    DeclaredLosses losses = local.getLosses();
+    if (broker == null || !broker.getRetiredDiskIdsList().stream().allMatch(losses::isLossAccepted)) {
+      return false;
+    }
+    BrokerIdentity process = directory.findProcess(brokerId, local.getUptimeNanos());
+    return losses.isLossAccepted(broker.getDiskId())
+        || broker.getRetiredDiskIdsCount() > 0
+        || (process != null && losses.isDamageAccepted(process.getIncarnation()));
+  }
+
+  private boolean mayHoldBallot(int group, int brokerId) {
+    return directory.isAlive(brokerId)
+        && !emptyLogBrokerIdsByGroup.getOrDefault(group, Set.of()).contains(brokerId);
   }
 
   /**
@@ -129,9 +178,20 @@ public final class LeaderTable {
     }
   }
 
-  public void offerWait(GroupWait wait) {
-    if (store.getView().hasGroup(wait.getGroup())) {
-      waitsByGroup.put(wait.getGroup(), wait.getWait());
+  public void offerWait(Sender sender, GroupWait wait) {
+    if (!store.getView().hasGroup(wait.getGroup())) {
+      return;
+    }
+    int brokerId = sender.getIdentity().getBrokerId();
+    Set<Integer> emptyLogBrokerIds =
+        emptyLogBrokerIdsByGroup.computeIfAbsent(wait.getGroup(), _ -> new HashSet<>());
+    if (wait.getLogEmpty()) {
+      emptyLogBrokerIds.add(brokerId);
+    } else {
+      emptyLogBrokerIds.remove(brokerId);
+    }
+    if (wait.hasWait()) {
+      waitsByGroup.put(wait.getGroup(), new ReportedWait(brokerId, wait.getWait()));
     }
   }
 
@@ -156,6 +216,7 @@ public final class LeaderTable {
       leadersByGroup.put(hint.getGroup(), hint);
       searchesByGroup.remove(hint.getGroup());
       waitsByGroup.remove(hint.getGroup());
+      emptyLogBrokerIdsByGroup.remove(hint.getGroup());
       onChange.run();
     }
   }
