@@ -62,6 +62,6 @@ The old code was not run on four cores.
 Without its forced handoffs, `ForwardingIT` passed in 19 s on six shared cores. On two, it had not finished after 149 s, which was not diagnosed. It therefore keeps them.
 
 False verdicts are rarer, but not gone. A health report under this load also once named five running brokers as missing from closed streams, and listed the commands that
-declare them lost. That was before `HealthScan` extended its wait for the reports of a closure.
+declare them lost. That advice now [needs evidence](bug-late-replies-advise-data-loss.md).
 
 The estimator does not help one slow broker among timely ones. A topic with 300,000 ranges, which K19 also names, was not run.

@@ -247,9 +247,13 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     return brokerIds;
   }
 
+  /** A running broker replies by itself, unless the awaited disk is an earlier one. */
   private DiskWait createWait() {
     return DiskWait.newBuilder()
-        .addAllBrokerIds(getAwaitedBrokerIds())
+        .addAllBrokerIds(
+            getAwaitedBrokerIds().stream()
+                .filter(id -> !services.brokers().getView().isAlive(id) || services.brokers().hasUndeclaredRetiredDisk(id))
+                .toList())
         .setNeedsDataLoss(true)
         .build();
   }

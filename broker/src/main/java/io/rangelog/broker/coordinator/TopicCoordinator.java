@@ -97,7 +97,7 @@ final class TopicCoordinator implements ShardCoordinator {
     adminRequests =
         new AdminRequests(
             services, new TopicDescriber(services, planner, retention, closures), deletions);
-    healthRequests = new HealthRequests(services, assignments, detector, closures);
+    healthRequests = new HealthRequests(services, assignments, detector, closures, truncations);
   }
 
   void start() {

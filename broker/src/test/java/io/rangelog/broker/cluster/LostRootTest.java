@@ -53,7 +53,6 @@ class LostRootTest {
 
   @Test
   void replacedDiskWithTheLastLogRegistersItself() {
-    cluster.getBroker(3).crash();
     TestBroker survivor = cluster.getBroker(0);
     survivor.crash();
     SimulatedDisk originalDisk = survivor.disk;

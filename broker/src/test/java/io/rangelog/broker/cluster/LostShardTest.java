@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,10 +18,25 @@ class LostShardTest {
   }
 
   @Test
-  void acceptanceCoversNoLaterLossOfTheSameBrokers() {
+  void acceptanceCoversNoLaterLossOfAllMembers() {
     acceptLoss(wipeMembers());
 
-    assertWaitUntilAcceptance(wipeMembers());
+    List<TestBroker> members = wipeMembers();
+    // The remaining logs have only the first entry, whose voters were all given up before.
+    for (TestBroker broker : cluster.brokers) {
+      RaftStatus status = broker.node.getMemberStatus().raftStatusesByGroup().get(0);
+      if (status != null && status.lastIndex() > 1) {
+        broker.crash();
+        broker.disk.wipe();
+        broker.startProcess();
+      }
+    }
+    cluster.runFor(5_000);
+    // A former member campaigns again after a restart.
+    cluster.brokers.forEach(TestBroker::restartProcess);
+    cluster.runFor(20_000);
+
+    assertWaitUntilAcceptance(members);
   }
 
   private List<TestBroker> wipeMembers() {

@@ -101,11 +101,17 @@ class AcceptedLossTest {
     cluster.runForSeconds(300);
     cluster.replaceCoordinator();
     cluster.runForSeconds(1);
-    ControlResponse response =
-        cluster.executeRequest(
-            cluster.createRequest().setGetRoutes(GetRoutes.getDefaultInstance()));
-    assertThat(response.getFailure().getMessage()).contains("[3, 4, 5]", "declare-lost");
+    ControlRequest.Builder request =
+        cluster.createRequest().setGetRoutes(GetRoutes.getDefaultInstance());
+    assertThat(cluster.executeRequest(request).getFailure().getMessage())
+        .contains("are being recovered");
+    List<FakeBroker> silentBrokers = cluster.brokers.subList(3, 6);
+    silentBrokers.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(1);
+    assertThat(cluster.executeRequest(request).getFailure().getMessage())
+        .contains("[3, 4, 5]", "declare-lost");
 
+    silentBrokers.forEach(broker -> broker.setAlive(true));
     cluster.dropsCommand = (_, _) -> false;
     cluster.runForSeconds(5);
 

@@ -2,6 +2,9 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.metadata.SnapshotEncoder;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetHealth;
@@ -30,10 +33,60 @@ class RecoveryWaitTest {
     assertThat(listAwaitedBrokerIds()).contains(source.brokerId);
   }
 
-  private List<Integer> listAwaitedBrokerIds() {
+  @Test
+  void lateFenceReplyIsNoReasonToAcceptALoss() {
+    OpenStream stream = createStream();
+    FakeBroker leader = cluster.getReplica(stream, 0);
+    FakeBroker late = cluster.getReplica(stream, 1);
+    cluster.dropsCommand = (brokerId, _) -> brokerId == late.brokerId;
+
+    leader.setAlive(false);
+    cluster.runForSeconds(5);
+
+    assertThat(listFindings())
+        .extracting(Finding::getWait)
+        .containsExactly(DiskWait.newBuilder().addBrokerIds(leader.brokerId).build());
+  }
+
+  @Test
+  void lateClosureReportsNameNoRunningBroker() {
+    OpenStream stream = createStream();
+    cluster.dropsCommand = (_, command) -> command.hasClose();
+
+    cluster.getReplica(stream, 0).restartProcess();
+    cluster.runForSeconds(5);
+
+    assertThat(listFindings()).extracting(Finding::getKind).contains(Finding.Kind.HISTORY_UNAVAILABLE);
+    assertThat(listAwaitedBrokerIds()).isEmpty();
+  }
+
+  @Test
+  void reconciliationNamesNoRunningBroker() {
+    createStream();
+    cluster.dropsCommand = (_, _) -> true;
+
+    cluster.loseEntriesAfter(SnapshotEncoder.encode(cluster.getMetadata()));
+    cluster.runForSeconds(5);
+
+    assertThat(listFindings()).extracting(Finding::getKind).containsExactly(Finding.Kind.METADATA_UNAVAILABLE);
+    assertThat(listAwaitedBrokerIds()).isEmpty();
+  }
+
+  private OpenStream createStream() {
+    cluster.createTopic(1);
+    cluster.setUniformTraffic(100);
+    cluster.runForSeconds(2);
+    return cluster.getStream();
+  }
+
+  private List<Finding> listFindings() {
     ControlRequest.Builder request =
         ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance());
-    return cluster.executeRequest(request).getHealth().getFindingsList().stream()
+    return cluster.executeRequest(request).getHealth().getFindingsList();
+  }
+
+  private List<Integer> listAwaitedBrokerIds() {
+    return listFindings().stream()
         .flatMap(finding -> finding.getWait().getBrokerIdsList().stream())
         .toList();
   }

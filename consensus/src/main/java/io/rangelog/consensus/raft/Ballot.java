@@ -145,22 +145,22 @@ final class Ballot {
         listAskedMembers()
             .filter(member -> !respondingDisks.contains(member.withoutLineage()))
             .toList();
+    // A response that is only late is no evidence against its disk.
+    List<MemberId> absent = silent.stream().filter(member -> !disks.isRunning(member)).toList();
     List<Integer> brokerIds =
         // A silent disk may hold the entry that the others lack.
         (silent.isEmpty() || !listFailedQuorums(disks::isDeclaredLost).isEmpty()
-                ? Stream.concat(silent.stream(), listUnacceptedLosses().stream())
-                : silent.stream())
+                ? Stream.concat(absent.stream(), listUnacceptedLosses().stream())
+                : absent.stream())
             .map(MemberId::brokerId)
             .distinct()
             .sorted()
             .toList();
+    Predicate<MemberId> isMissing =
+        voter -> disks.isDeclaredLost(voter) || absent.stream().anyMatch(voter::hasSameDisk);
     boolean needsDataLoss =
-        mayLackEntries(
-                voter ->
-                    disks.isDeclaredLost(voter)
-                        || (!respondingDisks.contains(voter.withoutLineage())
-                            && listAskedMembers().anyMatch(voter::hasSameDisk)))
-            || silent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
+        (absent.equals(silent) ? mayLackEntries(isMissing) : !listFailedQuorums(isMissing).isEmpty())
+            || absent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
     return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
   }
 

@@ -11,6 +11,9 @@ public interface DiskRegistry {
   /** Returns whether an operator has declared that the member's disk will never answer again. */
   boolean isDeclaredLost(MemberId member);
 
+  /** Returns whether a broker is known to run on the member's disk, so that it will answer. */
+  boolean isRunning(MemberId member);
+
   /** Returns whether the operator has also accepted the loss of entries that only it held. */
   boolean isLossAccepted(MemberId member);
 

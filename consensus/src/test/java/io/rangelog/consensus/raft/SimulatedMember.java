@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Hosts one RaftNode across crashes and pauses, and checks the contract of its callbacks. */
 final class SimulatedMember implements RaftHost {
+  /** What the host believes, whether or not their messages arrive. */
+  List<MemberId> reportedRunningMembers = List.of();
+
   MemberId id;
   final FakeStore store;
   private final RaftCluster cluster;
@@ -192,6 +195,11 @@ final class SimulatedMember implements RaftHost {
   @Override
   public List<MemberId> listReplacedDisks() {
     return List.of();
+  }
+
+  @Override
+  public boolean isRunning(MemberId member) {
+    return reportedRunningMembers.stream().anyMatch(member::hasSameDisk);
   }
 
   @Override

@@ -179,6 +179,12 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   @Override
+  public boolean isRunning(MemberId member) {
+    return environment.directory().isAlive(member.brokerId())
+        && environment.store().getView().getDiskId(member.brokerId()) == member.diskId();
+  }
+
+  @Override
   public boolean isLossAccepted(MemberId member) {
     return environment.local().getLosses().isLossAccepted(member.diskId());
   }

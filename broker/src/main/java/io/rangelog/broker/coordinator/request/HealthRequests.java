@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.request;
 
+import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
@@ -28,6 +29,7 @@ public final class HealthRequests {
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
+  private final TruncationDriver truncations;
   private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
 
   /** Until then, a new coordinator may not have found the disks that its predecessor awaited. */
@@ -41,11 +43,12 @@ public final class HealthRequests {
       Services services,
       AssignmentDriver assignments,
       FailureDetector detector,
-      ClosureDriver closures) {
+      ClosureDriver closures, TruncationDriver truncations) {
     this.services = services;
     this.assignments = assignments;
     this.detector = detector;
     this.closures = closures;
+    this.truncations = truncations;
     // One timeout for the probe of each leader, and one for the fences that follow.
     this.waitsKnownNanos =
         services.getElapsedNanos() + 2 * services.config().seal().responseTimeoutNanos();
@@ -125,7 +128,7 @@ public final class HealthRequests {
   }
 
   private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
-    HealthScan scan = new HealthScan(services, assignments, detector, closures, stoppedIds);
+    HealthScan scan = new HealthScan(services, assignments, detector, closures, truncations, stoppedIds);
     services.metadata().getTopics().forEach(scan::addTopic);
     continueScan(scan, () -> callback.accept(scan.createHealth(mode)));
   }

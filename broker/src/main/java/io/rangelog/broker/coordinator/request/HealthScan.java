@@ -68,6 +68,7 @@ final class HealthScan {
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
+  private final TruncationDriver truncations;
   private final PlacementView cluster;
   private final List<Integer> stoppedIds;
   private final int activeRackCount;
@@ -85,11 +86,13 @@ final class HealthScan {
       AssignmentDriver assignments,
       FailureDetector detector,
       ClosureDriver closures,
+      TruncationDriver truncations,
       List<Integer> stoppedIds) {
     this.services = services;
     this.assignments = assignments;
     this.detector = detector;
     this.closures = closures;
+    this.truncations = truncations;
     this.cluster = services.brokers().getView();
     this.stoppedIds = stoppedIds;
     this.activeRackCount =
@@ -350,7 +353,7 @@ final class HealthScan {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
         finding.addWait(
-            TruncationDriver.describeWait(services.brokers(), stream, verdict.missingIds()));
+            truncations.describeWait(stream, verdict.missingIds()));
       }
       if (verdict.hasUnusedRack()) {
         finding.setError(SHARED_RACK_ERROR);

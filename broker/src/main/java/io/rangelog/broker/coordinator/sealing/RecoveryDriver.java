@@ -170,7 +170,15 @@ public final class RecoveryDriver {
           case End _ ->
               DiskWait.newBuilder().addAllBrokerIds(listAbsentBrokerIds(recovery)).build();
         };
-    return wait.getBrokerIdsCount() > 0 ? wait : null;
+    DiskWait confirmedWait =
+        DiskWaits.removeLateReplicas(
+            wait,
+            services.brokers(),
+            stream.getReplicas(),
+            replica ->
+                recovery.repliesByBrokerId.values().stream()
+                    .anyMatch(reply -> ReplicaId.fromIdentity(reply.sender()).equals(replica)));
+    return confirmedWait.getBrokerIdsCount() > 0 ? confirmedWait : null;
   }
 
   public void onStreamEnded(long streamId) {

@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
@@ -37,6 +39,9 @@ public final class TruncationDriver {
   private final Services services;
   private final Map<Long, SurvivingCopies> copiesByStreamId = new LinkedHashMap<>();
 
+  /** The listed copies that have reported an end below that of their stream. */
+  private final Map<Long, Set<ReplicaId>> shortReplicasByStreamId = new HashMap<>();
+
   private DeclaredLosses scannedLosses = DeclaredLosses.NONE;
 
   public TruncationDriver(Services services) {
@@ -47,8 +52,8 @@ public final class TruncationDriver {
    * Describes the wait of a closed stream without a complete copy. Once no listed disk can return,
    * it includes the other brokers that are down, which may have a copy from before a repair.
    */
-  public static DiskWait describeWait(
-      BrokerTracker brokers, ClosedStream stream, List<Integer> missingIds) {
+  public DiskWait describeWait(ClosedStream stream, List<Integer> missingIds) {
+    BrokerTracker brokers = services.brokers();
     DiskWait.Builder wait =
         DiskWait.newBuilder().addAllBrokerIds(missingIds).setNeedsDataLoss(true);
     SurvivingCopies copies = new SurvivingCopies(brokers, stream.replicas());
@@ -60,12 +65,14 @@ public final class TruncationDriver {
     if (brokers.getView().countAlive(missingIds) > 0) {
       wait.addDamageIds(computeDamageId(stream));
     }
-    return wait.build();
+    Set<ReplicaId> shortReplicas = shortReplicasByStreamId.getOrDefault(stream.streamId(), Set.of());
+    return DiskWaits.removeLateReplicas(wait.build(), brokers, stream.replicas(), shortReplicas::contains);
   }
 
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     scanIfLossesChanged();
     ReplicaId replica = ReplicaId.fromIdentity(sender);
+    recordLength(stream, replica, status);
     ReplicaStatus retained =
         status.toBuilder().setLastPosition(getRetainedPosition(stream, sender, status)).build();
     if (!stream.replicas().contains(replica)) {
@@ -84,6 +91,23 @@ public final class TruncationDriver {
 
   /** Takes a stream that was closed or deleted, or whose replicas have changed. */
   public void onStreamChanged(long streamId) {
+    shortReplicasByStreamId.remove(streamId);
+    resetCopies(streamId);
+  }
+
+  private void recordLength(ClosedStream stream, ReplicaId replica, ReplicaStatus status) {
+    if (!stream.replicas().contains(replica)) {
+      return;
+    }
+    if (status.getState() == ReplicaStatus.State.COMPLETE) {
+      shortReplicasByStreamId.remove(stream.streamId());
+    } else if (status.getState() == ReplicaStatus.State.INCOMPLETE
+        && status.getLastPosition() < stream.endPosition()) {
+      shortReplicasByStreamId.computeIfAbsent(stream.streamId(), _ -> new HashSet<>()).add(replica);
+    }
+  }
+
+  private void resetCopies(long streamId) {
     copiesByStreamId.remove(streamId);
     ClosedStream stream = services.metadata().findClosedStream(streamId);
     if (stream != null && stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)) {
@@ -106,7 +130,7 @@ public final class TruncationDriver {
       // This also discards the earlier reports: their senders may have fetched from a lost disk
       // since.
       for (Topic topic : services.metadata().getTopics()) {
-        topic.getClosedStreams().forEach(stream -> onStreamChanged(stream.streamId()));
+        topic.getClosedStreams().forEach(stream -> resetCopies(stream.streamId()));
       }
     }
   }

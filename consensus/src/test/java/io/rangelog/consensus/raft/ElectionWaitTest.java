@@ -1,0 +1,24 @@
+package io.rangelog.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ElectionWaitTest {
+  private final RaftCluster cluster = RaftCluster.createWithLeader(3);
+  private final SimulatedMember candidate = cluster.getMember(0);
+
+  @Test
+  void lateResponsesOfRunningVotersAreNoReasonToAcceptALoss() {
+    cluster.dropFilter = _ -> true;
+    cluster.runForMillis(5000);
+    assertThat(candidate.node.findElectionWait()).isEqualTo(new ElectionWait(List.of(1, 2), true));
+
+    candidate.reportedRunningMembers = List.of(cluster.getMember(1).id);
+    assertThat(candidate.node.findElectionWait()).isEqualTo(new ElectionWait(List.of(2), false));
+
+    candidate.reportedRunningMembers = cluster.founders;
+    assertThat(candidate.node.findElectionWait()).isNull();
+  }
+}
