@@ -111,6 +111,36 @@ class RestoreTest {
     assertWaitUntilAcceptance(voters.getFirst());
   }
 
+  @Test
+  void backupsOnNewMachinesNeedAnAcceptanceBesideAVoterOfTheLastTerm() {
+    cluster.writeName(voters.getFirst(), "saved");
+    cluster.brokers.forEach(this::stopGracefully);
+    cluster.brokers.forEach(broker -> backups.put(broker, broker.disk.takeSnapshot()));
+    cluster.startAll().runFor(12_000);
+    TestBroker coordinator = cluster.findCoordinator(0);
+    List<TestBroker> followers = voters.stream().filter(voter -> !voter.equals(coordinator)).toList();
+    followers.getLast().crash();
+    cluster.writeName(coordinator, "lost");
+
+    List<TestBroker> restored = List.of(coordinator, followers.getFirst());
+    restoreBackups(restored);
+    restored.forEach(voter -> voter.disk.moveToNewMachine());
+
+    assertWaitUntilAcceptance(coordinator);
+  }
+
+  @Test
+  void gracefulMoveOfTwoVotersNeedsNoCommandAlthoughOneLags() {
+    stopGracefully(voters.getFirst());
+    cluster.waitUntilHealthy(3_000);
+    cluster.writeName(voters.getLast(), "saved");
+    stopGracefully(voters.get(1));
+
+    voters.subList(0, 2).forEach(voter -> voter.disk.moveToNewMachine());
+
+    assertThat(cluster.startAll().readNames(voters.getLast())).containsExactly("saved");
+  }
+
   @ParameterizedTest
   @EnumSource
   void damagedMajorityNeedsAnAcceptance(Machine machine) {
@@ -159,6 +189,11 @@ class RestoreTest {
 
     cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 10_000);
     assertThat(cluster.readNames(survivor)).isEmpty();
+  }
+
+  private void stopGracefully(TestBroker broker) {
+    broker.storage.recordStop(broker::crash);
+    cluster.waitUntil(() -> !broker.isRunning(), 1_000);
   }
 
   private void takeBackupsAndWriteName() {

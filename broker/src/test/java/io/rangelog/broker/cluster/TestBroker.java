@@ -29,7 +29,7 @@ final class TestBroker implements DataPlane {
   ClusterConfig config;
   SimulatedDisk disk;
   SimulatedProcess process;
-  Storage storage;
+  LogStorage storage;
   ClusterNode node;
   final Map<Integer, FakeShard> shards = new TreeMap<>();
   long clusterId;

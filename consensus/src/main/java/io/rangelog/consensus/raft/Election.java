@@ -284,6 +284,7 @@ final class Election {
     disks.listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
     return response
         .setRolledBack(disks.isRolledBackSince(lineageId))
+        .setPossiblyRestored(disks.mayHaveBeenRestoredSince(lineageId))
         .setDamaged(disks.isDamagedSince(lineageId))
         .setPossiblyTruncated(disks.isPossiblyTruncatedSince(lineageId))
         .setExcludedFromRestore(disks.isExcludedFromRestore())

@@ -74,9 +74,12 @@ final class LossEvidence {
     return highest.build();
   }
 
-  /** Returns whether the voter's successor has reported a loss of the voter's writes. */
+  /**
+   * Returns whether the voter's successor has reported a loss of the voter's writes. A new machine
+   * cannot tell a backup from a moved disk, so there the lack of a committed entry counts as one.
+   */
   boolean isRolledBack(MemberId voter) {
-    return hasSuccessorResponse(voter, VoteResponse::getRolledBack);
+    return hasSuccessorResponse(voter, response -> response.getRolledBack() || (response.getPossiblyRestored() && getLogEnd(response).compareTo(committedPosition) < 0));
   }
 
   /**
