@@ -252,7 +252,10 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     return DiskWait.newBuilder()
         .addAllBrokerIds(
             getAwaitedBrokerIds().stream()
-                .filter(id -> !services.brokers().getView().isAlive(id) || services.brokers().hasUndeclaredRetiredDisk(id))
+                .filter(
+                    id ->
+                        !services.brokers().getView().isAlive(id)
+                            || services.brokers().hasUndeclaredRetiredDisk(id))
                 .toList())
         .setNeedsDataLoss(true)
         .build();

@@ -188,7 +188,9 @@ class AbandonedHistoryTest {
     cluster.brokers.forEach(TestBroker::crash);
     moveBackupToNewMachine(subject, abandonedBackups);
     cluster.brokers.forEach(TestBroker::startProcess);
-    assertThatThrownBy(() -> cluster.runFor(10_000)).isInstanceOf(MembershipException.class).hasMessageContaining("abandoned");
+    assertThatThrownBy(() -> cluster.runFor(10_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("abandoned");
     subject.crash();
     cluster.runFor(5_000);
   }

@@ -65,7 +65,10 @@ class LostRootTest {
     survivor.startProcess();
     cluster.runFor(10_000);
 
-    cluster.brokers.subList(0, 3).forEach(b -> cluster.declareLost(survivor, b.getBrokerId(), true));
+    cluster
+        .brokers
+        .subList(0, 3)
+        .forEach(b -> cluster.declareLost(survivor, b.getBrokerId(), true));
 
     cluster.waitUntilHealthy(20_000);
   }

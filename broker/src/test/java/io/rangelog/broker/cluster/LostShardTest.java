@@ -54,7 +54,8 @@ class LostShardTest {
   private void assertWaitUntilAcceptance(List<TestBroker> members) {
     assertThat(cluster.findCoordinator(0)).isNull();
     TestBroker recipient = members.getFirst();
-    assertThat(cluster.declareLost(recipient, recipient.getBrokerId(), false).getFailure().getCode())
+    assertThat(
+            cluster.declareLost(recipient, recipient.getBrokerId(), false).getFailure().getCode())
         .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
 
     acceptLoss(members);

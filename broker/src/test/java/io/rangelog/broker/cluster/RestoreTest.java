@@ -118,7 +118,8 @@ class RestoreTest {
     cluster.brokers.forEach(broker -> backups.put(broker, broker.disk.takeSnapshot()));
     cluster.startAll().runFor(12_000);
     TestBroker coordinator = cluster.findCoordinator(0);
-    List<TestBroker> followers = voters.stream().filter(voter -> !voter.equals(coordinator)).toList();
+    List<TestBroker> followers =
+        voters.stream().filter(voter -> !voter.equals(coordinator)).toList();
     followers.getLast().crash();
     cluster.writeName(coordinator, "lost");
 

@@ -14,7 +14,6 @@ import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.LogStorage;
-import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
 import java.util.List;
 import java.util.Map;

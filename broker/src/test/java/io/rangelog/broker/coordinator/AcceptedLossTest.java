@@ -8,7 +8,6 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.TopicSettings;

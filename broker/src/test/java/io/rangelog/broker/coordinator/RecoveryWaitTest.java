@@ -2,12 +2,12 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.metadata.SnapshotEncoder;
-import io.rangelog.protocol.proto.DiskWait;
-import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health.Finding;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,9 @@ class RecoveryWaitTest {
     cluster.getReplica(stream, 0).restartProcess();
     cluster.runForSeconds(5);
 
-    assertThat(listFindings()).extracting(Finding::getKind).contains(Finding.Kind.HISTORY_UNAVAILABLE);
+    assertThat(listFindings())
+        .extracting(Finding::getKind)
+        .contains(Finding.Kind.HISTORY_UNAVAILABLE);
     assertThat(listAwaitedBrokerIds()).isEmpty();
   }
 
@@ -68,7 +70,9 @@ class RecoveryWaitTest {
     cluster.loseEntriesAfter(SnapshotEncoder.encode(cluster.getMetadata()));
     cluster.runForSeconds(5);
 
-    assertThat(listFindings()).extracting(Finding::getKind).containsExactly(Finding.Kind.METADATA_UNAVAILABLE);
+    assertThat(listFindings())
+        .extracting(Finding::getKind)
+        .containsExactly(Finding.Kind.METADATA_UNAVAILABLE);
     assertThat(listAwaitedBrokerIds()).isEmpty();
   }
 

@@ -159,7 +159,9 @@ final class Ballot {
     Predicate<MemberId> isMissing =
         voter -> disks.isDeclaredLost(voter) || absent.stream().anyMatch(voter::hasSameDisk);
     boolean needsDataLoss =
-        (absent.equals(silent) ? mayLackEntries(isMissing) : !listFailedQuorums(isMissing).isEmpty())
+        (absent.equals(silent)
+                ? mayLackEntries(isMissing)
+                : !listFailedQuorums(isMissing).isEmpty())
             || absent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
     return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
   }

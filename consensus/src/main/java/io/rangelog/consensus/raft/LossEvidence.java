@@ -79,7 +79,12 @@ final class LossEvidence {
    * cannot tell a backup from a moved disk, so there the lack of a committed entry counts as one.
    */
   boolean isRolledBack(MemberId voter) {
-    return hasSuccessorResponse(voter, response -> response.getRolledBack() || (response.getPossiblyRestored() && getLogEnd(response).compareTo(committedPosition) < 0));
+    return hasSuccessorResponse(
+        voter,
+        response ->
+            response.getRolledBack()
+                || (response.getPossiblyRestored()
+                    && getLogEnd(response).compareTo(committedPosition) < 0));
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.Messages;
-import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.storage.StateLog;
@@ -82,7 +82,10 @@ final class AnnouncedTerms {
     writing = true;
     changed = false;
     log.replace(
-        List.of(encodeValues(termsByGroup), encodeValues(lineageIdsByGroup), registryPosition.toByteArray()),
+        List.of(
+            encodeValues(termsByGroup),
+            encodeValues(lineageIdsByGroup),
+            registryPosition.toByteArray()),
         () -> {
           writing = false;
           writeChanges();

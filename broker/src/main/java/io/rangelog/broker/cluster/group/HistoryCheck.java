@@ -1,13 +1,13 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.proto.HistoryRequest;
-import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupLeader;
+import io.rangelog.broker.cluster.proto.HistoryRequest;
 import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 
 /**

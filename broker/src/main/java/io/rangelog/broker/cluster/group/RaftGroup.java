@@ -247,7 +247,8 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public List<MemberId> listReplacedDisks() {
-    return GroupWitnesses.listReplacedDisks(environment.store().getView(), leaders.getVoterIds(group));
+    return GroupWitnesses.listReplacedDisks(
+        environment.store().getView(), leaders.getVoterIds(group));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.group;
 
-import java.util.stream.IntStream;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

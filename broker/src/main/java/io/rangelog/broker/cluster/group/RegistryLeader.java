@@ -1,12 +1,12 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.proto.HistoryRequest;
-import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.HistoryRequest;
+import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -81,7 +81,11 @@ final class RegistryLeader implements GroupService.Role {
   private EventLoop.@Nullable Timer pauseTimer;
 
   /** Proposes {@code nextState} first, unless it equals the committed {@code state}. */
-  RegistryLeader(GroupEnvironment environment, RaftNode<ClusterState> node, ClusterState state, ClusterState nextState) {
+  RegistryLeader(
+      GroupEnvironment environment,
+      RaftNode<ClusterState> node,
+      ClusterState state,
+      ClusterState nextState) {
     this.local = environment.local();
     this.links = environment.links();
     this.directory = environment.directory();

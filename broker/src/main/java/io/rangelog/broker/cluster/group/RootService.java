@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
 
@@ -29,7 +29,10 @@ final class RootService implements GroupService<ClusterState> {
     restoreSnapshot(command);
     if (state.getVersion() <= previousVersion) {
       throw new IllegalStateException(
-          "cluster state version is " + state.getVersion() + ", expected more than " + previousVersion);
+          "cluster state version is "
+              + state.getVersion()
+              + ", expected more than "
+              + previousVersion);
     }
     return state;
   }

@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.registry;
 
-import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.List;
 import java.util.Map;

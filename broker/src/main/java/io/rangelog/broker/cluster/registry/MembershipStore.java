@@ -1,11 +1,11 @@
 package io.rangelog.broker.cluster.registry;
 
-import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.FormedCluster;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
 import io.rangelog.storage.StateLog;

@@ -1,8 +1,6 @@
 package io.rangelog.broker.cluster.routing;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
-import io.rangelog.protocol.proto.BrokerIdentity;
-import java.util.HashSet;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
@@ -16,10 +14,12 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.consensus.raft.RaftNode;
+import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.Backoff;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,7 +149,8 @@ public final class LeaderTable {
   private boolean hasAcceptedLoss(int brokerId) {
     Registration broker = store.getView().findBroker(brokerId);
     DeclaredLosses losses = local.getLosses();
-    if (broker == null || !broker.getRetiredDiskIdsList().stream().allMatch(losses::isLossAccepted)) {
+    if (broker == null
+        || !broker.getRetiredDiskIdsList().stream().allMatch(losses::isLossAccepted)) {
       return false;
     }
     BrokerIdentity process = directory.findProcess(brokerId, local.getUptimeNanos());

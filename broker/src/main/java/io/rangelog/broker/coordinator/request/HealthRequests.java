@@ -1,10 +1,10 @@
 package io.rangelog.broker.coordinator.request;
 
-import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.BrokerModes;
@@ -43,7 +43,8 @@ public final class HealthRequests {
       Services services,
       AssignmentDriver assignments,
       FailureDetector detector,
-      ClosureDriver closures, TruncationDriver truncations) {
+      ClosureDriver closures,
+      TruncationDriver truncations) {
     this.services = services;
     this.assignments = assignments;
     this.detector = detector;
@@ -128,7 +129,8 @@ public final class HealthRequests {
   }
 
   private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
-    HealthScan scan = new HealthScan(services, assignments, detector, closures, truncations, stoppedIds);
+    HealthScan scan =
+        new HealthScan(services, assignments, detector, closures, truncations, stoppedIds);
     services.metadata().getTopics().forEach(scan::addTopic);
     continueScan(scan, () -> callback.accept(scan.createHealth(mode)));
   }

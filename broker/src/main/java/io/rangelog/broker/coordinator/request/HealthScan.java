@@ -352,8 +352,7 @@ final class HealthScan {
     if (verdict.kind() != null && !stream.runs().isEmpty()) {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
-        finding.addWait(
-            truncations.describeWait(stream, verdict.missingIds()));
+        finding.addWait(truncations.describeWait(stream, verdict.missingIds()));
       }
       if (verdict.hasUnusedRack()) {
         finding.setError(SHARED_RACK_ERROR);

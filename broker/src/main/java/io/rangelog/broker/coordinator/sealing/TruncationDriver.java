@@ -1,7 +1,5 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import java.util.HashMap;
-import java.util.HashSet;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
@@ -13,6 +11,8 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +65,10 @@ public final class TruncationDriver {
     if (brokers.getView().countAlive(missingIds) > 0) {
       wait.addDamageIds(computeDamageId(stream));
     }
-    Set<ReplicaId> shortReplicas = shortReplicasByStreamId.getOrDefault(stream.streamId(), Set.of());
-    return DiskWaits.removeLateReplicas(wait.build(), brokers, stream.replicas(), shortReplicas::contains);
+    Set<ReplicaId> shortReplicas =
+        shortReplicasByStreamId.getOrDefault(stream.streamId(), Set.of());
+    return DiskWaits.removeLateReplicas(
+        wait.build(), brokers, stream.replicas(), shortReplicas::contains);
   }
 
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
