@@ -10,7 +10,7 @@ public final class HeapBudget {
   /** {@code MemoryBudgetSumTest} checks that all budgets fit into this multiple of the base. */
   private static final int HEAP_TO_BASE_RATIO = 8;
 
-  /** A heap below the default keeps the default limits, and so cannot hold all of them at once. */
+  /** A heap below the default keeps the default limits, within a {@link SharedHeapBudget}. */
   private static final long DEFAULT_BASE_BYTES = 512 << 20;
 
   private HeapBudget() {}

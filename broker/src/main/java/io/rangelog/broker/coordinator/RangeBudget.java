@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.broker.consumergroup.RequestSender;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
@@ -27,6 +28,9 @@ import java.util.function.ToLongFunction;
 public final class RangeBudget {
   /** Covers a range's metadata, its load estimate, and a snapshot or description in progress. */
   private static final int HEAP_BYTES_PER_RANGE = 1536;
+
+  /** What must be free for a new range, if other data has left less than the budget. */
+  private static final int MIN_HEAP_BYTES_PER_RANGE = 768;
 
   /**
    * Covers the copy of an open stream, its successor during a restart's recovery, a week of hourly
@@ -101,6 +105,7 @@ public final class RangeBudget {
     }
   }
 
+  private final SharedHeapBudget heapBudget;
   private final long maxRangeCount;
   private final long maxStreamCount;
   private final Map<Integer, Supplier<Usage>> usagesByShard = new TreeMap<>();
@@ -117,6 +122,11 @@ public final class RangeBudget {
                   .build());
 
   RangeBudget(long maxRangeCount) {
+    this(maxRangeCount, SharedHeapBudget.PROCESS);
+  }
+
+  RangeBudget(long maxRangeCount, SharedHeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
     this.maxRangeCount = maxRangeCount;
     this.maxStreamCount = maxRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
   }
@@ -208,11 +218,12 @@ public final class RangeBudget {
   }
 
   /**
-   * Returns whether the heap is used up, and the topic has all the history that it is charged for.
+   * Returns whether the budget is used up and the topic has all the history that it is charged
+   * for, or whether the heap itself is exhausted.
    */
   public boolean isHistoryFull(Topic topic, int brokerCount) {
-    return topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
-        && findTopicShortage(brokerCount).isPresent();
+    return heapBudget.isExhausted() || (topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
+        && findTopicShortage(brokerCount).isPresent());
   }
 
   public String describeShortage(int addedRangeCount, long freeRangeCount) {
@@ -225,6 +236,11 @@ public final class RangeBudget {
    * Returns why no further topic fits, if {@code brokerCount} brokers share the streams' copies.
    */
   public Optional<String> findTopicShortage(int brokerCount) {
+    if (heapBudget.isExhausted()) {
+      return Optional.of(
+          "no further topic fits: stored state and buffers fill the coordinator's heap;"
+              + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx");
+    }
     long streamCount =
         Math.max(
             sumUsage(Usage::openStreamCount),
@@ -251,7 +267,8 @@ public final class RangeBudget {
         maxRangeCount
             + maxRangeCount / UNSHARED_RANGE_DIVISOR
             - countMetadataStreams() * HEAP_BYTES_PER_STREAM / HEAP_BYTES_PER_RANGE;
-    return Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount);
+    return Math.min(Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount),
+        heapBudget.getFreeBytes() / MIN_HEAP_BYTES_PER_RANGE);
   }
 
   /** Returns the charge, in open streams, that does not depend on the count of brokers. */

@@ -36,6 +36,9 @@ public final class StreamLeader implements ReplicaRole {
 
   private static final int STALL_DELAY_FACTOR = 3;
   private static final int MAX_STALL_TIMEOUT_FACTOR = 5;
+  /** A pending barrier request counts as this many uncommitted bytes, which covers its callback. */
+  private static final int HEAP_BYTES_PER_BARRIER_REQUEST = 256;
+
   private static final Marker BARRIER =
       Marker.newBuilder()
           .setKind(Marker.Kind.BARRIER)
@@ -220,6 +223,7 @@ public final class StreamLeader implements ReplicaRole {
   /** Commits a barrier, then passes the intervals that were open at it, and its position. */
   public void appendBarrier(ObjLongConsumer<IntervalSet> onCommitted) {
     barrierCallbacks.add(onCommitted);
+    addUncommittedBytes(HEAP_BYTES_PER_BARRIER_REQUEST);
     requestFlush();
   }
 
@@ -461,7 +465,10 @@ public final class StreamLeader implements ReplicaRole {
       appendMarkers(
           List.of(BARRIER),
           endSchedule.getClockPosition(),
-          block -> callbacks.forEach(c -> c.accept(intervals, block.getLastPosition())));
+          block -> {
+            addUncommittedBytes(-(long) callbacks.size() * HEAP_BYTES_PER_BARRIER_REQUEST);
+            callbacks.forEach(c -> c.accept(intervals, block.getLastPosition()));
+          });
     }
   }
 

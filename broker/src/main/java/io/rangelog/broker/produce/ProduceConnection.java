@@ -273,6 +273,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
                       .addAllIntervals(intervals.toProto())
                       .setPosition(type == FrameType.BARRIER_REQUEST ? position : 0)
                       .build()));
+      service.applyBackpressure(this, request.getTopicId());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.broker.produce;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.leader.LeaderListener;
@@ -27,7 +28,11 @@ public final class ProduceService {
   /** What one connection has in flight when it is paused must not cause a rejection. */
   private static final long MIN_QUEUE_LIMIT_BYTES = 2L * Limits.MAX_PRODUCE_REQUEST_BYTES;
 
+  /** The admission queue, the uncommitted records and the held ones, as a multiple of the limit. */
+  private static final int TOTAL_LIMIT_FACTOR = 3;
+
   private final DataContext context;
+  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
   private final AdmissionBudget admissionBudget;
   private final AdmissionQueue admissionQueue;
   private final LeaderTotals leaderTotals;
@@ -76,6 +81,7 @@ public final class ProduceService {
 
   public void onTick() {
     admissionBudget.onTick();
+    chargeBufferedBytes();
     // Each idle connection costs a socket write.
     TickSpreader.runInGroups(
         context.loop(),
@@ -106,7 +112,7 @@ public final class ProduceService {
 
   /** Held records get a quarter of the budget, so that they never pause other intervals. */
   boolean hasRoomToHold() {
-    return heldBytes < context.config().maxBufferedBytes() / 4;
+    return heldBytes < computeMaxBufferedBytes() / 4;
   }
 
   /**
@@ -114,7 +120,7 @@ public final class ProduceService {
    * queue therefore has a hard limit too, which the topics that fill it reach first.
    */
   boolean canQueueRequest(long topicId) {
-    long maxBytes = Math.max(context.config().maxBufferedBytes(), MIN_QUEUE_LIMIT_BYTES);
+    long maxBytes = Math.max(computeMaxBufferedBytes(), MIN_QUEUE_LIMIT_BYTES);
     return admissionQueue.getQueuedBytes()
         < (admissionQueue.hasEqualShare(topicId) ? maxBytes : maxBytes + maxBytes / 2);
   }
@@ -124,6 +130,7 @@ public final class ProduceService {
    * latest request has filled the admission queue.
    */
   void applyBackpressure(ProduceConnection connection, long topicId) {
+    chargeBufferedBytes();
     boolean isBacklogged = isQueueFull() && admissionQueue.hasEqualShare(topicId);
     if (isBacklogged || isOverLimit()) {
       if (pausedConnections.isEmpty() && backloggedConnections.isEmpty()) {
@@ -140,14 +147,24 @@ public final class ProduceService {
    * half, so that it stops all connections only far above its own limit.
    */
   private boolean isOverLimit() {
-    long bufferedBytes =
-        Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes())
-            + admissionQueue.getQueuedBytes() / 2;
-    return bufferedBytes > context.config().maxBufferedBytes() && hasWorkingLeader();
+    long bufferedBytes = getAdmittedBytes() + admissionQueue.getQueuedBytes() / 2;
+    return bufferedBytes > computeMaxBufferedBytes() && hasWorkingLeader();
+  }
+
+  private long getAdmittedBytes() {
+    return Math.max(leaderTotals.getUncommittedBytes(), context.storage().getUnsyncedBytes());
+  }
+
+  private void chargeBufferedBytes() {
+    heapAccount.setUsedBytes(getAdmittedBytes() + admissionQueue.getQueuedBytes() + heldBytes);
+  }
+
+  private long computeMaxBufferedBytes() {
+    return heapAccount.computeLimitBytes(TOTAL_LIMIT_FACTOR * context.config().maxBufferedBytes()) / TOTAL_LIMIT_FACTOR;
   }
 
   private boolean isQueueFull() {
-    return admissionQueue.getQueuedBytes() > context.config().maxBufferedBytes() / 2;
+    return admissionQueue.getQueuedBytes() > computeMaxBufferedBytes() / 2;
   }
 
   private boolean hasWorkingLeader() {

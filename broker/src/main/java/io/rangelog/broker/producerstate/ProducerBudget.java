@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.data.DataPlaneConfig;
 import java.util.List;
@@ -40,6 +41,13 @@ public final class ProducerBudget {
 
   private static final int BROKERS_PER_REPLICA_SET = 3;
 
+  /** A table's arrays double, so it may need as much again as its rows take. */
+  private static final int HEAP_BYTES_PER_ROW = 80;
+
+  /** A smaller table gets new IDs even if the heap is exhausted. */
+  private static final int MIN_LARGE_TABLE_ROW_COUNT = 64;
+
+  private final SharedHeapBudget heapBudget;
   private final long maxProducerCount;
   private final SpanBudget spanBudget;
   private final ProducerIdSketch sketch = new ProducerIdSketch();
@@ -51,6 +59,11 @@ public final class ProducerBudget {
   private int replicaSetCount = 1;
 
   ProducerBudget(DataPlaneConfig config) {
+    this(config, SharedHeapBudget.PROCESS);
+  }
+
+  ProducerBudget(DataPlaneConfig config, SharedHeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
     maxProducerCount = config.maxProducerCount();
     spanBudget = new SpanBudget(config);
   }
@@ -82,15 +95,15 @@ public final class ProducerBudget {
 
   /** Above the ID limit, only a table that is smaller than the remaining space gets new IDs. */
   boolean isTableFull(long rowCount) {
-    return (producerCount >= maxProducerCount
+    return exceedsFreeHeap(rowCount) || ((producerCount >= maxProducerCount
             || clusterProducerCount >= maxProducerCount * CLUSTER_LIMIT_FACTOR)
-        && exceedsFreeSpace(rowCount);
+        && exceedsFreeSpace(rowCount));
   }
 
   /** Returns how long a table of {@code rowCount} rows can afford to keep idle automatic IDs. */
   long getAutomaticTimeoutNanos(long rowCount) {
     // Each of many small tables is full only just before all space is used.
-    if (exceedsFreeSpace(2 * rowCount)
+    if (exceedsFreeSpace(2 * rowCount) || exceedsFreeHeap(2 * rowCount)
         || Math.max(producerCount, clusterProducerCount) >= maxProducerCount) {
       return MIN_AUTOMATIC_TIMEOUT_NANOS;
     }
@@ -110,6 +123,10 @@ public final class ProducerBudget {
     double clusterFactor =
         Math.min(replicaSetCount, (double) usedCount / Math.max(1, producerCount));
     return rowCount * clusterFactor >= freeCount;
+  }
+
+  private boolean exceedsFreeHeap(long rowCount) {
+    return rowCount >= MIN_LARGE_TABLE_ROW_COUNT && rowCount * HEAP_BYTES_PER_ROW > heapBudget.getFreeBytes();
   }
 
   /** Returns this broker's input to {@link #setClusterSketches}. */

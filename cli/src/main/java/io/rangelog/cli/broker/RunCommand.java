@@ -79,6 +79,7 @@ final class RunCommand implements Callable<Integer> {
       warmUp.join();
       Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, tokens);
       HeapHeadroom.applySoftLimit();
+      HeapMonitor.startMonitoring();
       ThreadPriorities.startUpdating();
       DelayMonitor delayMonitor = DelayMonitor.startMonitoring(broker, config.cluster().brokerId());
       if (gateway != null && tokens != null) {

@@ -61,8 +61,11 @@ final class MemoryBudgetSumTest {
   @ExpectedToFail(
       value = "journal/bug-budgets-exceed-heap.md",
       withExceptions = AssertionError.class)
-  void allBudgetsFitAnExplicitHeapSize() throws IOException, InterruptedException {
-    requireBudgetsFit(printBudgets("-Xmx4g"));
+  void budgetsThatIgnoreTheFreeHeapFitIntoItsLastTenth() throws IOException, InterruptedException {
+    List<String> lines = printBudgets("-Xmx4g");
+
+    assertThat(sumValues(lines, "heap: spans") + sumValues(lines, "heap: consumer groups"))
+        .isLessThan(sumValues(lines, "limit of heap") / 10);
   }
 
   @ParameterizedTest

@@ -1,7 +1,7 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.runtime.HeapBudget;
-import java.util.concurrent.Semaphore;
 
 /** Bounds the heap of the JSON that all polls of this process encode at one time. Thread-safe. */
 final class EncodingBudget {
@@ -12,11 +12,11 @@ final class EncodingBudget {
       new EncodingBudget(Math.clamp(HeapBudget.getBaseBytes() / 8, 1, 1 << 30));
 
   private final int capacityBytes;
-  private final Semaphore freeBytes;
+  private final HeapSemaphore freeBytes;
 
   EncodingBudget(int capacityBytes) {
     this.capacityBytes = capacityBytes;
-    this.freeBytes = new Semaphore(capacityBytes, /* fair= */ true);
+    this.freeBytes = new HeapSemaphore(capacityBytes, /* isFair= */ true, SharedHeapBudget.PROCESS);
   }
 
   /**
@@ -24,11 +24,11 @@ final class EncodingBudget {
    */
   void runEncoder(long recordBytes, Runnable encoder) {
     int sizeBytes = Math.clamp(recordBytes * EXPANSION_FACTOR, 0, capacityBytes);
-    freeBytes.acquireUninterruptibly(sizeBytes);
+    HeapSemaphore.Reservation reservation = freeBytes.reserveBytes(sizeBytes);
     try {
       encoder.run();
     } finally {
-      freeBytes.release(sizeBytes);
+      freeBytes.releaseBytes(reservation);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
@@ -45,6 +46,7 @@ final class HttpConsumerPool {
   private final Set<Lease> evictedLeases = new HashSet<>();
 
   private final Map<Session, Integer> countsBySession = new HashMap<>();
+  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
   private int consumerCount;
 
   /** Only a lease that was opened in the current generation is reused. */
@@ -111,17 +113,20 @@ final class HttpConsumerPool {
    */
   synchronized void closeIdleLeases() {
     // Running polls may use the memory of the idle consumers, and as much again.
-    long keptBytes = Math.max(0, evictActiveLeases(2 * maxPrefetchedBytes) - maxPrefetchedBytes);
+    long maxBytes = heapAccount.computeLimitBytes(2 * maxPrefetchedBytes) / 2;
+    long activeBytes = evictActiveLeases(2 * maxBytes);
+    long keptBytes = Math.max(0, activeBytes - maxBytes);
     for (int i = idleLeases.size() - 1; i >= 0; i--) {
       IdleLease idle = idleLeases.get(i);
       long sizeBytes = idle.lease().consumer().getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxPrefetchedBytes
+      if (keptBytes + sizeBytes > maxBytes
           || clock.getAsLong() - idle.releaseNanos() >= IDLE_TIMEOUT.toNanos()) {
         closeLease(idleLeases.remove(i).lease());
       } else {
         keptBytes += sizeBytes;
       }
     }
+    heapAccount.setUsedBytes(Math.min(activeBytes, maxBytes) + keptBytes);
   }
 
   synchronized boolean hasConsumers() {
@@ -158,7 +163,7 @@ final class HttpConsumerPool {
     long keptBytes = 0;
     for (Lease lease : List.copyOf(activeLeases)) {
       long sizeBytes = lease.consumer().getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxBytes) {
+      if (keptBytes > 0 && keptBytes + sizeBytes > maxBytes) {
         activeLeases.remove(lease);
         evictedLeases.add(lease);
         lease.consumer().close();

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
@@ -13,8 +14,6 @@ import io.rangelog.gateway.http.Route;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /** Sends the JSON Lines of a request, and answers when each has its outcome. */
 final class ProduceEndpoint {
@@ -31,13 +30,15 @@ final class ProduceEndpoint {
   private final ApiLimits limits;
 
   /** Bounds the unacknowledged records of all tokens together. */
-  private final Semaphore freeBytes;
+  private final HeapSemaphore freeBytes;
+
+  private final SharedHeapBudget.Account parsedLineAccount = SharedHeapBudget.PROCESS.createAccount(1);
 
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
     this.bodies = new RetainedBodies(limits.maxUnacknowledgedBytes() / 16, System::nanoTime);
-    this.freeBytes = new Semaphore(limits.maxUnacknowledgedBytes());
+    this.freeBytes = new HeapSemaphore(limits.maxUnacknowledgedBytes(), /* isFair= */ false, SharedHeapBudget.PROCESS);
   }
 
   Route createRoute(ClientPool clients) {
@@ -89,7 +90,14 @@ final class ProduceEndpoint {
   private ProduceOutcomes sendBody(Request request, ProducerCache.Key key)
       throws IOException, InterruptedException {
     RecordSender sender = producers.getSender(key);
-    List<ProduceInput.Line> lines = ProduceInput.readLines(request);
+    try (ParsedLineCharge charge = new ParsedLineCharge(parsedLineAccount)) {
+      return sendToCurrentTopic(sender, key, ProduceInput.readLines(request, charge));
+    }
+  }
+
+  private ProduceOutcomes sendToCurrentTopic(
+      RecordSender sender, ProducerCache.Key key, List<ProduceInput.Line> lines)
+      throws InterruptedException {
     ProduceOutcomes outcomes = sendLines(sender, lines);
     if (outcomes.waitForOutcomes(INPUT_RETENTION)
         && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
@@ -107,14 +115,16 @@ final class ProduceEndpoint {
     for (ProduceInput.Line line : lines) {
       int lineNumber = line.number();
       int sizeBytes = line.sizeBytes() + OVERHEAD_BYTES_PER_RECORD;
-      if (timeout == null && !reserveBytes(sizeBytes, deadlineNanos)) {
+      HeapSemaphore.Reservation reservation =
+          timeout == null ? freeBytes.tryReserveBytes(sizeBytes, deadlineNanos - System.nanoTime()) : null;
+      if (timeout == null && reservation == null) {
         timeout =
             new SendException(
                 ErrorCode.TIMEOUT,
                 SendException.Outcome.NOT_STORED,
                 "the send buffer stayed full for " + limits.sendTimeout().toMillis() + " ms");
       }
-      if (timeout != null) {
+      if (reservation == null) {
         outcomes.recordOutcome(lineNumber, null, timeout);
         continue;
       }
@@ -123,16 +133,10 @@ final class ProduceEndpoint {
               .sendRecord(line.sequence(), line.record())
               .whenComplete(
                   (result, error) -> {
-                    freeBytes.release(sizeBytes);
+                    freeBytes.releaseBytes(reservation);
                     outcomes.recordOutcome(lineNumber, result, error);
                   });
     }
     return outcomes;
-  }
-
-  private boolean reserveBytes(int sizeBytes, long deadlineNanos) throws InterruptedException {
-    long remainingNanos = deadlineNanos - System.nanoTime();
-    return remainingNanos > 0
-        && freeBytes.tryAcquire(sizeBytes, remainingNanos, TimeUnit.NANOSECONDS);
   }
 }

@@ -37,7 +37,7 @@ final class ProduceInput {
     return producerId;
   }
 
-  static List<Line> readLines(Request request) throws IOException {
+  static List<Line> readLines(Request request, ParsedLineCharge charge) throws IOException {
     String producerId = readProducerId(request);
     long firstSequence = request.getLong("firstSequence", -1, 0, RecordParser.MAX_SEQUENCE);
     if (producerId == null && firstSequence >= 0) {
@@ -56,6 +56,7 @@ final class ProduceInput {
     LineReader reader = new LineReader(body, body.available());
     List<Line> lines = new ArrayList<>();
     while (reader.readLine()) {
+      charge.addLine(reader.getLength());
       int number = (int) reader.getLineNumber();
       try {
         InputRecord record =

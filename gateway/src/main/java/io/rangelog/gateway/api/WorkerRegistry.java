@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
@@ -48,6 +49,7 @@ final class WorkerRegistry {
   private final HttpConsumerPool consumers;
   private final long maxPrefetchedBytes;
   private final LongSupplier clock;
+  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
 
   WorkerRegistry(HttpConsumerPool consumers, ApiLimits limits, LongSupplier clock) {
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
@@ -112,32 +114,38 @@ final class WorkerRegistry {
             runningConsumers.add(entry.consumer);
           }
         });
-    limitPrefetchedBytes(runningConsumers);
+    long maxBytes = heapAccount.computeLimitBytes(2 * maxPrefetchedBytes) / 2;
+    long runningBytes = limitPrefetchedBytes(runningConsumers, maxBytes);
     idleWorkers.sort(Comparator.comparingLong(IdleWorker::idleNanos));
     long keptBytes = 0;
     for (IdleWorker idle : idleWorkers) {
       long sizeBytes = idle.entry().consumer.getPrefetchedBytes();
       if (idle.idleNanos() > idle.entry().processingTimeout.toNanos()) {
         var _ = closeEntry(idle.key(), idle.entry());
-      } else if (keptBytes + sizeBytes > maxPrefetchedBytes) {
+      } else if (keptBytes + sizeBytes > maxBytes) {
         idle.entry().consumer.discardPrefetchedRecords();
       } else {
         keptBytes += sizeBytes;
       }
     }
+    heapAccount.setUsedBytes(runningBytes + keptBytes);
   }
 
-  /** The polls above the limit fetch their records again, once it is their turn to encode. */
-  private void limitPrefetchedBytes(List<GroupConsumer> runningConsumers) {
+  /**
+   * The polls above {@code maxBytes} fetch their records again, once it is their turn to encode.
+   * Returns the bytes of the others.
+   */
+  private static long limitPrefetchedBytes(List<GroupConsumer> runningConsumers, long maxBytes) {
     long keptBytes = 0;
     for (GroupConsumer consumer : runningConsumers) {
       long sizeBytes = consumer.getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxPrefetchedBytes) {
+      if (keptBytes + sizeBytes > maxBytes) {
         consumer.discardPrefetchedRecords();
       } else {
         keptBytes += sizeBytes;
       }
     }
+    return keptBytes;
   }
 
   private CompletableFuture<Void> closeEntry(Key key, Entry entry) {

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.http;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,10 +17,10 @@ final class ConnectionBudgets {
   private final Map<InetAddress, Integer> connectionCounts = new HashMap<>();
 
   ConnectionBudgets(HttpLimits limits) {
-    connections = new EvictingBudget(limits.maxConnectionCount());
-    headBytes = new EvictingBudget(limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION);
-    requestBytes = new EvictingBudget(limits.maxBufferedBytes());
-    responseBytes = new EvictingBudget(limits.maxBufferedBytes());
+    connections = new EvictingBudget(limits.maxConnectionCount(), /* heapAccount= */ null);
+    headBytes = new EvictingBudget(limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION, SharedHeapBudget.PROCESS.createAccount(1));
+    requestBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+    responseBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
   }
 
   /** Returns the count of connections from {@code address}, including the new one. */

@@ -1,5 +1,7 @@
 package io.rangelog.gateway.http;
 
+import org.jspecify.annotations.Nullable;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -13,15 +15,25 @@ final class EvictingBudget {
   /** From the least to the most recently active. */
   private final SequencedSet<Share> evictableShares = new LinkedHashSet<>();
 
+  private final SharedHeapBudget.@Nullable Account heapAccount;
   private long usedAmount;
 
-  EvictingBudget(long capacity) {
+  /** {@code heapAccount} is null unless the amounts are bytes of the heap. */
+  EvictingBudget(long capacity, SharedHeapBudget.@Nullable Account heapAccount) {
     this.capacity = capacity;
+    this.heapAccount = heapAccount;
   }
 
   /** {@code onEviction} runs after the share was released. */
   Share createShare(Runnable onEviction) {
     return new Share(onEviction);
+  }
+
+  private void addUsedAmount(long deltaAmount) {
+    usedAmount += deltaAmount;
+    if (heapAccount != null) {
+      heapAccount.addUsedBytes(deltaAmount);
+    }
   }
 
   /** The amount that one holder has reserved. */
@@ -46,7 +58,9 @@ final class EvictingBudget {
     boolean tryReserve(long requestedAmount, long minIdleNanos) {
       release();
       long newAmount = Math.min(requestedAmount, capacity);
-      while (usedAmount + newAmount > capacity) {
+      long limit = heapAccount == null ? capacity : heapAccount.computeLimitBytes(capacity);
+      // A single holder may exceed what the heap leaves, so that the largest request still succeeds.
+      while (usedAmount > 0 && usedAmount + newAmount > limit) {
         if (evictableShares.isEmpty()
             || System.nanoTime() - evictableShares.getFirst().activeNanos < minIdleNanos) {
           return false;
@@ -56,7 +70,7 @@ final class EvictingBudget {
         victim.onEviction.run();
       }
       amount = newAmount;
-      usedAmount += newAmount;
+      addUsedAmount(newAmount);
       allowEviction();
       return true;
     }
@@ -87,7 +101,7 @@ final class EvictingBudget {
 
     void release() {
       evictableShares.remove(this);
-      usedAmount -= amount;
+      addUsedAmount(-amount);
       amount = 0;
     }
   }

@@ -350,7 +350,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuseUpload() {
     refuseRequest(
         HttpException.createOverloaded(
-            "request bodies fill the limit of " + limits.maxBufferedBytes() + " bytes"));
+            "request bodies fill the limit of " + limits.maxBufferedBytes() + " bytes, or the free heap"));
   }
 
   private void refuseRequest(HttpException error) {

@@ -167,6 +167,12 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
         sendRefusal(StatusCode.RESOURCE_EXHAUSTED, SocketBudget.PROCESS.describeShortage());
         return;
       }
+      if (!listener.accounts().hasHeapForConnection(clientName)) {
+        sendRefusal(
+            StatusCode.RESOURCE_EXHAUSTED,
+            "the broker's heap has no room for another connection of " + clientName + ": close unused consumers and clients, or raise its -Xmx");
+        return;
+      }
       ClientAccounts.Lease lease =
           listener.accounts().acquireLease(clientName, connection::submitEviction);
       if (lease == null) {

@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.runtime.HeapBudget;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,7 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class ClientAccounts {
   private static final int TOTAL_LIMIT_FACTOR = 2;
   private static final int PACED_FRAME_DIVISOR = 4;
-  private static final int PRIORITY_POOL_DIVISOR = 8;
+  private static final int PRIORITY_POOL_DIVISOR = 16;
+
+  /** ZGC rounds an array of 4 MiB up to 6 MiB. */
+  private static final double LARGE_ARRAY_FACTOR = 1.5;
+
+  /** While the heap is exhausted, a client with this many connections gets no further one. */
+  private static final int LARGE_ACCOUNT_CONNECTION_COUNT = 64;
 
   /**
    * Of the total limit. The rest is for responses, and for priority, waiting and stalled frames.
@@ -39,6 +46,7 @@ final class ClientAccounts {
     int connectionCount;
     long stateBytes;
     long bufferedBytes;
+    long requestBytes;
 
     Account(String clientName) {
       this.clientName = clientName;
@@ -49,15 +57,36 @@ final class ClientAccounts {
   private final FramePacer pacer;
   private final Map<String, Account> accountsByName = new HashMap<>();
   private long totalBufferedBytes;
-  private long totalStateBytes;
+
+  private final SharedHeapBudget heapBudget;
+
+  /** The part of the buffered bytes that is on the heap. Unsent responses are off the heap. */
+  private final SharedHeapBudget.Account requestAccount;
+
+  private final SharedHeapBudget.Account stateAccount;
 
   ClientAccounts(ClientLimits limits) {
+    this(limits, SharedHeapBudget.PROCESS);
+  }
+
+  ClientAccounts(ClientLimits limits, SharedHeapBudget heapBudget) {
     this.limits = limits;
+    this.heapBudget = heapBudget;
+    this.requestAccount = heapBudget.createAccount(LARGE_ARRAY_FACTOR);
+    this.stateAccount = heapBudget.createAccount(1);
     this.pacer =
         new FramePacer(
             limits.maxBufferedBytes() / PACED_FRAME_DIVISOR,
-            limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR * RESERVED_PERCENT / 100,
-            limits.maxBufferedBytes() / PRIORITY_POOL_DIVISOR);
+            () -> computeMaxRequestBytes() * RESERVED_PERCENT / 100,
+            () -> computeMaxRequestBytes() / PRIORITY_POOL_DIVISOR);
+  }
+
+  /** Returns whether the heap has room for the state of another connection of the client. */
+  synchronized boolean hasHeapForConnection(String clientName) {
+    Account account = accountsByName.get(clientName);
+    return account == null
+        || account.connectionCount < LARGE_ACCOUNT_CONNECTION_COUNT
+        || !heapBudget.isExhausted();
   }
 
   /**
@@ -72,6 +101,30 @@ final class ClientAccounts {
     }
     account.connectionCount++;
     return new Lease(account, evictor);
+  }
+
+  private long computeMaxRequestBytes() {
+    return requestAccount.computeLimitBytes(limits.maxBufferedBytes() * TOTAL_LIMIT_FACTOR);
+  }
+
+  private void evictRequestsAboveHeapLimit() {
+    long maxBytes = computeMaxRequestBytes();
+    while (requestAccount.getUsedBytes() > maxBytes) {
+      Account account =
+          Collections.max(
+              accountsByName.values(), Comparator.comparingLong(each -> each.requestBytes));
+      String reason =
+          String.format(
+              "%s has %d bytes of incomplete requests, and all clients have %d; the heap has room for %d",
+              account.clientName, account.requestBytes, requestAccount.getUsedBytes(), maxBytes);
+      Lease lease =
+          account.bufferingLeases.stream()
+              .filter(each -> each.requestBytes > 0)
+              .findFirst()
+              .orElseThrow();
+      lease.release();
+      lease.evictor.accept(reason);
+    }
   }
 
   private void evictWhileOverLimit(Account changedAccount) {
@@ -100,14 +153,14 @@ final class ClientAccounts {
     lease.evictor.accept(reason);
   }
 
-  private void evictLargestState() {
+  private void evictLargestState(long maxBytes) {
     Account account =
         Collections.max(accountsByName.values(), Comparator.comparingLong(each -> each.stateBytes));
     String reason =
         String.format(
             "%s has %d bytes of subscriptions and unconfirmed rejections, and all clients have %d;"
                 + " the limit is %d",
-            account.clientName, account.stateBytes, totalStateBytes, MAX_STATE_BYTES);
+            account.clientName, account.stateBytes, stateAccount.getUsedBytes(), maxBytes);
     Lease lease =
         Collections.max(account.statefulLeases, Comparator.comparingLong(each -> each.stateBytes));
     lease.release();
@@ -119,6 +172,7 @@ final class ClientAccounts {
     private final Account account;
     private final Consumer<String> evictor;
     private long bufferedBytes;
+    private long requestBytes;
     private long stateBytes;
     private boolean released;
 
@@ -133,6 +187,11 @@ final class ClientAccounts {
     }
 
     void setBufferedBytes(long sizeBytes) {
+      setBufferedBytes(sizeBytes, /* newRequestBytes= */ 0);
+    }
+
+    /** {@code newRequestBytes} is the part of {@code sizeBytes} that an incomplete request takes. */
+    void setBufferedBytes(long sizeBytes, long newRequestBytes) {
       synchronized (ClientAccounts.this) {
         if (released) {
           return;
@@ -141,12 +200,19 @@ final class ClientAccounts {
         totalBufferedBytes += sizeBytes - bufferedBytes;
         boolean grew = sizeBytes > bufferedBytes;
         bufferedBytes = sizeBytes;
+        boolean hasRequestGrown = newRequestBytes > requestBytes;
+        account.requestBytes += newRequestBytes - requestBytes;
+        requestAccount.addUsedBytes(newRequestBytes - requestBytes);
+        requestBytes = newRequestBytes;
         account.bufferingLeases.remove(this);
         if (sizeBytes > 0) {
           account.bufferingLeases.add(this);
         }
         if (grew) {
           evictWhileOverLimit(account);
+        }
+        if (hasRequestGrown) {
+          evictRequestsAboveHeapLimit();
         }
       }
     }
@@ -157,7 +223,7 @@ final class ClientAccounts {
           return;
         }
         account.stateBytes += sizeBytes - stateBytes;
-        totalStateBytes += sizeBytes - stateBytes;
+        stateAccount.addUsedBytes(sizeBytes - stateBytes);
         boolean grew = sizeBytes > stateBytes;
         stateBytes = sizeBytes;
         if (sizeBytes > 0) {
@@ -165,8 +231,9 @@ final class ClientAccounts {
         } else {
           account.statefulLeases.remove(this);
         }
-        while (grew && totalStateBytes > MAX_STATE_BYTES) {
-          evictLargestState();
+        long maxBytes = stateAccount.computeLimitBytes(MAX_STATE_BYTES);
+        while (grew && stateAccount.getUsedBytes() > maxBytes) {
+          evictLargestState(maxBytes);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.rangelog.runtime.netty;
 
+import java.util.function.LongSupplier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,17 +41,17 @@ final class FramePacer {
   private record QueueKey(String clientName, boolean hasPriority) {}
 
   private static final class ReservationPool {
-    private final long maxReservedBytes;
+    private final LongSupplier getMaxReservedBytes;
     private final Map<String, Long> reservedBytesByClient = new HashMap<>();
     private long reservedBytes;
 
-    ReservationPool(long maxReservedBytes) {
-      this.maxReservedBytes = maxReservedBytes;
+    ReservationPool(LongSupplier getMaxReservedBytes) {
+      this.getMaxReservedBytes = getMaxReservedBytes;
     }
 
     /** A client reserves no more than it leaves free, so it cannot exclude the other clients. */
     boolean canReserve(String clientName) {
-      return reservedBytesByClient.getOrDefault(clientName, 0L) < maxReservedBytes - reservedBytes;
+      return reservedBytesByClient.getOrDefault(clientName, 0L) < getMaxReservedBytes.getAsLong() - reservedBytes;
     }
 
     void addReservedBytes(String clientName, long deltaBytes) {
@@ -69,10 +70,11 @@ final class FramePacer {
 
   private long turnBytes;
 
-  FramePacer(long maxTurnBytes, long sharedPoolBytes, long priorityPoolBytes) {
+  /** The suppliers must not block. A larger pool takes effect at the next end of a permit. */
+  FramePacer(long maxTurnBytes, LongSupplier getSharedPoolBytes, LongSupplier getPriorityPoolBytes) {
     this.maxTurnBytes = maxTurnBytes;
-    this.sharedPool = new ReservationPool(sharedPoolBytes);
-    this.priorityPool = new ReservationPool(priorityPoolBytes);
+    this.sharedPool = new ReservationPool(getSharedPoolBytes);
+    this.priorityPool = new ReservationPool(getPriorityPoolBytes);
   }
 
   private boolean canGrantPermit(QueueKey queueKey) {

@@ -68,6 +68,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private long retainedBytes;
   private long stateBytes;
   private long reportedBytes;
+  private long reportedRequestBytes;
   private long receivedFrameCount;
 
   NettyConnection(NettyLoop loop, String peerAddress, FrameDecoder decoder, ThrottledLog log) {
@@ -374,7 +375,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 granted.release();
               } else {
                 // The size of a preallocated frame is constant, so it would look stalled.
-                Objects.requireNonNull(lease).setBufferedBytes(reportedBytes);
+                Objects.requireNonNull(lease).setBufferedBytes(reportedBytes, reportedRequestBytes);
                 scheduleProgressCheck(granted);
               }
             });
@@ -395,10 +396,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Takes no lock while frames arrive whole and the socket accepts every write. */
   private void reportBufferedBytes() {
-    long bufferedBytes = decoder.getBufferedBytes() + queuedBytes + retainedBytes;
-    if (lease != null && bufferedBytes != reportedBytes) {
+    long requestBytes = decoder.getBufferedBytes() + retainedBytes;
+    long bufferedBytes = requestBytes + queuedBytes;
+    if (lease != null && (bufferedBytes != reportedBytes || requestBytes != reportedRequestBytes)) {
       reportedBytes = bufferedBytes;
-      lease.setBufferedBytes(bufferedBytes);
+      reportedRequestBytes = requestBytes;
+      lease.setBufferedBytes(bufferedBytes, requestBytes);
     }
   }
 

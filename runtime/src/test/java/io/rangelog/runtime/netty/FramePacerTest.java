@@ -39,7 +39,7 @@ class FramePacerTest {
 
   @Test
   void clientsTakeTurnsAndAReleasedWaitIsNeverGranted() {
-    FramePacer pacer = new FramePacer(1, 100, 0);
+    FramePacer pacer = new FramePacer(1, () -> 100, () -> 0);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     for (String clientName : List.of("a", "a", "a", "a", "b")) {
@@ -56,7 +56,7 @@ class FramePacerTest {
 
   @Test
   void slowFramesReserveAtMostWhatTheirClientLeavesFree() {
-    FramePacer pacer = new FramePacer(1, 4, 0);
+    FramePacer pacer = new FramePacer(1, () -> 4, () -> 0);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     List<Boolean> results = new ArrayList<>();
@@ -76,7 +76,7 @@ class FramePacerTest {
 
   @Test
   void priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem() {
-    FramePacer pacer = new FramePacer(1, 2, 2);
+    FramePacer pacer = new FramePacer(1, () -> 2, () -> 2);
     List<FramePacer.Permit> granted = new ArrayList<>();
     List<FramePacer.Permit> permits = new ArrayList<>();
     List<Boolean> results = new ArrayList<>();

@@ -1,0 +1,82 @@
+package io.rangelog.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.runtime.SharedHeapBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Clients get their own limits only while the heap has room for them. */
+class ClientAccountsHeapTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final long HEAP_BYTES = 512 * MEBIBYTE;
+
+  private final SharedHeapBudget heapBudget = new SharedHeapBudget();
+  private final ClientAccounts accounts =
+      new ClientAccounts(new ClientLimits(1, 1000, HEAP_BYTES / 4), heapBudget);
+  private final List<String> evictedNames = new ArrayList<>();
+
+  @Test
+  void oneClientGetsAQuarterOfAnOtherwiseUnusedHeap() {
+    heapBudget.setMeasurement(HEAP_BYTES, 40 * MEBIBYTE);
+
+    acquireLease("a", "uploads").setBufferedBytes(HEAP_BYTES / 4, HEAP_BYTES / 4);
+
+    assertThat(evictedNames).isEmpty();
+  }
+
+  @Test
+  void oldestRequestIsEvictedAboveTheFreeHeapButNoResponseIs() {
+    heapBudget.setMeasurement(HEAP_BYTES, 392 * MEBIBYTE);
+    acquireLease("a", "response").setBufferedBytes(50 * MEBIBYTE, 0);
+    acquireLease("a", "oldest").setBufferedBytes(20 * MEBIBYTE, 20 * MEBIBYTE);
+    acquireLease("a", "newer").setBufferedBytes(20 * MEBIBYTE, 20 * MEBIBYTE);
+    assertThat(evictedNames).isEmpty();
+
+    acquireLease("b", "newest").setBufferedBytes(MEBIBYTE, MEBIBYTE);
+
+    assertThat(evictedNames).containsExactly("oldest");
+  }
+
+  @Test
+  void largeFramesWaitInsteadOfExceedingTheFreeHeap() {
+    heapBudget.setMeasurement(HEAP_BYTES, 392 * MEBIBYTE);
+    ClientAccounts.Lease lease = acquireLease("a", "uploads");
+
+    long grantedCount =
+        IntStream.range(0, 100)
+            .filter(index -> lease.createPermit(MEBIBYTE, false, permit -> {}).tryAcquire())
+            .count();
+
+    assertThat(grantedCount).isEqualTo(15);
+  }
+
+  @Test
+  void subscriptionsShareTheFreeHeapWithRequests() {
+    heapBudget.setMeasurement(HEAP_BYTES, 392 * MEBIBYTE);
+    acquireLease("a", "uploads").setBufferedBytes(20 * MEBIBYTE, 20 * MEBIBYTE);
+    acquireLease("b", "large").setStateBytes(30 * MEBIBYTE);
+    assertThat(evictedNames).isEmpty();
+
+    acquireLease("c", "small").setStateBytes(MEBIBYTE);
+
+    assertThat(evictedNames).containsExactly("large");
+  }
+
+  @Test
+  void exhaustedHeapRefusesOnlyAClientWithManyConnections() {
+    IntStream.range(0, 64).forEach(index -> acquireLease("a", "idle"));
+    acquireLease("b", "idle");
+    assertThat(accounts.hasHeapForConnection("a")).isTrue();
+
+    heapBudget.setMeasurement(HEAP_BYTES, 470 * MEBIBYTE);
+
+    assertThat(List.of("a", "b", "c")).filteredOn(accounts::hasHeapForConnection).containsExactly("b", "c");
+  }
+
+  private ClientAccounts.Lease acquireLease(String clientName, String connectionName) {
+    return accounts.acquireLease(clientName, reason -> evictedNames.add(connectionName));
+  }
+}
