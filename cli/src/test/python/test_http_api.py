@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import os
+import time
 import unittest
 import uuid
 from typing import Any
@@ -256,6 +257,13 @@ class GroupTest(TopicTestCase):
             FIRST_BROKER.send_request(
                 "POST", f"{silent_worker}/commit", {"batchId": batch["batchId"]}
             )
+
+    def test_each_commit_restarts_the_processing_timeout(self) -> None:
+        worker = self.join_group(FIRST_BROKER, processingTimeout="4s")
+        batch = FIRST_BROKER.send_request("POST", f"{worker}/poll")
+        for _ in range(12):
+            time.sleep(0.5)
+            FIRST_BROKER.send_request("POST", f"{worker}/commit", {"batchId": batch["batchId"]})
 
     def test_worker_of_a_deleted_topic_never_reads_or_commits_its_successor(self) -> None:
         old_worker = self.join_group(FIRST_BROKER)

@@ -4,16 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpStatusClass;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.HttpConsumerPool.Lease;
-import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
@@ -26,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Consumption from a cursor that the caller keeps, by long poll and by server-sent events. */
 final class ConsumeEndpoints {
-  private static final String EVENT_STREAM_TYPE = "text/event-stream";
-
   /** The records before an end exist already, so reading them is no wait for a record. */
   private static final Duration MIN_TIMEOUT_WITH_END = Duration.ofSeconds(5);
 
@@ -59,10 +54,9 @@ final class ConsumeEndpoints {
             "/v1/topics/{topic}/records",
             clients.wrapHandler(this::pollRecords),
             parameters),
-        Route.create(
-            HttpMethod.GET,
+        Route.createEventStream(
             "/v1/topics/{topic}/events",
-            reportTransientErrorsAsEvents(clients.wrapHandler(this::streamEvents)),
+            clients.wrapHandler(this::streamEvents),
             parameters));
   }
 
@@ -120,29 +114,11 @@ final class ConsumeEndpoints {
             ? request.findParameter("cursor")
             : lastEventId;
     return Response.createStream(
-            EVENT_STREAM_TYPE,
+            Response.EVENT_STREAM_TYPE,
             new EventStream(
                 consumers, session, request, readStart(request, cursorText), readOptions(request)))
         // nginx otherwise holds events back until its buffer is full.
         .withHeader("x-accel-buffering", "no");
-  }
-
-  /** An EventSource reconnects after the end of a stream, but never after an error status. */
-  private static Route.Handler reportTransientErrorsAsEvents(Route.Handler handler) {
-    return request -> {
-      try {
-        return handler.handleRequest(request);
-      } catch (HttpException e) {
-        String acceptedTypes = request.findHeader(HttpHeaderNames.ACCEPT);
-        if (e.getStatus().codeClass() != HttpStatusClass.SERVER_ERROR
-            || acceptedTypes == null
-            || !acceptedTypes.contains(EVENT_STREAM_TYPE)) {
-          throw e;
-        }
-        return Response.create(
-            HttpResponseStatus.OK, EVENT_STREAM_TYPE, EventStream.encodeFailure(e));
-      }
-    };
   }
 
   private static ConsumerOptions readOptions(Request request) {

@@ -119,10 +119,6 @@ final class EventStream implements Response.ChunkSource {
 
   private ByteBuf createFailureEvent(HttpException error) {
     isEnded = true;
-    return encodeFailure(error);
-  }
-
-  static ByteBuf encodeFailure(HttpException error) {
-    return Unpooled.copiedBuffer("event: failure\ndata: " + error.toJson() + "\n\n", UTF_8);
+    return Unpooled.copiedBuffer(error.toFailureEvent(), UTF_8);
   }
 }

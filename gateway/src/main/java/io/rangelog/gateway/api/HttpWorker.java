@@ -58,6 +58,9 @@ final class HttpWorker {
 
   /** Safe to repeat until the next poll. */
   void commitBatch(String batchId) {
+    // Each request restarts the processing timeout, which a worker that waits for records does not
+    // use. WorkerRegistry closes a worker whose caller sends no further request.
+    consumer.notifyWhenReady(() -> {});
     if (lastBatchId == 0 || !batchId.equals(Long.toString(lastBatchId))) {
       throw createStaleBatchError(
           "the worker's latest batch is " + lastBatchId + ", not " + batchId);

@@ -10,7 +10,13 @@ final class ConnectionBudgets {
   /** The mean over all connections. One connection may use several times as much. */
   private static final long HEAD_BYTES_PER_CONNECTION = 32 << 10;
 
+  private static final int EXCESS_CONNECTION_DIVISOR = 4;
+
   final EvictingBudget connections;
+
+  /** The connections above the limit, whose refusal waits for the head of their request. */
+  final EvictingBudget excessConnections;
+
   final EvictingBudget headBytes;
   final EvictingBudget requestBytes;
   final EvictingBudget responseBytes;
@@ -18,6 +24,7 @@ final class ConnectionBudgets {
 
   ConnectionBudgets(HttpLimits limits) {
     connections = new EvictingBudget(limits.maxConnectionCount(), /* heapAccount= */ null);
+    excessConnections = new EvictingBudget(Math.ceilDiv(limits.maxConnectionCount(), EXCESS_CONNECTION_DIVISOR), /* heapAccount= */ null);
     headBytes = new EvictingBudget(limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION, SharedHeapBudget.PROCESS.createAccount(1));
     requestBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
     responseBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));

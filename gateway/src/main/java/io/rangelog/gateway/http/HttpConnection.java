@@ -38,6 +38,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing during an upload resets the connection, and the peer would not see the refusal. */
   private static final long LINGER_SECONDS = 5;
 
+  /** The form of a refusal depends on the request, so a connection above the limit may send its head. */
+  private static final long EXCESS_CONNECTION_TIMEOUT_SECONDS = 2;
+
   /** A peer that has accepted no byte for this long loses its unsent response to another. */
   private static final long STALL_TIMEOUT_NANOS = 3_000_000_000L;
 
@@ -51,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpLimits limits;
   private final ConnectionBudgets budgets;
   private final EvictingBudget.Share connectionShare;
+  private final EvictingBudget.Share excessConnectionShare;
   private final EvictingBudget.Share headShare;
   private final EvictingBudget.Share requestShare;
   private final EvictingBudget.Share responseShare;
@@ -63,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private boolean isExchangeRunning;
+  private boolean exceedsConnectionLimit;
   private boolean isRefused;
   private boolean isInactive;
 
@@ -76,6 +81,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.limits = limits;
     this.budgets = budgets;
     this.connectionShare = budgets.connections.createShare(this::closeChannel);
+    this.excessConnectionShare = budgets.excessConnections.createShare(this::refuseConnection);
     this.headShare = budgets.headBytes.createShare(this::closeChannel);
     this.requestShare = budgets.requestBytes.createShare(this::refuseUpload);
     this.responseShare = budgets.responseBytes.createShare(this::closeChannel);
@@ -85,12 +91,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     if (budgets.addConnection(peerAddress) > limits.maxConnectionCountPerAddress()
         || !connectionShare.tryReserve(1)) {
-      refuseRequest(
-          HttpException.createOverloaded(
-              "the limit of %d connections, or of %d from one address, is reached"
-                  .formatted(limits.maxConnectionCount(), limits.maxConnectionCountPerAddress())));
-      // It has no share of the budget, so it must not linger.
-      closeChannel();
+      exceedsConnectionLimit = true;
+      // No such share is ever pinned, so this reservation succeeds.
+      excessConnectionShare.tryReserve(1);
+      scheduleWhileOpen(this::refuseConnection, EXCESS_CONNECTION_TIMEOUT_SECONDS);
     }
   }
 
@@ -259,6 +263,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (part instanceof HttpRequest request) {
         head = request;
       }
+      if (exceedsConnectionLimit) {
+        refuseConnection();
+        return;
+      }
       if (part.decoderResult().isFailure()) {
         throw new HttpException(
             HttpResponseStatus.BAD_REQUEST,
@@ -347,6 +355,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void refuseConnection() {
+    refuseRequest(
+        HttpException.createOverloaded(
+            "the limit of %d connections, or of %d from one address, is reached"
+                .formatted(limits.maxConnectionCount(), limits.maxConnectionCountPerAddress())));
+    // It has no share of the connections, so it must not linger.
+    closeChannel();
+  }
+
   private void refuseUpload() {
     refuseRequest(
         HttpException.createOverloaded(
@@ -364,10 +381,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(
             Exchange.encodeResponse(response, HttpVersion.HTTP_1_1, /* keepAlive= */ false));
     if (connectionShare.isEvictable()) {
-      var timer =
-          channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
-      channel.closeFuture().addListener(_ -> timer.cancel(false));
+      scheduleWhileOpen(this::closeChannel, LINGER_SECONDS);
     }
+  }
+
+  private void scheduleWhileOpen(Runnable task, long delaySeconds) {
+    var timer = channel.eventLoop().schedule(task, delaySeconds, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   private void discardPipelinedParts() {
@@ -386,6 +406,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void releaseResources() {
     headShare.release();
     connectionShare.release();
+    excessConnectionShare.release();
     requestShare.release();
     budgets.removeConnection(peerAddress);
   }

@@ -39,6 +39,11 @@ public final class HttpException extends RuntimeException {
         .setAll(fields);
   }
 
+  /** Returns the server-sent event that holds the JSON form. */
+  public String toFailureEvent() {
+    return "event: failure\ndata: " + toJson() + "\n\n";
+  }
+
   /** Adds a field to the JSON form. */
   public HttpException withField(String name, String value) {
     fields.put(name, value);

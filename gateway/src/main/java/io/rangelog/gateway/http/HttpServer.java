@@ -27,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A listening socket and the one thread that serves its connections. */
 public final class HttpServer implements AutoCloseable {
-  /** Of the request line, and of the headers. Either may hold a cursor. */
-  static final int MAX_HEAD_BYTES = 64 << 10;
+  /**
+   * Of the request line, and of the headers. Either may hold a cursor, and the 65,536 intervals to
+   * which a consumer may subscribe take about 16 characters each.
+   */
+  static final int MAX_HEAD_BYTES = 1 << 20;
+
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   /** Until then, an evicted connection keeps its unsent bytes. */
   private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
@@ -121,7 +126,7 @@ public final class HttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
             .setHeadersFactory(
                 new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
             .setTrailersFactory(

@@ -17,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The status, headers and body that a handler returns. An instance answers one request. */
 public final class Response {
   public static final String JSON_TYPE = "application/json";
+  public static final String EVENT_STREAM_TYPE = "text/event-stream";
 
   /** Pages may load only the server's own files, and no other page may embed them. */
   private static final AsciiString CONTENT_SECURITY_POLICY =

@@ -9,8 +9,9 @@ import java.util.List;
  *
  * @param path segments such as {@code {topic}} match any one segment
  * @param queryParameters any other parameter is refused, so that a misspelled one has no effect
+ * @param isEventStream whether an EventSource gets the route's transient errors as events
  */
-public record Route(HttpMethod method, String path, List<String> queryParameters, Handler handler) {
+public record Route(HttpMethod method, String path, List<String> queryParameters, Handler handler, boolean isEventStream) {
   /** Runs on a virtual thread of its own, and may block. */
   public interface Handler {
     /** An {@link HttpException} or {@link IllegalArgumentException} becomes an error response. */
@@ -19,6 +20,10 @@ public record Route(HttpMethod method, String path, List<String> queryParameters
 
   public static Route create(
       HttpMethod method, String path, Handler handler, String... queryParameters) {
-    return new Route(method, path, List.of(queryParameters), handler);
+    return new Route(method, path, List.of(queryParameters), handler, /* isEventStream= */ false);
+  }
+
+  public static Route createEventStream(String path, Handler handler, String... queryParameters) {
+    return new Route(HttpMethod.GET, path, List.of(queryParameters), handler, /* isEventStream= */ true);
   }
 }

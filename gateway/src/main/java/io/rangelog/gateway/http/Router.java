@@ -1,5 +1,7 @@
 package io.rangelog.gateway.http;
 
+import java.util.stream.IntStream;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -38,7 +40,7 @@ final class Router {
               ? OriginPolicy.createPreflightResponse()
               : runHandler(head, source);
     } catch (HttpException e) {
-      response = Response.createError(e);
+      response = convertError(head, e);
     } catch (IllegalArgumentException e) {
       response = createError(HttpResponseStatus.BAD_REQUEST, "INVALID_ARGUMENT", e.getMessage());
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -49,7 +51,27 @@ final class Router {
   }
 
   Response createRefusal(HttpRequest head, HttpException error) {
-    return originPolicy.addCorsHeaders(head, Response.createError(error));
+    return originPolicy.addCorsHeaders(head, convertError(head, error));
+  }
+
+  /** An EventSource reconnects after the end of a stream, but never after an error status. */
+  private Response convertError(HttpRequest head, HttpException error) {
+    return error.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR && isEventSourceRequest(head)
+        ? Response.createText(HttpResponseStatus.OK.code(), Response.EVENT_STREAM_TYPE, error.toFailureEvent())
+        : Response.createError(error);
+  }
+
+  private boolean isEventSourceRequest(HttpRequest head) {
+    if (!head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Response.EVENT_STREAM_TYPE)) {
+      return false;
+    }
+    List<String> segments = splitPath(new QueryStringDecoder(head.uri()).rawPath());
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.route().isEventStream()
+                    && entry.route().method().equals(head.method())
+                    && matchesPath(entry.segments(), segments));
   }
 
   private Response runHandler(HttpRequest head, Request.Source source)
@@ -111,21 +133,29 @@ final class Router {
 
   private static @Nullable Map<String, String> matchPath(
       List<String> template, List<String> segments) {
-    if (template.size() != segments.size()) {
+    if (!matchesPath(template, segments)) {
       return null;
     }
     Map<String, String> parameters = new HashMap<>();
     for (int i = 0; i < segments.size(); i++) {
       String expected = template.get(i);
-      if (expected.startsWith("{") && !segments.get(i).isEmpty()) {
+      if (expected.startsWith("{")) {
         parameters.put(
             expected.substring(1, expected.length() - 1),
             new QueryStringDecoder(segments.get(i)).path());
-      } else if (!expected.equals(segments.get(i))) {
-        return null;
       }
     }
     return parameters;
+  }
+
+  private static boolean matchesPath(List<String> template, List<String> segments) {
+    return template.size() == segments.size()
+        && IntStream.range(0, segments.size())
+            .allMatch(
+                index ->
+                    template.get(index).startsWith("{")
+                        ? !segments.get(index).isEmpty()
+                        : template.get(index).equals(segments.get(index)));
   }
 
   private static List<String> splitPath(String path) {

@@ -299,6 +299,30 @@ class HttpServerTest {
     assertThat(readResponse(sendText(""))).contains("OVERLOADED", "1 from one address");
   }
 
+  @Test
+  void eventStreamAtTheConnectionLimitGetsAFailureEvent() throws Exception {
+    startServer(LONG_TIMEOUT, 1);
+    assertThat(readResponse(sendText("POST /echo/a HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+    String rest = " HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n";
+
+    assertThat(readResponse(sendText("GET /events" + rest)))
+        .startsWith("HTTP/1.1 200")
+        .contains("text/event-stream", "event: failure", "OVERLOADED");
+    assertThat(readResponse(sendText("POST /echo/a" + rest))).startsWith("HTTP/1.1 503");
+    assertThat(echoCount).hasValue(1);
+  }
+
+  /** A cursor takes at most 27 characters per interval, and a group's has up to 16,384. */
+  @ParameterizedTest
+  @CsvSource({"'/echo/a?id=%s HTTP/1.1'", "'/echo/a HTTP/1.1\r\nLast-Event-ID: %s'"})
+  void acceptsAHeadWithALargeCursor(String template) throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+
+    Socket socket = sendText("POST " + template.formatted("A".repeat(900_000)) + "\r\n\r\n");
+
+    assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
+  }
+
   private void startServer(Duration idleTimeout, int maxConnectionCountPerAddress)
       throws IOException {
     server =
@@ -317,6 +341,7 @@ class HttpServerTest {
         List.of(
             Route.create(HttpMethod.POST, "/echo/{name}", this::echoBody, "id"),
             Route.create(HttpMethod.POST, "/block", this::blockHandler),
+            Route.createEventStream("/events", this::echoBody),
             Route.create(
                 HttpMethod.GET,
                 "/large",
