@@ -1,5 +1,6 @@
 package io.rangelog.broker.delivery;
 
+import java.util.Comparator;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
@@ -101,15 +102,22 @@ final class StreamSubscribers {
     boolean becameComplete = latestView.complete() != view.complete();
     view = latestView;
     serviceRequested = false;
+    boolean isAnyBlocked = false;
     // An ownership check may append subscriptions.
     for (int i = 0; i < subscriptions.size(); i++) {
       Subscription subscription = subscriptions.get(i);
+      subscription.isBlocked = false;
       if (becameComplete) {
         subscription.checkedOwnership = null;
       }
       if (!subscription.removed && !subscription.reading) {
         serveSubscription(subscription);
       }
+      isAnyBlocked |= subscription.isBlocked;
+    }
+    if (isAnyBlocked) {
+      // The sort is stable, so the subscriptions of one consumer take turns at its credit.
+      subscriptions.sort(Comparator.comparing(subscription -> !subscription.isBlocked));
     }
     sharedReads.clear();
     newBlocks = NewBlocks.NONE;
@@ -146,10 +154,11 @@ final class StreamSubscribers {
     }
     long afterPosition = subscription.position;
     long maxPosition = getMaxPosition(subscription);
-    if (subscription.removed
-        || subscription.reading
-        || maxPosition <= afterPosition
-        || !subscription.consumer.requestWindow(this)) {
+    if (subscription.removed || subscription.reading || maxPosition <= afterPosition) {
+      return;
+    }
+    if (!subscription.consumer.requestWindow(this)) {
+      subscription.isBlocked = true;
       return;
     }
     Read read = findCachedRead(afterPosition, maxPosition);

@@ -29,6 +29,9 @@ final class Subscription {
   /** How long the replica has been unable to advance the subscription. */
   long heldNanos;
 
+  /** The latest service had records for it, but its consumer had no window. */
+  boolean isBlocked;
+
   boolean removed;
 
   Subscription(ConsumeConnection consumer, IntervalSet intervals, long position) {
