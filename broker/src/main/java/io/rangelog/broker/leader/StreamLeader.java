@@ -339,7 +339,10 @@ public final class StreamLeader implements ReplicaRole {
     replica.commit(position);
     replica.updateProducerTable();
     commitUnsent = true;
-    lastCommitDelayNanos = nanosSinceCommit;
+    // One slow sync may be reported in several commits, of which only the first follows a long gap.
+    long waitNanos =
+        uncommittedBlocks.isEmpty() ? 0 : context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos();
+    lastCommitDelayNanos = Math.max(nanosSinceCommit, Math.min(lastCommitDelayNanos, waitNanos));
     nanosSinceCommit = 0;
     updateStalled();
     long nowNanos = context.loop().getMonotonicNanos();

@@ -5,6 +5,10 @@ package io.rangelog.client.produce;
  * backlog of an overload then stays in the clients. In a broker's queues it would trip the failure
  * detectors, and each recovery would make every client send it again (journal/overload.md). The
  * same delay spaces out small requests, since an overloaded broker pays mostly per packet.
+ *
+ * <p>A delay that persists although the window has been small for some time is not this
+ * connection's queue, but the latency of a disk or a link. It then raises the delay limit. That
+ * happens only while the window is small, so the clients of an overloaded broker stay near that size.
  */
 final class CongestionWindow {
   /** At the longest delay limit, this still carries 100 records of 220 bytes per second. */
@@ -14,6 +18,12 @@ final class CongestionWindow {
 
   /** Below the time after which a leader counts as stalled. */
   private static final long MAX_DELAY_LIMIT_NANOS = 750_000_000;
+
+  /** The delay reaches twice its limit before the window shrinks, and must stay below {@link #MAX_LINK_QUEUE_NANOS}. */
+  private static final long MAX_RAISED_DELAY_LIMIT_NANOS = 7_000_000_000L;
+
+  /** Occasional timely acknowledgements lift a window above the minimum, but not above this. */
+  private static final long MAX_SMALL_SIZE_BYTES = 3 * MIN_SIZE_BYTES;
 
   /** A request that waits twice this long has an outdated send time, and is dropped. */
   private static final long MAX_LINK_QUEUE_NANOS = 15_000_000_000L;
@@ -38,6 +48,8 @@ final class CongestionWindow {
   private long smoothedDelayNanos;
 
   private long lastDecreaseNanos;
+  private long lastLargeSizeNanos;
+  private long maxDelayLimitNanos = MAX_DELAY_LIMIT_NANOS;
   private long periodStartNanos;
   private long periodMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
   private long previousMinDelayNanos = MAX_DELAY_LIMIT_NANOS;
@@ -46,6 +58,7 @@ final class CongestionWindow {
     this.maxSizeBytes = maxSizeBytes;
     this.sizeBytes = maxSizeBytes;
     this.lastDecreaseNanos = nowNanos;
+    this.lastLargeSizeNanos = nowNanos;
     this.periodStartNanos = nowNanos;
   }
 
@@ -119,6 +132,13 @@ final class CongestionWindow {
     }
     periodMinDelayNanos = Math.min(periodMinDelayNanos, delayNanos);
     long baseNanos = Math.min(periodMinDelayNanos, previousMinDelayNanos);
-    return Math.min(MAX_DELAY_LIMIT_NANOS, 2 * baseNanos + QUEUEING_LIMIT_NANOS);
+    long limitNanos = 2 * baseNanos + QUEUEING_LIMIT_NANOS;
+    if (sizeBytes > MAX_SMALL_SIZE_BYTES) {
+      lastLargeSizeNanos = nowNanos;
+    }
+    boolean hasStayedSmall = nowNanos - lastLargeSizeNanos > BASE_PERIOD_NANOS;
+    long upperNanos = hasStayedSmall ? MAX_RAISED_DELAY_LIMIT_NANOS : maxDelayLimitNanos;
+    maxDelayLimitNanos = Math.max(MAX_DELAY_LIMIT_NANOS, Math.min(upperNanos, limitNanos));
+    return Math.min(maxDelayLimitNanos, limitNanos);
   }
 }

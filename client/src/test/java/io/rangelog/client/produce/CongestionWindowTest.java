@@ -1,5 +1,9 @@
 package io.rangelog.client.produce;
 
+import java.util.stream.Stream;
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +52,51 @@ class CongestionWindowTest {
       acknowledgeWindow(400);
     }
     assertThat(window.getSizeBytes()).isEqualTo(MAX_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 2000, 5000})
+  void windowOpensIfTheDelayDoesNotDependOnIt(int delayMillis) {
+    acknowledgeWindow(2);
+
+    for (int i = 0; i < 30; i++) {
+      acknowledgeWindow(delayMillis);
+    }
+
+    assertThat(window.getSizeBytes()).isEqualTo(MAX_BYTES);
+  }
+
+  @Test
+  void usualDelayLimitReturnsWithTheUsualDelay() {
+    for (int i = 0; i < 30; i++) {
+      acknowledgeWindow(2000);
+    }
+    acknowledgeWindow(2);
+
+    for (int i = 0; i < 6; i++) {
+      acknowledgeWindow(2000);
+    }
+
+    assertThat(window.getSizeBytes()).isEqualTo(MAX_BYTES >> 6);
+  }
+
+  /** Even the minimum windows of all clients together are a queue of a second. */
+  @Test
+  void windowsStaySmallIfManyClientsOverloadABroker() {
+    List<CongestionWindow> windows =
+        Stream.generate(() -> new CongestionWindow(MAX_BYTES, 0)).limit(100).toList();
+    windows.forEach(CongestionWindow::restart);
+    long bytesPerMilli = windows.size() * CongestionWindow.MIN_SIZE_BYTES / 1000;
+
+    for (int i = 0; i < 500; i++) {
+      long sendNanos = nowNanos;
+      long queuedBytes = windows.stream().mapToLong(CongestionWindow::getSizeBytes).sum();
+      nowNanos += MILLISECONDS.toNanos(queuedBytes / bytesPerMilli);
+      for (CongestionWindow each : windows) {
+        each.onAcknowledged(each.getSizeBytes(), each.getSizeBytes(), sendNanos, nowNanos);
+        assertThat(each.getSizeBytes()).isLessThanOrEqualTo(8 * CongestionWindow.MIN_SIZE_BYTES);
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.workload.ClientHost;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.history.SentRecord;
@@ -11,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every commit takes longer than the stall timeout. */
 class SlowCommitTest {
@@ -55,22 +56,23 @@ class SlowCommitTest {
     assertThat(records).allMatch(SentRecord::isAcknowledged);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-window-collapses-on-slow-disks.md",
-      withExceptions = AssertionError.class)
-  void steadyLoadIsStoredOnSlowDisks() {
+  @ParameterizedTest
+  @CsvSource({"500, 0", "650, 0", "780, 0", "1200, 0", "0, 800", "0, 2000", "400, 400"})
+  void steadyLoadIsStoredOnSlowDisksAndDistantLinks(int syncDelayMillis, int roundTripMillis) {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
-    TestProducer producer = run.startProducer("producer");
+    ClientHost host = run.createClient(config -> config);
+    run.getNetwork()
+        .setExtraLatency(host.getHost(), Duration.ofMillis(roundTripMillis / 2).toNanos());
+    TestProducer producer = run.startProducer(host, "producer");
     producer.setValueBytes(2000);
-    setSyncDelay(run, Duration.ofMillis(780));
+    setSyncDelay(run, Duration.ofMillis(syncDelayMillis));
 
     producer.startTraffic(List.of(Keys.UPPER), Duration.ofMillis(20));
     run.runFor(Duration.ofSeconds(40));
     producer.stopTraffic();
     run.runFor(Duration.ofSeconds(10));
 
-    assertThat(producer.getRecords()).allMatch(SentRecord::isAcknowledged);
+    assertThat(producer.getRecords()).filteredOn(record -> !record.isAcknowledged()).size().isZero();
   }
 
   private static void setSyncDelay(ScriptedRun run, Duration delay) {
