@@ -25,5 +25,24 @@ The sizes per item in the sum are estimates, and only those of topics, ranges an
 **A first version** derived the limits on stored state from the base size also with `-Xmx`. The sum then fitted every heap from 4 GiB, but a cluster with `-Xmx2g` and 6,000 topics would have been over its limit
 after the upgrade, against R4, R5, U6 and U8. With `-Xmx`, those limits therefore follow the whole heap, as they always did (`limitsOnStoredStateFollowOnlyAnExplicitHeapSize`).
 
-**What remains open.** With any `-Xmx`, and on a machine with less than 6.7 GiB, several full budgets can still exhaust the heap. `allBudgetsFitAnExplicitHeapSize` shows it, and is expected to fail.
-`-XX:ErgoHeapSizeLimit` raises the heap and the limits so that the sum still fits. The limits on closed streams, producer IDs and consumer groups were added up, but not filled together on real processes.
+## Heaps that are smaller than the sum
+
+That fix left `-Xmx` and machines below 6.7 GiB open. With `-Xmx512m`, the load above still halted a broker within 12 s.
+
+**Options.** Lower fixed limits would break R4, R5, U6, U8, X10 and H10, each of which is promised for such a heap. The used heap as a signal needs no accounting, but it includes garbage up to the soft limit, so
+it would refuse plain use. The heap after an ordinary collection includes whatever was allocated during it, which is everything on a starved CPU.
+
+**Fix.** Each buffer budget charges its bytes to `SharedHeapBudget`, and enforces the lower of its own limit and what the others leave. Together they get half of the heap that the remaining live data leaves. `HeapMonitor`
+measures that data as ZGC's old generation after an explicit collection, which promotes everything that is live. Topics, ranges, producer IDs, rolls and the connections of large clients stop at 90% of the heap.
+With two thirds instead of half, the broker survived too, but with 460 of 512 MiB live: descriptions and prefetched records are charged late or not at all.
+
+With the fix, brokers of 128, 256 and 512 MiB survived that load, with a topic of the most ranges that each allows.
+
+**Tests.** `ClientAccountsHeapTest`, `HeapSharingTest`, `FreeHeapRangeBudgetTest`, `FreeHeapProducerBudgetTest` and `HeapMonitorTest`. They replace `allBudgetsFitAnExplicitHeapSize`, whose fixed sum cannot hold beside the promised limits.
+
+**Cost.** Above a third of the heap, a broker runs a major collection every 30 s, and about every 2 s under the load above. It then spends much of its time in allocation stalls, and loses leaderships.
+With 128 MiB, an HTTP request with 8 MiB of the shortest lines gets `OVERLOADED`, by calculation.
+
+**What remains open.** Spans of sequences and consumer groups do not consult the free heap, so they can grow into its last tenth. `budgetsThatIgnoreTheFreeHeapFitIntoItsLastTenth` shows that, and is expected to fail.
+Dropping spans early would break U6, and the limits of groups are part of replicated state. A member also applies whatever its coordinator has accepted, and direct memory has only its fixed budgets.
+The limits on closed streams, producer IDs and consumer groups were added up, but not filled together on real processes.

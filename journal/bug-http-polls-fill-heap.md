@@ -17,6 +17,4 @@ prefetched while it waits. Workers followed later (`bug-uncharged-connection-sta
 ## The rest of lead L21
 
 A disk read is queued before its credit is taken, and the first subscription of a connection is served first. 2,000 consumers at 1,000 different positions in 1.2 GB of 1 MB records halted no broker,
-because a delivery loop runs eight reads at a time and `ClientAccounts` bounds the unsent frames. Starvation between subscriptions was only read.
-The streams of a connection take turns, because the one that has used the credit is blocked last. Two subscriptions to one stream do not: the second gets credit only when the first has caught up or leaves some.
-That delays keys of a consumer that is slower than its topic, and is not fixed.
+because a delivery loop runs eight reads at a time and `ClientAccounts` bounds the unsent frames. The starvation is in [bug-subscription-starves-others.md](bug-subscription-starves-others.md).

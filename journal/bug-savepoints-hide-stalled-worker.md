@@ -15,12 +15,4 @@ waits. The first method stays, because it works with a pool of one connection.
 
 **Cost.** Such a claim takes two stall timeouts instead of one, and briefly a second connection.
 
-## The rest of the lead (read, not run)
-
-- `Worker.mustLeave` counts from the last poll, and a commit does not restart it. That is what `processingTimeout` is documented to be for
-  Java workers. The HTTP manual says "no request", so an HTTP worker that commits and then stays idle can lose its keys earlier than it
-  says. It has nothing uncommitted then, and joins again at its next poll.
-- A worker leaves if a move of its keys is still unfinished after its processing timeout, also when an outage of the shard delays its commit.
-  Its uncommitted records then come again, as after any replacement.
-
-Neither was changed.
+The rest of the lead is in [bug-http-commit-keeps-processing-timeout.md](bug-http-commit-keeps-processing-timeout.md).

@@ -12,4 +12,9 @@ it never drains, so healthy consumers would have looked stalled, and been evicte
 
 **Cost.** A default broker holds about 500,000 subscribed intervals. The 120 workers took 45 s instead of 31 s, in one run each on a busy machine.
 
-**What remains.** `docs/capacity.md` lists three things without a budget: sealed runs, the fixed state of connections and sessions, and pending barriers.
+## Barriers, sealed runs and idle connections
+
+A leader that could not commit kept every barrier request until it stalled: all 20,000 in `PendingBarrierTest`. Each now counts as 256 uncommitted bytes, so it pauses its connection and stalls the leader as a record would.
+
+Sealed runs and the fixed state of connections are part of the [measured live data](bug-budgets-exceed-heap.md#heaps-that-are-smaller-than-the-sum). When that fills the heap, rolls and forced handoffs wait, and
+a client with 64 connections gets no further one (`ClientAccountsHeapTest`). Recoveries and the handoffs of placement continue.

@@ -17,8 +17,11 @@ class PendingBarrierTest extends DataPlaneFixture {
     openStream(ALL, a, b, c);
     TestClient client = TestClient.createProducer(this, a);
     runForMillis(100);
-    holdFrames(frame -> frame.type() != FrameType.HEARTBEAT && frame.getDestinationHost().equals(a.host)
-        && frame.type() != FrameType.BARRIER_REQUEST);
+    holdFrames(
+        frame ->
+            frame.type() != FrameType.HEARTBEAT
+                && frame.getDestinationHost().equals(a.host)
+                && frame.type() != FrameType.BARRIER_REQUEST);
 
     for (int index = 0; index < REQUEST_COUNT; index++) {
       client.sendBarrier();

@@ -33,7 +33,9 @@ class SubscriptionFairnessTest extends DataPlaneFixture {
         Subscribe.newBuilder()
             .setStreamId(stream.streamId)
             .addPositions(
-                IntervalPosition.newBuilder().setInterval(UPPER.toProto()).setPosition(position - 1))
+                IntervalPosition.newBuilder()
+                    .setInterval(UPPER.toProto())
+                    .setPosition(position - 1))
             .build());
 
     for (int index = 0; index < 15; index++) {

@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.broker.consumergroup.RequestSender;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
@@ -11,6 +10,7 @@ import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -218,12 +218,13 @@ public final class RangeBudget {
   }
 
   /**
-   * Returns whether the budget is used up and the topic has all the history that it is charged
-   * for, or whether the heap itself is exhausted.
+   * Returns whether the budget is used up and the topic has all the history that it is charged for,
+   * or whether the heap itself is exhausted.
    */
   public boolean isHistoryFull(Topic topic, int brokerCount) {
-    return heapBudget.isExhausted() || (topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
-        && findTopicShortage(brokerCount).isPresent());
+    return heapBudget.isExhausted()
+        || (topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
+            && findTopicShortage(brokerCount).isPresent());
   }
 
   public String describeShortage(int addedRangeCount, long freeRangeCount) {
@@ -267,7 +268,8 @@ public final class RangeBudget {
         maxRangeCount
             + maxRangeCount / UNSHARED_RANGE_DIVISOR
             - countMetadataStreams() * HEAP_BYTES_PER_STREAM / HEAP_BYTES_PER_RANGE;
-    return Math.min(Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount),
+    return Math.min(
+        Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount),
         heapBudget.getFreeBytes() / MIN_HEAP_BYTES_PER_RANGE);
   }
 

@@ -1,6 +1,5 @@
 package io.rangelog.broker.delivery;
 
-import java.util.Comparator;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
@@ -9,6 +8,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

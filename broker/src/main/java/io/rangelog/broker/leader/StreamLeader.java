@@ -36,6 +36,7 @@ public final class StreamLeader implements ReplicaRole {
 
   private static final int STALL_DELAY_FACTOR = 3;
   private static final int MAX_STALL_TIMEOUT_FACTOR = 5;
+
   /** A pending barrier request counts as this many uncommitted bytes, which covers its callback. */
   private static final int HEAP_BYTES_PER_BARRIER_REQUEST = 256;
 
@@ -341,7 +342,9 @@ public final class StreamLeader implements ReplicaRole {
     commitUnsent = true;
     // One slow sync may be reported in several commits, of which only the first follows a long gap.
     long waitNanos =
-        uncommittedBlocks.isEmpty() ? 0 : context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos();
+        uncommittedBlocks.isEmpty()
+            ? 0
+            : context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos();
     lastCommitDelayNanos = Math.max(nanosSinceCommit, Math.min(lastCommitDelayNanos, waitNanos));
     nanosSinceCommit = 0;
     updateStalled();

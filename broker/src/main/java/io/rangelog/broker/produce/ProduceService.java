@@ -1,6 +1,5 @@
 package io.rangelog.broker.produce;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.TickSpreader;
 import io.rangelog.broker.leader.LeaderListener;
@@ -10,6 +9,7 @@ import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -160,7 +160,8 @@ public final class ProduceService {
   }
 
   private long computeMaxBufferedBytes() {
-    return heapAccount.computeLimitBytes(TOTAL_LIMIT_FACTOR * context.config().maxBufferedBytes()) / TOTAL_LIMIT_FACTOR;
+    return heapAccount.computeLimitBytes(TOTAL_LIMIT_FACTOR * context.config().maxBufferedBytes())
+        / TOTAL_LIMIT_FACTOR;
   }
 
   private boolean isQueueFull() {

@@ -1,8 +1,8 @@
 package io.rangelog.broker.producerstate;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -95,15 +95,19 @@ public final class ProducerBudget {
 
   /** Above the ID limit, only a table that is smaller than the remaining space gets new IDs. */
   boolean isTableFull(long rowCount) {
-    return exceedsFreeHeap(rowCount) || ((producerCount >= maxProducerCount
+    if (exceedsFreeHeap(rowCount)) {
+      return true;
+    }
+    return (producerCount >= maxProducerCount
             || clusterProducerCount >= maxProducerCount * CLUSTER_LIMIT_FACTOR)
-        && exceedsFreeSpace(rowCount));
+        && exceedsFreeSpace(rowCount);
   }
 
   /** Returns how long a table of {@code rowCount} rows can afford to keep idle automatic IDs. */
   long getAutomaticTimeoutNanos(long rowCount) {
     // Each of many small tables is full only just before all space is used.
-    if (exceedsFreeSpace(2 * rowCount) || exceedsFreeHeap(2 * rowCount)
+    if (exceedsFreeSpace(2 * rowCount)
+        || exceedsFreeHeap(2 * rowCount)
         || Math.max(producerCount, clusterProducerCount) >= maxProducerCount) {
       return MIN_AUTOMATIC_TIMEOUT_NANOS;
     }
@@ -126,7 +130,8 @@ public final class ProducerBudget {
   }
 
   private boolean exceedsFreeHeap(long rowCount) {
-    return rowCount >= MIN_LARGE_TABLE_ROW_COUNT && rowCount * HEAP_BYTES_PER_ROW > heapBudget.getFreeBytes();
+    return rowCount >= MIN_LARGE_TABLE_ROW_COUNT
+        && rowCount * HEAP_BYTES_PER_ROW > heapBudget.getFreeBytes();
   }
 
   /** Returns this broker's input to {@link #setClusterSketches}. */

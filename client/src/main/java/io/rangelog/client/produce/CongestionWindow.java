@@ -8,7 +8,8 @@ package io.rangelog.client.produce;
  *
  * <p>A delay that persists although the window has been small for some time is not this
  * connection's queue, but the latency of a disk or a link. It then raises the delay limit. That
- * happens only while the window is small, so the clients of an overloaded broker stay near that size.
+ * happens only while the window is small, so the clients of an overloaded broker stay near that
+ * size.
  */
 final class CongestionWindow {
   /** At the longest delay limit, this still carries 100 records of 220 bytes per second. */
@@ -19,7 +20,10 @@ final class CongestionWindow {
   /** Below the time after which a leader counts as stalled. */
   private static final long MAX_DELAY_LIMIT_NANOS = 750_000_000;
 
-  /** The delay reaches twice its limit before the window shrinks, and must stay below {@link #MAX_LINK_QUEUE_NANOS}. */
+  /**
+   * The delay reaches twice its limit before the window shrinks, and must stay below {@link
+   * #MAX_LINK_QUEUE_NANOS}.
+   */
   private static final long MAX_RAISED_DELAY_LIMIT_NANOS = 7_000_000_000L;
 
   /** Occasional timely acknowledgements lift a window above the minimum, but not above this. */

@@ -55,9 +55,7 @@ final class ConsumeEndpoints {
             clients.wrapHandler(this::pollRecords),
             parameters),
         Route.createEventStream(
-            "/v1/topics/{topic}/events",
-            clients.wrapHandler(this::streamEvents),
-            parameters));
+            "/v1/topics/{topic}/events", clients.wrapHandler(this::streamEvents), parameters));
   }
 
   private Response pollRecords(Request request, Session session) {

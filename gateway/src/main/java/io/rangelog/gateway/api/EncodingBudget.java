@@ -1,7 +1,7 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.SharedHeapBudget;
 
 /** Bounds the heap of the JSON that all polls of this process encode at one time. Thread-safe. */
 final class EncodingBudget {

@@ -1,6 +1,5 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
@@ -11,6 +10,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,13 +32,16 @@ final class ProduceEndpoint {
   /** Bounds the unacknowledged records of all tokens together. */
   private final HeapSemaphore freeBytes;
 
-  private final SharedHeapBudget.Account parsedLineAccount = SharedHeapBudget.PROCESS.createAccount(1);
+  private final SharedHeapBudget.Account parsedLineAccount =
+      SharedHeapBudget.PROCESS.createAccount(1);
 
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
     this.bodies = new RetainedBodies(limits.maxUnacknowledgedBytes() / 16, System::nanoTime);
-    this.freeBytes = new HeapSemaphore(limits.maxUnacknowledgedBytes(), /* isFair= */ false, SharedHeapBudget.PROCESS);
+    this.freeBytes =
+        new HeapSemaphore(
+            limits.maxUnacknowledgedBytes(), /* isFair= */ false, SharedHeapBudget.PROCESS);
   }
 
   Route createRoute(ClientPool clients) {
@@ -116,7 +119,9 @@ final class ProduceEndpoint {
       int lineNumber = line.number();
       int sizeBytes = line.sizeBytes() + OVERHEAD_BYTES_PER_RECORD;
       HeapSemaphore.Reservation reservation =
-          timeout == null ? freeBytes.tryReserveBytes(sizeBytes, deadlineNanos - System.nanoTime()) : null;
+          timeout == null
+              ? freeBytes.tryReserveBytes(sizeBytes, deadlineNanos - System.nanoTime())
+              : null;
       if (timeout == null && reservation == null) {
         timeout =
             new SendException(

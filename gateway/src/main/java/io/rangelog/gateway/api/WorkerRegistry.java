@@ -1,12 +1,12 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -24,10 +24,18 @@ final class ConnectionBudgets {
 
   ConnectionBudgets(HttpLimits limits) {
     connections = new EvictingBudget(limits.maxConnectionCount(), /* heapAccount= */ null);
-    excessConnections = new EvictingBudget(Math.ceilDiv(limits.maxConnectionCount(), EXCESS_CONNECTION_DIVISOR), /* heapAccount= */ null);
-    headBytes = new EvictingBudget(limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION, SharedHeapBudget.PROCESS.createAccount(1));
-    requestBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
-    responseBytes = new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+    excessConnections =
+        new EvictingBudget(
+            Math.ceilDiv(limits.maxConnectionCount(), EXCESS_CONNECTION_DIVISOR),
+            /* heapAccount= */ null);
+    headBytes =
+        new EvictingBudget(
+            limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION,
+            SharedHeapBudget.PROCESS.createAccount(1));
+    requestBytes =
+        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+    responseBytes =
+        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
   }
 
   /** Returns the count of connections from {@code address}, including the new one. */

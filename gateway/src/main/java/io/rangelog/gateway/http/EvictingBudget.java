@@ -1,9 +1,9 @@
 package io.rangelog.gateway.http;
 
-import org.jspecify.annotations.Nullable;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded resource. When it is exhausted, the holder that has waited longest for its peer is
@@ -59,7 +59,8 @@ final class EvictingBudget {
       release();
       long newAmount = Math.min(requestedAmount, capacity);
       long limit = heapAccount == null ? capacity : heapAccount.computeLimitBytes(capacity);
-      // A single holder may exceed what the heap leaves, so that the largest request still succeeds.
+      // A single holder may exceed what the heap leaves, so that the largest request still
+      // succeeds.
       while (usedAmount > 0 && usedAmount + newAmount > limit) {
         if (evictableShares.isEmpty()
             || System.nanoTime() - evictableShares.getFirst().activeNanos < minIdleNanos) {

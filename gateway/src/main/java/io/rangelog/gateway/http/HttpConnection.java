@@ -38,7 +38,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Closing during an upload resets the connection, and the peer would not see the refusal. */
   private static final long LINGER_SECONDS = 5;
 
-  /** The form of a refusal depends on the request, so a connection above the limit may send its head. */
+  /**
+   * The form of a refusal depends on the request, so a connection above the limit may send its
+   * head.
+   */
   private static final long EXCESS_CONNECTION_TIMEOUT_SECONDS = 2;
 
   /** A peer that has accepted no byte for this long loses its unsent response to another. */
@@ -367,7 +370,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuseUpload() {
     refuseRequest(
         HttpException.createOverloaded(
-            "request bodies fill the limit of " + limits.maxBufferedBytes() + " bytes, or the free heap"));
+            "request bodies fill the limit of "
+                + limits.maxBufferedBytes()
+                + " bytes, or the free heap"));
   }
 
   private void refuseRequest(HttpException error) {

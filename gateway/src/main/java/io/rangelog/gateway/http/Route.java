@@ -11,7 +11,12 @@ import java.util.List;
  * @param queryParameters any other parameter is refused, so that a misspelled one has no effect
  * @param isEventStream whether an EventSource gets the route's transient errors as events
  */
-public record Route(HttpMethod method, String path, List<String> queryParameters, Handler handler, boolean isEventStream) {
+public record Route(
+    HttpMethod method,
+    String path,
+    List<String> queryParameters,
+    Handler handler,
+    boolean isEventStream) {
   /** Runs on a virtual thread of its own, and may block. */
   public interface Handler {
     /** An {@link HttpException} or {@link IllegalArgumentException} becomes an error response. */
@@ -24,6 +29,7 @@ public record Route(HttpMethod method, String path, List<String> queryParameters
   }
 
   public static Route createEventStream(String path, Handler handler, String... queryParameters) {
-    return new Route(HttpMethod.GET, path, List.of(queryParameters), handler, /* isEventStream= */ true);
+    return new Route(
+        HttpMethod.GET, path, List.of(queryParameters), handler, /* isEventStream= */ true);
   }
 }

@@ -1,10 +1,9 @@
 package io.rangelog.gateway.http;
 
-import java.util.stream.IntStream;
-import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +56,10 @@ final class Router {
 
   /** An EventSource reconnects after the end of a stream, but never after an error status. */
   private Response convertError(HttpRequest head, HttpException error) {
-    return error.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR && isEventSourceRequest(head)
-        ? Response.createText(HttpResponseStatus.OK.code(), Response.EVENT_STREAM_TYPE, error.toFailureEvent())
+    return error.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR
+            && isEventSourceRequest(head)
+        ? Response.createText(
+            HttpResponseStatus.OK.code(), Response.EVENT_STREAM_TYPE, error.toFailureEvent())
         : Response.createError(error);
   }
 

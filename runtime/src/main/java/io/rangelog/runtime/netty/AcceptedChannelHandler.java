@@ -170,7 +170,9 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
       if (!listener.accounts().hasHeapForConnection(clientName)) {
         sendRefusal(
             StatusCode.RESOURCE_EXHAUSTED,
-            "the broker's heap has no room for another connection of " + clientName + ": close unused consumers and clients, or raise its -Xmx");
+            "the broker's heap has no room for another connection of "
+                + clientName
+                + ": close unused consumers and clients, or raise its -Xmx");
         return;
       }
       ClientAccounts.Lease lease =

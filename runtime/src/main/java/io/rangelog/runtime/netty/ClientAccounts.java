@@ -1,7 +1,7 @@
 package io.rangelog.runtime.netty;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -190,7 +190,9 @@ final class ClientAccounts {
       setBufferedBytes(sizeBytes, /* newRequestBytes= */ 0);
     }
 
-    /** {@code newRequestBytes} is the part of {@code sizeBytes} that an incomplete request takes. */
+    /**
+     * {@code newRequestBytes} is the part of {@code sizeBytes} that an incomplete request takes.
+     */
     void setBufferedBytes(long sizeBytes, long newRequestBytes) {
       synchronized (ClientAccounts.this) {
         if (released) {

@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import java.util.function.LongSupplier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,8 @@ final class FramePacer {
 
     /** A client reserves no more than it leaves free, so it cannot exclude the other clients. */
     boolean canReserve(String clientName) {
-      return reservedBytesByClient.getOrDefault(clientName, 0L) < getMaxReservedBytes.getAsLong() - reservedBytes;
+      return reservedBytesByClient.getOrDefault(clientName, 0L)
+          < getMaxReservedBytes.getAsLong() - reservedBytes;
     }
 
     void addReservedBytes(String clientName, long deltaBytes) {
@@ -71,7 +72,8 @@ final class FramePacer {
   private long turnBytes;
 
   /** The suppliers must not block. A larger pool takes effect at the next end of a permit. */
-  FramePacer(long maxTurnBytes, LongSupplier getSharedPoolBytes, LongSupplier getPriorityPoolBytes) {
+  FramePacer(
+      long maxTurnBytes, LongSupplier getSharedPoolBytes, LongSupplier getPriorityPoolBytes) {
     this.maxTurnBytes = maxTurnBytes;
     this.sharedPool = new ReservationPool(getSharedPoolBytes);
     this.priorityPool = new ReservationPool(getPriorityPoolBytes);

@@ -73,7 +73,9 @@ class ClientAccountsHeapTest {
 
     heapBudget.setMeasurement(HEAP_BYTES, 470 * MEBIBYTE);
 
-    assertThat(List.of("a", "b", "c")).filteredOn(accounts::hasHeapForConnection).containsExactly("b", "c");
+    assertThat(List.of("a", "b", "c"))
+        .filteredOn(accounts::hasHeapForConnection)
+        .containsExactly("b", "c");
   }
 
   private ClientAccounts.Lease acquireLease(String clientName, String connectionName) {

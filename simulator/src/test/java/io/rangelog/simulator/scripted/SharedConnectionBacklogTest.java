@@ -28,7 +28,9 @@ class SharedConnectionBacklogTest {
     List<TestConsumer> consumers =
         IntStream.range(0, CONSUMER_COUNT)
             .mapToObj(
-                _ -> new TestConsumer(run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
+                _ ->
+                    new TestConsumer(
+                        run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
             .toList();
 
     run.runFor(Duration.ofSeconds(40));

@@ -1,10 +1,9 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.workload.ClientHost;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
 import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every commit takes longer than the stall timeout. */
@@ -72,7 +72,10 @@ class SlowCommitTest {
     producer.stopTraffic();
     run.runFor(Duration.ofSeconds(10));
 
-    assertThat(producer.getRecords()).filteredOn(record -> !record.isAcknowledged()).size().isZero();
+    assertThat(producer.getRecords())
+        .filteredOn(record -> !record.isAcknowledged())
+        .size()
+        .isZero();
   }
 
   private static void setSyncDelay(ScriptedRun run, Duration delay) {
