@@ -4,7 +4,7 @@ import subprocess
 import time
 
 from cluster import RANGELOG, start_brokers, wait_until
-from disk_schedules import LONG_OUTAGE_SECONDS
+from disk_schedules import LONG_OUTAGE_SECONDS, continue_after_lost_majority
 from topic import Reader, Topic, create_placed_topic
 
 
@@ -26,7 +26,7 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
     start_brokers(*founders)
     topic.probe_answers(LONG_OUTAGE_SECONDS)
     cluster.heal_network()
-    cluster.wait_until_healthy()
+    continue_after_lost_majority(cluster, founders)
 
 
 def run_backup_before_decommission(cluster, restored_count="3"):

@@ -3,7 +3,7 @@
 import random
 import time
 
-from cluster import flip_burst, log_step, start_brokers, truncate_file, wait_until
+from cluster import Broker, Cluster, flip_burst, log_step, start_brokers, truncate_file, wait_until
 from topic import Topic, create_placed_topic
 
 LONG_OUTAGE_SECONDS = 45
@@ -26,6 +26,26 @@ def check_wait_is_reported(cluster, awaited):
         if line.startswith("rangelog_awaited_broker")
     ]
     assert any(f'"{awaited.id}"' in line for line in metrics), f"metrics: {metrics}"
+
+
+def continue_after_lost_majority(cluster: Cluster, awaited: list[Broker]) -> None:
+    """Accepts the loss of the awaited disks, which may have had writes that no other disk has.
+
+    Another disk holds every record here, so each reader must still get all of them.
+    """
+    for broker in awaited:
+        check_wait_is_reported(cluster, broker)
+    status = cluster.run_command("cluster", "status").stdout
+    for broker in set(cluster.brokers).difference(awaited):
+        assert f"declare-lost {broker.id}" not in status, f"another disk is awaited: {status}"
+    for broker in awaited:
+        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.wait_until_healthy()
+    for topic in cluster.topics:
+        topic.add_reader()
+        for reader in topic.readers:
+            missing = topic.list_missing_records(reader.read_to_end())
+            assert not missing, f"LOST: {len(missing)} records of {topic.name}, {missing[:3]}"
 
 
 def run_old_disk(cluster, damage="restore", leader_id="0", *options):
@@ -137,7 +157,7 @@ def run_two_old_disks(cluster, *options):
     for probed in cluster.topics:
         probed.probe_answers(LONG_OUTAGE_SECONDS / 2)
     cluster.heal_network()
-    cluster.wait_until_healthy()
+    continue_after_lost_majority(cluster, restored)
 
 
 def run_restore_is_undone(cluster, *options):
@@ -186,7 +206,7 @@ def run_declared_while_partitioned(cluster):
     leader.collect_exit()
     leader.wipe_disk()
     start_brokers(leader)
-    cluster.wait_until_healthy()
+    continue_after_lost_majority(cluster, [leader])
 
 
 def run_successive_disk_faults(cluster, damage="restore"):

@@ -15,6 +15,11 @@ public record DeclaredLosses(LossDeclarations declarations) {
     return declarations.getLostDiskIdsList().contains(diskId);
   }
 
+  /** Returns whether any loss or damage has been accepted. */
+  public boolean hasAcceptance() {
+    return declarations.getAcceptedDiskIdsCount() + declarations.getAcceptedIncarnationsCount() > 0;
+  }
+
   /** Returns whether the disk is lost, and data that only it held may be given up. */
   public boolean isLossAccepted(long diskId) {
     return declarations.getAcceptedDiskIdsList().contains(diskId);

@@ -206,10 +206,12 @@ class OldDiskTest {
       cluster.runFor(5_000);
       assertThat(cluster.declareLost(cluster.getBroker(0), 0, false).getFailure().getCode())
           .isEqualTo(StatusCode.DATA_LOSS_NOT_ACCEPTED);
-      cluster
-          .brokers
-          .subList(0, 3)
-          .forEach(founder -> cluster.declareLost(founder, founder.getBrokerId(), true));
+      // The first command can end the wait, and the others must then succeed too.
+      for (TestBroker founder : cluster.brokers.subList(0, 3)) {
+        assertThat(cluster.declareLost(founder, founder.getBrokerId(), true).hasBrokerLost())
+            .isTrue();
+        cluster.runFor(5_000);
+      }
     }
     cluster.startAll();
     for (TestBroker broker : cluster.brokers) {

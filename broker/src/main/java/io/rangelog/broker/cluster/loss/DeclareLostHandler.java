@@ -94,11 +94,7 @@ public final class DeclareLostHandler {
           Failures.createResponse(
               StatusCode.DATA_LOSS_NOT_ACCEPTED, describeLoss(dataLoss.get(), brokerId)));
     } else if (diskIds.isEmpty() && dataLoss.isEmpty()) {
-      responder.accept(
-          Failures.createResponse(
-              StatusCode.INVALID_ARGUMENT,
-              "broker %d is running, and has no earlier disk; stop it first, or use 'broker decommission %d'"
-                  .formatted(brokerId, brokerId)));
+      responder.accept(createUnchangedResponse(request));
     } else {
       BrokerLost.Builder result =
           BrokerLost.newBuilder()
@@ -115,6 +111,22 @@ public final class DeclareLostHandler {
                 () -> responder.accept(ControlResponse.newBuilder().setBrokerLost(result).build()));
           });
     }
+  }
+
+  /**
+   * Answers for a running broker that nothing awaits. One acceptance can end the wait for several
+   * brokers, so the remaining commands of {@code commandsIfLost}, or a repeated one, must succeed.
+   */
+  private ControlResponse createUnchangedResponse(DeclareBrokerLost request) {
+    if (request.getAcceptDataLoss() && environment.local().getLosses().hasAcceptance()) {
+      return ControlResponse.newBuilder()
+          .setBrokerLost(BrokerLost.newBuilder().setRunning(true))
+          .build();
+    }
+    return Failures.createResponse(
+        StatusCode.INVALID_ARGUMENT,
+        "broker %d is running, and has no earlier disk; stop it first, or use 'broker decommission %d'"
+            .formatted(request.getBrokerId(), request.getBrokerId()));
   }
 
   /**
