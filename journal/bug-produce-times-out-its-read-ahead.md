@@ -13,11 +13,14 @@ since the last acknowledgement, so the limit doubles with each timeout of an out
 bytes, and about 7,900 valid lines failed; now only acknowledgements count. And the first timeout allowed 32 MiB at once, so an outage just above the timeout failed 10,016 lines, most of them
 after its end. Failing the waiting input during the outage was rejected, because that fails the same lines earlier.
 
-**What remains.** After an outage of several timeouts on a slow link, about as many lines as failed in it can still time out behind each other.
+**Two more gaps, and the fix of the cause.** A third independent model tester failed 469 lines with long lines after short ones, because the limit counts a line's memory and not its bytes
+on the link. It failed 5,527 with a slow path to one of six leaders, because the other five raised the one limit. No estimate of a rate is right for every input, so the time in
+the queue no longer counts: for `produce`, the client restarts the timeout of a record that awaits its first transmission, whenever its connection gets an acknowledgement
+(`SendTimeoutControl`). A transmitted record keeps its timeout, so it still fails if only its key is unavailable. `ReadAheadLimit` stays, because it bounds how many lines a long outage fails.
 
 **Left as it is.** The Java client's timeout and buffer are documented settings, and its timeout is promised to within 125 ms. An application that fills
 the buffer of 64 MiB on a link below 9 Mbit/s needs a smaller `sendBufferBytes`.
 
-**Test.** `ReadAheadLimitTest`.
+**Tests.** `QueueTimeTest` and `ReadAheadLimitTest`.
 
 **Cost.** The limit takes eight round trips to reach 32 MiB. An outage that outlasts the timeout takes up to eight timeouts to fail the first 32 MiB of an input, and one for each further 32 MiB.

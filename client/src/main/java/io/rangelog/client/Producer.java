@@ -42,7 +42,7 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Refuses further sends, and blocks until the earlier ones have completed. Unlike {@link #flush},
-   * it does not throw their failures.
+   * it does not throw their failures, but leaves them to the next flush.
    */
   @Override
   void close();

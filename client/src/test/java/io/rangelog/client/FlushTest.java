@@ -51,6 +51,19 @@ class FlushTest {
   }
 
   @Test
+  void failureThatACloseHasSeenGoesToTheNextFlush() throws InterruptedException {
+    var send = sendStalledRecord();
+    Thread closer = new Thread(producer::close);
+    closer.start();
+    while (closer.isAlive() && closer.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    simulation.runForMillis(10_000);
+    closer.join();
+    assertOnlyNextFlushFails(send);
+  }
+
+  @Test
   void failureThatARepeatedWaitHasSeenIsNotThrownAgain() {
     var unused = sendStalledRecord();
     CompletableFuture<Void> flush = startFlush();

@@ -1,5 +1,6 @@
 package io.rangelog.cli.records;
 
+import io.rangelog.client.produce.SendTimeoutControl;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
@@ -125,6 +126,7 @@ public final class ProduceCommand implements Callable<Integer> {
                   line.record().value,
                   line.record().headers);
     }
+    ((SendTimeoutControl) availability).excludeQueueTime();
     SpilledLines spilled =
         new SpilledLines(
             Path.of(System.getProperty("java.io.tmpdir")),

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits the unacknowledged bytes of {@code produce} to what was acknowledged in the last eighth to
- * quarter of the send timeout. A line thus does not time out behind earlier ones. Thread-safe.
+ * quarter of the send timeout. A long outage thus fails few lines of a slow link. Thread-safe.
  */
 final class ReadAheadLimit {
   /** How a send has ended. A refused send may never have used the network. */

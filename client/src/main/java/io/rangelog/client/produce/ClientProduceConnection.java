@@ -107,6 +107,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private int drainTickCount;
   private boolean open;
   private boolean hasAcknowledgement;
+  private boolean hasAcknowledgementSinceTick;
+
+  /** Whether any record that was queued here had a timeout that excludes its queue time. */
+  private boolean restartsTimeouts;
 
   /** The broker drops every request without a send time, and only then tells the time. */
   private boolean lacksSendTime;
@@ -176,6 +180,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       lacksSendTime = true;
     }
     unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
+    restartsTimeouts |= record.producer.excludesQueueTime;
     unsentBytes += record.encodedLength;
     path.addOfferedBytes(record.encodedLength);
     flushTask.request();
@@ -222,6 +227,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       return;
     }
     checkLinkProgress();
+    restartQueuedTimeouts();
     checkRoutesOfLateRecords();
     if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
@@ -301,6 +307,18 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (receipts.onHeartbeat(payload, context.loop().getMonotonicNanos())) {
       extendDrain();
     }
+  }
+
+  /** A transmitted record is left out, so that it times out if only its own key is unavailable. */
+  private void restartQueuedTimeouts() {
+    if (restartsTimeouts && hasAcknowledgementSinceTick) {
+      long nowNanos = context.loop().getMonotonicNanos();
+      unsentRecords.values().stream()
+          .flatMap(ArrayDeque::stream)
+          .filter(record -> record.producer.excludesQueueTime && record.transmissionCount == 0)
+          .forEach(record -> record.timeoutStartNanos = nowNanos);
+    }
+    hasAcknowledgementSinceTick = false;
   }
 
   private void checkRoutesOfLateRecords() {
@@ -432,6 +450,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   private void handleAcknowledgement(WireReader reader) {
     hasAcknowledgement = true;
+    hasAcknowledgementSinceTick = true;
     lacksSendTime = false;
     path.getBackoff().reset();
     ProduceOutcome outcome = ProduceOutcome.read(reader);

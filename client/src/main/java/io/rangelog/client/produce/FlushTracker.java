@@ -21,7 +21,9 @@ final class FlushTracker {
     final GuardedFuture<Void> future;
     @Nullable SendException failure;
     @Nullable SendException concurrentFailure;
-    boolean cancelled;
+    
+    /** No caller learns the failure from this flush. */
+    boolean hidesFailure;
 
     Flush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
       this.epoch = epoch;
@@ -46,13 +48,15 @@ final class FlushTracker {
 
   /**
    * Adds the flush that ended {@code epoch}. It waits for the records below {@code endSendIndex}.
+   * Unless {@code reportsFailure}, its failure also goes to the next flush.
    */
-  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
+  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future, boolean reportsFailure) {
     Flush flush = new Flush(epoch, endSendIndex, future);
+    flush.hidesFailure = !reportsFailure;
     flush.failure = takeUnreportedFailure(epoch);
     Flush previous = lastFailedFlush;
     lastFailedFlush = null;
-    if (previous != null && (previous.cancelled || previous.future.isWaitAbandoned())) {
+    if (previous != null && (previous.hidesFailure || previous.future.isWaitAbandoned())) {
       flush.failure = previous.failure;
     }
     flushes.add(flush);
@@ -77,7 +81,7 @@ final class FlushTracker {
     } else {
       flush.failure = failure;
       lastFailedFlush = flush;
-      flush.cancelled = !flush.future.completeExceptionally(failure);
+      flush.hidesFailure |= !flush.future.completeExceptionally(failure);
     }
   }
 

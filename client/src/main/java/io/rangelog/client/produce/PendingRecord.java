@@ -35,6 +35,9 @@ final class PendingRecord {
 
   long sendNanos;
 
+  /** The same as {@link #sendNanos}, unless the producer's timeout excludes its queue time. */
+  long timeoutStartNanos;
+
   /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */
   long sendSeconds;
 

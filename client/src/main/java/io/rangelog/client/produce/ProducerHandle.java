@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The part of a producer that runs on application threads: it checks and encodes records. */
-abstract class ProducerHandle implements KeyAvailability {
+abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
   /** Lets {@link WireWriter} write three length varints without growing its array. */
   private static final int LENGTH_PREFIX_CAPACITY_BYTES = 16;
 
@@ -38,20 +38,25 @@ abstract class ProducerHandle implements KeyAvailability {
     return state.topic.getUnavailableKeys();
   }
 
+  @Override
+  public final void excludeQueueTime() {
+    state.excludesQueueTime = true;
+  }
+
   public final void flush() {
     Futures.awaitResult(flushAsync());
   }
 
   public final CompletableFuture<Void> flushAsync() {
-    return sender.submitFlush(state);
+    return sender.submitFlush(state, /* reportsFailure= */ true);
   }
 
   public final void close() {
     closed = true;
     try {
-      flush();
+      Futures.awaitResult(sender.submitFlush(state, /* reportsFailure= */ false));
     } catch (SendException e) {
-      // The future of each failed send has reported its failure.
+      // The future of the failed send has reported it, and the next flush throws it.
     } catch (RangelogException e) {
       if (e.getCode() == ErrorCode.INTERRUPTED) {
         throw e;

@@ -31,6 +31,9 @@ final class ProducerSendState {
 
   final FlushTracker flushes = new FlushTracker();
 
+  /** See {@link SendTimeoutControl#excludeQueueTime}. */
+  volatile boolean excludesQueueTime;
+
   private final ProducerId id;
   private final ProducerSequences sequences = new ProducerSequences();
   private final SendOrderList unresolvedRecords = new SendOrderList();
@@ -149,8 +152,8 @@ final class ProducerSendState {
   }
 
   /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */
-  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future) {
-    flushes.addFlush(epoch, endSendIndex, future);
+  void addFlush(long epoch, long endSendIndex, GuardedFuture<Void> future, boolean reportsFailure) {
+    flushes.addFlush(epoch, endSendIndex, future, reportsFailure);
     completeFlushes();
   }
 

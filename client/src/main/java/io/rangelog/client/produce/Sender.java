@@ -162,14 +162,14 @@ public final class Sender implements Ticker.Listener {
     return buffer.addRecord(record, mayBlock ? sendTimeoutNanos : 0);
   }
 
-  CompletableFuture<Void> submitFlush(ProducerSendState producer) {
+  CompletableFuture<Void> submitFlush(ProducerSendState producer, boolean reportsFailure) {
     GuardedFuture<Void> future = new GuardedFuture<>();
     long epoch = producer.flushes.endEpoch();
     return calls.submitCall(
         future,
         () -> {
           dispatchBufferedRecords();
-          producer.addFlush(epoch, unresolvedRecords.getNextSendIndex(), future);
+          producer.addFlush(epoch, unresolvedRecords.getNextSendIndex(), future, reportsFailure);
         });
   }
 
@@ -225,12 +225,13 @@ public final class Sender implements Ticker.Listener {
     if (oldest == null || nowNanos - oldest.sendNanos < sendTimeoutNanos) {
       return;
     }
+    // No timeout starts before its send, but a restarted one may keep the oldest record alive.
     String detail =
         String.format(
             "the record was not acknowledged within %d ms; last connection error: %s",
             context.config().sendTimeout().toMillis(), lastConnectionError);
     unresolvedRecords.failRecords(
-        record -> nowNanos - record.sendNanos >= sendTimeoutNanos,
+        record -> nowNanos - record.timeoutStartNanos >= sendTimeoutNanos,
         SendFailure.create(ErrorCode.TIMEOUT, detail));
     topics.getTopics().forEach(TopicSender::removeFailedRecords);
     connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);

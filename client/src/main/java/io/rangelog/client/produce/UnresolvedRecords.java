@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unresolved records of all producers in send order, which is also their timeout order. Every
+ * The unresolved records of all producers in send order. Every
  * accepted send is completed here, exactly once.
  */
 final class UnresolvedRecords {
@@ -46,6 +46,7 @@ final class UnresolvedRecords {
   void addRecord(PendingRecord record, long nowNanos) {
     record.sendIndex = nextSendIndex++;
     record.sendNanos = nowNanos;
+    record.timeoutStartNanos = nowNanos;
     record.previousInClient = newest;
     if (newest == null) {
       oldest = record;
