@@ -61,7 +61,8 @@ class QueueTimeTest {
 
   private List<CompletableFuture<SendResult>> sendBacklog() {
     simulation.cluster.commitDelayNanos = Duration.ofMillis(200).toNanos();
-    return Stream.generate(() -> producer.trySend(ClientSimulation.toBytes(LOWER_KEY), new byte[WINDOW_BYTES]))
+    return Stream.generate(
+            () -> producer.trySend(ClientSimulation.toBytes(LOWER_KEY), new byte[WINDOW_BYTES]))
         .limit(100)
         .toList();
   }

@@ -1,6 +1,5 @@
 package io.rangelog.cli.records;
 
-import io.rangelog.client.produce.SendTimeoutControl;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
@@ -11,6 +10,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.produce.KeyAvailability;
+import io.rangelog.client.produce.SendTimeoutControl;
 import io.rangelog.gateway.json.LineReader;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;

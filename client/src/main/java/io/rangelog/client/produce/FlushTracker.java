@@ -21,7 +21,7 @@ final class FlushTracker {
     final GuardedFuture<Void> future;
     @Nullable SendException failure;
     @Nullable SendException concurrentFailure;
-    
+
     /** No caller learns the failure from this flush. */
     boolean hidesFailure;
 

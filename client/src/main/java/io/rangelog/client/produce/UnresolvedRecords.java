@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unresolved records of all producers in send order. Every
- * accepted send is completed here, exactly once.
+ * The unresolved records of all producers in send order. Every accepted send is completed here,
+ * exactly once.
  */
 final class UnresolvedRecords {
   /** One cause of failure, as the exception for a record that was transmitted or was not. */

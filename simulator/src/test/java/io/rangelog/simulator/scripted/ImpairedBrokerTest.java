@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers that answer heartbeats, but cannot serve clients. */
@@ -108,13 +109,15 @@ class ImpairedBrokerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 9})
-  void minorityThatPassesItsOwnChecksImpairsNoOtherBroker(int brokerCount) {
+  @CsvSource({"6, 1", "9, 1", "6, 2", "9, 3"})
+  void minorityThatPassesItsOwnChecksImpairsNoOtherBroker(int brokerCount, int idStride) {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).start();
-    int faultyCount = brokerCount / 3;
+    List<Integer> faultyIds =
+        IntStream.range(0, brokerCount / 3).mapToObj(index -> index * idStride).toList();
 
-    for (int faultyId = 0; faultyId < faultyCount; faultyId++) {
-      for (int otherId = faultyCount; otherId < brokerCount; otherId++) {
+    for (int faultyId : faultyIds) {
+      for (int otherId :
+          IntStream.range(0, brokerCount).filter(id -> !faultyIds.contains(id)).toArray()) {
         run.getFrameRules()
             .hold(
                 Frames.isFrom(faultyId)
@@ -125,8 +128,7 @@ class ImpairedBrokerTest {
     }
     run.runFor(MAX_DELAY.multipliedBy(3));
 
-    assertThat(listImpairedBrokerIds(run))
-        .isEqualTo(IntStream.range(0, faultyCount).boxed().toList());
+    assertThat(listImpairedBrokerIds(run)).isEqualTo(faultyIds);
   }
 
   @Test
