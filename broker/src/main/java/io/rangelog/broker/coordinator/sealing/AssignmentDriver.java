@@ -122,6 +122,7 @@ public final class AssignmentDriver {
   public void onLeaderStatus(OpenStream stream, LeaderStatus status) {
     LeaderState state = getState(stream);
     long version = status.getAssignmentVersion();
+    recoveries.recordCommitPosition(stream, status.getCommittedRecordPosition());
     state.health.recordStatus(status, services.brokers().getView(), services.getElapsedNanos());
     if (state.awaitedVersion != NO_VERSION && version >= state.awaitedVersion) {
       state.awaitedVersion = version < state.sentVersion ? state.sentVersion : NO_VERSION;

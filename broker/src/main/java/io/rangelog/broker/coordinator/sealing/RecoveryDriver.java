@@ -19,6 +19,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.Backoff;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,7 @@ public final class RecoveryDriver {
   private final SealConfig config;
   private final PollTimer pollTimer;
   private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
+  private final Map<Long, Long> commitPositionsByStreamId = new HashMap<>();
   private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
   public RecoveryDriver(Services services) {
@@ -132,6 +134,11 @@ public final class RecoveryDriver {
     }
   }
 
+  /** Takes a position that the stream's leader has reported as committed. */
+  void recordCommitPosition(OpenStream stream, long position) {
+    commitPositionsByStreamId.merge(stream.getStreamId(), position, Math::max);
+  }
+
   /** Takes the FENCED or UNKNOWN status of a replica of a stream that is being recovered. */
   public void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
     Recovery recovery = recoveries.get(status.getStreamId());
@@ -182,6 +189,7 @@ public final class RecoveryDriver {
   }
 
   public void onStreamEnded(long streamId) {
+    commitPositionsByStreamId.remove(streamId);
     Recovery recovery = recoveries.remove(streamId);
     if (recovery != null) {
       long durationMillis = (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
@@ -202,7 +210,8 @@ public final class RecoveryDriver {
         services.metadata(),
         recovery.stream,
         recovery.repliesByBrokerId.values(),
-        services.brokers().getLosses());
+        services.brokers().getLosses(),
+        commitPositionsByStreamId.getOrDefault(recovery.stream.getStreamId(), 0L));
   }
 
   private void advanceRecovery(Recovery recovery) {

@@ -57,12 +57,18 @@ final class RecoveryRule {
   private final List<Reply> sortedReplies;
   private final DeclaredLosses losses;
   private final boolean precedesClusterRestore;
+  private final long reportedCommitPosition;
 
   /** The replicas that may have acknowledged a block. */
   private final List<ReplicaId> voters;
 
   private RecoveryRule(
-      ShardMetadata metadata, OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
+      ShardMetadata metadata,
+      OpenStream stream,
+      Collection<Reply> replies,
+      DeclaredLosses losses,
+      long reportedCommitPosition) {
+    this.reportedCommitPosition = reportedCommitPosition;
     this.precedesClusterRestore = metadata.precedesClusterRestore(stream.getStreamId());
     this.stream = stream;
     this.sortedReplies = replies.stream().sorted(BY_POSITION).toList();
@@ -74,9 +80,14 @@ final class RecoveryRule {
             .toList();
   }
 
+  /** {@code reportedCommitPosition} is what the leader has reported to this coordinator, or 0. */
   static Decision decideEnd(
-      ShardMetadata metadata, OpenStream stream, Collection<Reply> replies, DeclaredLosses losses) {
-    RecoveryRule rule = new RecoveryRule(metadata, stream, replies, losses);
+      ShardMetadata metadata,
+      OpenStream stream,
+      Collection<Reply> replies,
+      DeclaredLosses losses,
+      long reportedCommitPosition) {
+    RecoveryRule rule = new RecoveryRule(metadata, stream, replies, losses, reportedCommitPosition);
     return rule.findProvenEnd(rule::isVerified)
         .<Decision>map(
             reply -> new End(reply.status(), /* possibleLoss= */ false, /* proven= */ true))
@@ -187,7 +198,9 @@ final class RecoveryRule {
         || (reply.status().getPossiblyTruncated() && precedesClusterRestore);
   }
 
-  /** Returns the position of the last split or merge, whose marker was committed, or 0. */
+  /**
+   * Returns the reported position, or that of a later split or merge, whose marker was committed.
+   */
   private long getKnownCommittedPosition() {
     return stream.getOwnedIntervals().stream()
         .flatMap(interval -> stream.getTopic().getRanges(interval).stream())
@@ -195,8 +208,7 @@ final class RecoveryRule {
             range ->
                 range.segmentStartPosition() > stream.getLatestOwnershipStart(range.interval()))
         .mapToLong(Range::segmentStartPosition)
-        .max()
-        .orElse(0);
+        .reduce(reportedCommitPosition, Math::max);
   }
 
   private Stream<ReplicaId> listUnacceptedLosses(List<ReplicaId> failed, List<Reply> rolledBack) {
