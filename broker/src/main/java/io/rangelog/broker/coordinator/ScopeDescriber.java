@@ -76,13 +76,30 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
     long endPosition = Math.min(run.endPosition(), run.lastRecordPosition());
     return ProducerScope.Source.newBuilder()
         .setStreamId(run.streamId())
-        .addAllReplicas(brokers.getEndpoints(brokerIds))
+        .addAllReplicas(
+            closed != null && awaitsSecondCopy(closed) ? List.of() : brokers.getEndpoints(brokerIds))
         .setStartPosition(run.startPosition())
         .setEndPosition(closed == null ? endPosition : Math.min(endPosition, closed.endPosition()))
         .setIdMask(combineMasks(later))
         .setAfterLoss(
             later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition()))
         .build();
+  }
+
+  /**
+   * Returns whether a loss may have left the stream's blocks on one disk, while a second replica can
+   * copy them. The rebuilt rows acknowledge their retries, so the leader must not read them yet.
+   */
+  private boolean awaitsSecondCopy(ClosedStream stream) {
+    return stream.completeReplicas().size() < 2
+        && stream.runs().stream().anyMatch(Run::lost)
+        && stream.replicas().stream().filter(this::canStoreCopy).count() >= 2;
+  }
+
+  private boolean canStoreCopy(ReplicaId replica) {
+    return brokers.getView().isAlive(replica.brokerId())
+        && !brokers.getView().isShortOfSpace(replica.brokerId())
+        && brokers.getCurrentReplica(replica).equals(replica);
   }
 
   private static long combineMasks(List<ScopeChange> changes) {

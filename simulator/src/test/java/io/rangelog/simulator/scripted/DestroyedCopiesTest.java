@@ -100,9 +100,6 @@ class DestroyedCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-damaged-block-discards-suffix.md",
-      withExceptions = AssertionError.class)
   void retryOfARecordBehindADamagedBlockIsAcknowledgedOnlyWithASecondCopy() {
     startCluster(1);
     StreamModel stream = handOffTopic(replicaIds);
