@@ -77,7 +77,9 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
     return ProducerScope.Source.newBuilder()
         .setStreamId(run.streamId())
         .addAllReplicas(
-            closed != null && awaitsSecondCopy(closed) ? List.of() : brokers.getEndpoints(brokerIds))
+            closed != null && awaitsSecondCopy(closed)
+                ? List.of()
+                : brokers.getEndpoints(brokerIds))
         .setStartPosition(run.startPosition())
         .setEndPosition(closed == null ? endPosition : Math.min(endPosition, closed.endPosition()))
         .setIdMask(combineMasks(later))
@@ -87,8 +89,9 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
   }
 
   /**
-   * Returns whether a loss may have left the stream's blocks on one disk, while a second replica can
-   * copy them. The rebuilt rows acknowledge their retries, so the leader must not read them yet.
+   * Returns whether a loss may have left the stream's blocks on one disk, while a second replica
+   * can copy them. The rebuilt rows acknowledge their retries, so the leader must not read them
+   * yet.
    */
   private boolean awaitsSecondCopy(ClosedStream stream) {
     return stream.completeReplicas().size() < 2
