@@ -12,9 +12,10 @@ its last acknowledged record, with no wait and no `DATA_LOST`.
 - The state directory's mapped file receives every sync counter. It is not synced, so a commit does not wait for a second disk. After a
   kill or an orderly reboot the value is exact, and after a power loss it is a lower bound.
 - A recovery compares the longest log with the stream's last split or merge, whose marker was committed before the metadata named it.
+- It also compares it with the committed position in the leader's reports, which a coordinator gets every second while records arrive.
 
 **Test.** `RolledBackReplicasTest#lastWritesThatAreLostTogetherWithARebootWaitForAnAcceptance` and
-`#committedSplitRevealsMachinesThatWereRolledBackAsAWhole`, `LineageTest#snapshotOfTheLastProcessIsDetectedAfterAReboot`, and
+`#committedSplitRevealsMachinesThatWereRolledBackAsAWhole`, `#leaderReportRevealsMachinesThatWereRolledBackAsAWhole`, `LineageTest#snapshotOfTheLastProcessIsDetectedAfterAReboot`, and
 `RestoreTest#snapshotsOfAllRunningVotersNeedAnAcceptance`.
 
 **Cost.** The first store after each write-back of that page takes a page fault on the commit path, by default about twice a minute. It was not measured.
@@ -26,7 +27,12 @@ W1 excludes (`RolledBackReplicasTest#lastWritesThatTheStateDirectoriesLoseTooWai
 |---|---|
 | The third replica's log | It is part of the longest log, so whatever it holds is not lost. |
 | A Raft member's commit index, and announced terms | They already demand an acceptance (`LossEvidence`). |
-| A leader's reports to a coordinator that keeps running | Not used. They are volatile, and would cover only some cases. |
+| A leader's reports to a coordinator that keeps running | They demand an acceptance, unless all lost records are from after the last report. They are volatile: a new coordinator does not have them, and ends that wait. |
+| A registry that another broker has cached | The root group's next leader continues from it. |
 | A client's cursor above the recovered end | Not used. A start by time gives the same cursor, so brokers cannot tell the two apart. |
 
 If no process outlives the power loss, all disks are as after an honest one, from which A3 demands that the cluster continues. No fix is possible for that.
+Take one run in which the last block is fsynced and acknowledged and then dropped by the disks, and one in which the power fails just before that block is written. Every broker, disk and state directory is the same in both.
+A3 demands that the second continues "from the longest log once all are back", and P13 that the flag "is demanded only when faults explain it", so the first continues too. Only the producer knows the
+difference, and it has already been told of its success. The same holds for the expected failure above, whose coordinator has received no report of the record. To make the acknowledgement wait for such a report would put a fourth machine into
+every commit, and would stop healthy streams without their shard, which A11 forbids.

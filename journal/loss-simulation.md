@@ -13,7 +13,8 @@ there would have weakened them for all seeds. The loss runs therefore have their
 - [Empty brokers each led a root group](bug-empty-brokers-lead-root-alone.md).
 - Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bug-forgotten-topics.md) then gave up forgotten open streams that two disks held intact. Such copies now read their markers from their blocks.
 - [A rebuild gave up a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md), and still does if one copy is left.
-- [Health names no broker for a shard that has lost all its members](bug-memberless-shard-names-no-broker.md). This is open.
+- [Health named no broker for a shard that had lost all its members](bug-memberless-shard-names-no-broker.md).
+- [The registry went back to lost disks after an accepted loss](bug-registry-rewinds-after-accepted-loss.md).
 
 Of 838 seeds from 30,001,000 on, three still fail, apparently by these two open bugs.
 

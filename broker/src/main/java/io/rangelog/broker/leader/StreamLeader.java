@@ -551,6 +551,8 @@ public final class StreamLeader implements ReplicaRole {
             .setSizeBytes(recordSizeBytes)
             .setMarkerSizeBytes(markerSizeBytes)
             .setLastRecordPosition(replica.getLastRecordPosition())
+            .setCommittedRecordPosition(
+                Math.min(replica.getCommittedPosition(), replica.getLastRecordPosition()))
             .setRefusesProducerIds(refusesProducerIds)
             .setLacksProducerState(scopeRebuilder.lacksProducerState())
             .setProducerStateLost(scopeRebuilder.isProducerStateLost())

@@ -117,6 +117,23 @@ class RolledBackReplicasTest {
     assertWaitUntilAcceptance(run, replicas);
   }
 
+  @SeededTest
+  void leaderReportRevealsMachinesThatWereRolledBackAsAWhole(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
+    List<BrokerHost> replicas = handOffToNonMembers(run);
+    Runnable restore = takeSnapshots(replicas);
+    List<Runnable> stateLosses =
+        replicas.stream().map(Rollback::prepareStateDirectoryLoss).toList();
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofMillis(1_500));
+
+    restore.run();
+    replicas.forEach(BrokerHost::losePower);
+    stateLosses.forEach(Runnable::run);
+
+    assertWaitUntilAcceptance(run, replicas);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-final-writes-lost-with-a-reboot.md",
