@@ -11,6 +11,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,11 +71,32 @@ final class GroupCoordinator {
           Failures.createResponse(StatusCode.UNAVAILABLE, "too many group changes are pending"));
       return;
     }
+    GroupRequest.Join join = request.getGroupRequest().getJoin();
+    if (join.getMaySkipRecords() && !join.getStartCursor().isEmpty() && mayBeErased(key)) {
+      proposer.confirmLeadership(() -> responder.accept(createErasedGroupFailure(key)));
+      return;
+    }
     handleRequest(
         key,
         request,
         response ->
             responder.accept(ControlResponse.newBuilder().setGroupResponse(response).build()));
+  }
+
+  private boolean mayBeErased(GroupKey key) {
+    return table.findGroup(key) == null
+        && table
+            .getLoss()
+            .mayHaveErasedGroups(TimeUnit.NANOSECONDS.toMillis(loop.getWallClockNanos()));
+  }
+
+  private static ControlResponse createErasedGroupFailure(GroupKey key) {
+    return Failures.createResponse(
+        StatusCode.INVALID_ARGUMENT,
+        ("group '%2$s' of topic '%1$s' does not exist, and an accepted data loss may have erased its"
+                + " cursor, so this start could skip records; start from earliest, or create the"
+                + " group with 'rangelog group reset %1$s %2$s --to earliest|latest|TIME'")
+            .formatted(key.topicName(), key.name()));
   }
 
   private void handleRequest(
@@ -92,8 +114,13 @@ final class GroupCoordinator {
           proposer.proposeChange(
               change
                   .setReset(body.getReset())
+                  .setCreatesGroup(mayBeErased(key))
                   .setResetId(loop.getRandom().nextLong(1, MAX_RESET_ID)),
-              outcomeResponder);
+              outcome -> {
+                // The planner drops a group with its topic.
+                scheduleTick();
+                outcomeResponder.accept(outcome);
+              });
       case DELETE -> proposer.proposeChange(change.setDelete(body.getDelete()), outcomeResponder);
       case DESCRIBE -> proposer.confirmLeadership(() -> responder.accept(describeGroup(key)));
       case LIST_GROUPS -> proposer.confirmLeadership(() -> responder.accept(listGroups(key)));

@@ -94,6 +94,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     table.getGenerations().skipLostGenerations(RaftNode.countElections(term));
+    table.getLoss().recordLoss();
     topics.onEntriesLost(term);
   }
 

@@ -34,6 +34,7 @@ final class GroupTable {
   private final SequencedSet<Long> appliedKeys = new LinkedHashSet<>();
 
   private final GenerationCounter generations;
+  private final GroupLoss loss;
 
   // Sums over the groups.
   private int workerCount;
@@ -41,6 +42,7 @@ final class GroupTable {
 
   GroupTable(GroupSnapshot snapshot) {
     generations = new GenerationCounter(snapshot);
+    loss = new GroupLoss(snapshot);
     appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
     snapshot
         .getGroupsList()
@@ -50,6 +52,7 @@ final class GroupTable {
   GroupSnapshot toSnapshot() {
     return generations
         .toSnapshot()
+        .setLossWallClockMillis(loss.getLossMillis())
         .addAllAppliedIdempotencyKeys(appliedKeys)
         .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
         .build();
@@ -67,7 +70,12 @@ final class GroupTable {
     return generations;
   }
 
+  GroupLoss getLoss() {
+    return loss;
+  }
+
   List<Outcome> applyCommand(GroupCommand command) {
+    loss.observeClock(command.getWallClockMillis());
     generations.observeClock(command.getWallClockMillis());
     return command.getChangesList().stream().map(this::applyChange).toList();
   }
@@ -87,7 +95,10 @@ final class GroupTable {
         switch (change.getKindCase()) {
           case JOIN -> joinGroup(key, group, idempotencyKey, change.getJoin());
           case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
-          case RESET -> resetGroup(group, change.getReset(), change.getResetId());
+          case RESET ->
+              group == null && change.getCreatesGroup()
+                  ? createResetGroup(key, change.getReset(), change.getResetId())
+                  : resetGroup(group, change.getReset(), change.getResetId());
           case DELETE -> deleteGroup(group);
           case DROP -> dropGroup(group);
           case TARGETS -> setTargets(group, change.getTargets());
@@ -230,6 +241,16 @@ final class GroupTable {
       group.startReset(resetId);
     }
     return outcome;
+  }
+
+  private Outcome createResetGroup(GroupKey key, GroupRequest.Reset reset, long resetId) {
+    Group group = new Group(key, decodeCursor(reset.getCursor()), generations::createGeneration);
+    Outcome admission = checkNewGroup(group);
+    if (!admission.isOk()) {
+      return admission;
+    }
+    addGroup(group);
+    return resetGroup(group, reset, resetId);
   }
 
   private Outcome deleteGroup(@Nullable Group group) {

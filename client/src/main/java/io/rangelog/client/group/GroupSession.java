@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalMap;
@@ -76,6 +77,10 @@ final class GroupSession implements Ticker.Listener {
             .setSessionTimeoutMillis((int) options.sessionTimeout().toMillis())
             .setUsesCheckpointStore(options.checkpointStore() != null)
             .setMaxSeenGeneration(progress.maxSeenGeneration())
+            .setMaySkipRecords(
+                options.checkpointStore() == null
+                    && (options.start() instanceof StartPosition.Latest
+                        || options.start() instanceof StartPosition.AtTime))
             .setStartCursor(startCursor);
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(

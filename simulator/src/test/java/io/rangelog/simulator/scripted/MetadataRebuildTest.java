@@ -10,6 +10,8 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendResult;
@@ -325,6 +327,32 @@ class MetadataRebuildTest {
 
     assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 2, DATA_LOST);
     assertThat(sendRecord(0, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  @SeededTest
+  void erasedGroupIsNotCreatedAgainAboveItsCursorWithoutAReset(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    GroupOptions latest = GroupOptions.createDefault().withStart(StartPosition.latest());
+    awaitResult(awaitResult(client.joinGroupAsync(TOPIC_NAME, "group", latest)).closeAsync());
+    sendRecord(0, Keys.UPPER);
+    destroyBrokers(memberIds, List.of());
+
+    assertThatThrownBy(() -> awaitResult(client.joinGroupAsync(TOPIC_NAME, "group", latest)))
+        .hasMessageContaining("rangelog group reset topic group --to");
+
+    awaitResult(client.joinGroupAsync(TOPIC_NAME, "earliest", GroupOptions.createDefault()));
+    awaitResult(client.joinGroupAsync(TOPIC_NAME, "earliest", latest));
+    awaitResult(
+        client.getGroupAdmin().resetGroupAsync(TOPIC_NAME, "group", StartPosition.latest()));
+    sendRecord(1, Keys.UPPER);
+    GroupConsumer worker = awaitResult(client.joinGroupAsync(TOPIC_NAME, "group", latest));
+    List<String> values = new ArrayList<>();
+    for (int pollCount = 0; pollCount < 5; pollCount++) {
+      runForSeconds(1);
+      worker.pollNow().forEach(record -> values.add(new String(record.getValue(), UTF_8)));
+    }
+    assertThat(values).containsExactly("1");
   }
 
   @SeededTest

@@ -1,0 +1,41 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import java.time.Duration;
+
+/**
+ * Records the shard's latest loss of log entries, which may have erased groups. The restarted
+ * worker of such a group looks like the first worker of a new one.
+ */
+final class GroupLoss {
+  /** After this time, a group that no worker has asked for counts as deleted. */
+  private static final Duration GROUP_TIMEOUT = Duration.ofDays(7);
+
+  private static final long UNKNOWN_TIME_MILLIS = -1;
+
+  private long lossMillis;
+
+  GroupLoss(GroupSnapshot snapshot) {
+    lossMillis = snapshot.getLossWallClockMillis();
+  }
+
+  long getLossMillis() {
+    return lossMillis;
+  }
+
+  /** The time of the next command becomes that of the loss. */
+  void recordLoss() {
+    lossMillis = UNKNOWN_TIME_MILLIS;
+  }
+
+  void observeClock(long wallClockMillis) {
+    if (lossMillis == UNKNOWN_TIME_MILLIS) {
+      lossMillis = wallClockMillis;
+    }
+  }
+
+  boolean mayHaveErasedGroups(long nowMillis) {
+    return lossMillis == UNKNOWN_TIME_MILLIS
+        || (lossMillis > 0 && nowMillis - lossMillis < GROUP_TIMEOUT.toMillis());
+  }
+}

@@ -1,0 +1,19 @@
+# A group that an accepted loss had erased started again at `latest`
+
+**Found by** reading, as a remainder of the [rebuild](bug-forgotten-topics.md), which restores no consumer groups.
+
+**How it showed.** A worker with the start `latest` was restarted after its group's shard had been lost. It created the group again, and skipped the surviving records after its last commit without an error.
+
+**Cause.** A restarted worker looks like the first worker of a new group.
+
+**Fix.** For 7 days after a loss of log entries (`GroupLoss`), the shard refuses a join that would create a group at `latest` or at a time, with `INVALID_ARGUMENT`. The message names `group reset`, which
+creates a missing group during that time. A start from `earliest`, an explicit cursor and a checkpoint store skip nothing, and are served.
+
+The coordinator decides both, and not the state machine, because a member with a snapshot of an earlier release does not know of an earlier loss.
+
+**Tests.** `MetadataRebuildTest#erasedGroupIsNotCreatedAgainAboveItsCursorWithoutAReset` and `GroupLossTest`.
+
+**Cost.** During those 7 days, a group that is really new needs the same reset, also on a new topic.
+
+**What remains, by reading.** A group whose workers all stay away for 7 days counts as deleted. An outdated log can lack a reset to an earlier cursor, and the group then continues from its last known commit.
+A group that starts again from `earliest` is not told if its erased cursor had expired.
