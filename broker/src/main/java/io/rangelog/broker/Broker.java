@@ -229,23 +229,18 @@ public final class Broker {
       case CLIENT_CONTROL, PEER_CONTROL, PEER_REQUESTS -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
       case CLIENT_PRODUCE, CLIENT_FORWARDING ->
-          node == null ? refuseWhileStarting() : acceptOnDataLoop(node, hello, access);
+          node == null ? refuseWhileStarting() : node.admitConnection(hello, access);
       case PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING -> {
         if (node == null) {
           yield refuseWhileStarting();
         }
         yield hello.getClusterId() == node.getClusterId()
-            ? acceptOnDataLoop(node, hello, access)
+            ? node.admitConnection(hello, access)
             : refuse(StatusCode.WRONG_CLUSTER, "the broker belongs to another cluster");
       }
       case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           refuse(StatusCode.INVALID_ARGUMENT, "unknown connection kind " + hello.getKindValue());
     };
-  }
-
-  private Network.Admission acceptOnDataLoop(DataNode node, Hello hello, TopicAccess access) {
-    return new Network.Accept(
-        runtime.dataLoop(), connection -> node.acceptConnection(hello, connection, access));
   }
 
   private static Network.Admission refuseWhileStarting() {

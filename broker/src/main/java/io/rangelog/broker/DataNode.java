@@ -29,7 +29,9 @@ import io.rangelog.broker.replica.TransferServer;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.FlushPolicy;
@@ -154,6 +156,21 @@ final class DataNode {
     producerStates
         .getBudget()
         .setClusterSketches(loads.stream().map(BrokerLoad::producerIdSketch).toList());
+  }
+
+  /** Answers the handshake of a data connection. Any thread may call it. */
+  Network.Admission admitConnection(Hello hello, TopicAccess access) {
+    if (hello.hasRecipientBrokerId() && hello.getRecipientBrokerId() != context.getBrokerId()) {
+      return new Network.Refuse(
+          Failure.newBuilder()
+              .setCode(StatusCode.UNAVAILABLE)
+              .setMessage(
+                  "this address belongs to broker %d, and not to broker %d"
+                      .formatted(context.getBrokerId(), hello.getRecipientBrokerId()))
+              .build());
+    }
+    return new Network.Accept(
+        context.loop(), connection -> acceptConnection(hello, connection, access));
   }
 
   ConnectionHandler acceptConnection(Hello hello, Connection connection, TopicAccess access) {

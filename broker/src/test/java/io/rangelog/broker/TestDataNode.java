@@ -41,6 +41,9 @@ final class TestDataNode implements ControlPlane {
   /** Takes effect at the next start. */
   DataPlaneConfig config = DataPlaneFixture.createConfig();
 
+  /** The address in later descriptors, and at which the next process listens. */
+  String address;
+
   BrokerIdentity identity;
   SimulatedProcess process;
   private final DataPlaneFixture fixture;
@@ -53,6 +56,7 @@ final class TestDataNode implements ControlPlane {
     this.fixture = fixture;
     this.brokerId = brokerId;
     this.host = "broker" + brokerId;
+    this.address = host + ":7400";
     this.disk = new SimulatedDisk(fixture.scheduler.splitRandom());
     start();
   }
@@ -87,10 +91,7 @@ final class TestDataNode implements ControlPlane {
         hello ->
             hello.getKind() == ConnectionKind.CLIENT_CONSUME
                 ? delivery.admitConsumer(hello)
-                : new Network.Accept(
-                    loop,
-                    connection ->
-                        node.acceptConnection(hello, connection, TopicAccess.UNRESTRICTED)));
+                : node.admitConnection(hello, TopicAccess.UNRESTRICTED));
   }
 
   void losePower() {
@@ -104,7 +105,7 @@ final class TestDataNode implements ControlPlane {
   }
 
   BrokerEndpoint getEndpoint() {
-    return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(host + ":7400").build();
+    return BrokerEndpoint.newBuilder().setBrokerId(brokerId).setAddress(address).build();
   }
 
   /** Tells this process that {@code nodes} are the cluster's running brokers. */

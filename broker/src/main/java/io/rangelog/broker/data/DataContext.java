@@ -29,6 +29,11 @@ public record DataContext(
     return Hello.newBuilder().setKind(kind).setClusterId(clusterId).setSender(identity).build();
   }
 
+  /** Addresses are reused, so a connection whose answers count for one broker must name it. */
+  public Hello createHello(ConnectionKind kind, int recipientBrokerId) {
+    return createHello(kind).toBuilder().setRecipientBrokerId(recipientBrokerId).build();
+  }
+
   /** Returns whether this broker, on this disk, counts toward the stream's majority. */
   public boolean isReplicaOf(StreamDescriptor stream) {
     return stream.getReplicasList().stream().anyMatch(replica -> matches(replica, identity));

@@ -5,8 +5,10 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches blocks and producer state from other brokers. It has its own connections, so that a large
@@ -29,8 +32,11 @@ public final class TransferClient {
 
   private record WindowKey(String address, boolean isRepair) {}
 
+  /** Without {@code brokerId}, any broker at {@code address} may answer. */
+  private record Target(String address, @Nullable Integer brokerId) {}
+
   private final DataContext context;
-  private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
+  private final Map<Target, Link> linksByTarget = new LinkedHashMap<>();
   private final Map<WindowKey, TransferWindow> windows = new HashMap<>();
   private final Set<String> refusingAddresses = new HashSet<>();
   private long nextRequestId = 1;
@@ -42,7 +48,18 @@ public final class TransferClient {
   /** Calls {@code callback} exactly once, never inline; after a failure, with an empty response. */
   public void send(
       String address, TransferRequest.Builder request, Consumer<TransferResponse> callback) {
-    Link link = linksByAddress.computeIfAbsent(address, Link::new);
+    send(new Target(address, null), request, callback);
+  }
+
+  /** Like the other form, but fails if another broker has the address of {@code broker}. */
+  public void send(
+      BrokerEndpoint broker, TransferRequest.Builder request, Consumer<TransferResponse> callback) {
+    send(new Target(broker.getAddress(), broker.getBrokerId()), request, callback);
+  }
+
+  private void send(
+      Target target, TransferRequest.Builder request, Consumer<TransferResponse> callback) {
+    Link link = linksByTarget.computeIfAbsent(target, Link::new);
     if (link.callbacks.isEmpty()) {
       link.silentNanos = 0;
     }
@@ -62,7 +79,7 @@ public final class TransferClient {
 
   /** Returns whether the broker owes a response, and has sent none for an unusually long time. */
   public boolean isSilent(String address) {
-    Link link = linksByAddress.get(address);
+    Link link = linksByTarget.get(new Target(address, null));
     return link != null && !link.callbacks.isEmpty() && link.silentNanos > SILENCE_THRESHOLD_NANOS;
   }
 
@@ -75,7 +92,7 @@ public final class TransferClient {
   }
 
   public void onTick() {
-    for (Link link : List.copyOf(linksByAddress.values())) {
+    for (Link link : List.copyOf(linksByTarget.values())) {
       link.silentNanos += DataPlaneConfig.TICK_NANOS;
       if (link.silentNanos
           > (link.callbacks.isEmpty() ? IDLE_TIMEOUT_NANOS : RESPONSE_TIMEOUT_NANOS)) {
@@ -86,19 +103,19 @@ public final class TransferClient {
   }
 
   private final class Link implements ConnectionHandler {
-    private final String address;
+    private final Target target;
     private final Connection connection;
     private final Map<Long, Consumer<TransferResponse>> callbacks = new LinkedHashMap<>();
     private long silentNanos;
 
-    Link(String address) {
-      this.address = address;
-      refusingAddresses.remove(address);
-      this.connection =
-          context
-              .network()
-              .connect(
-                  context.loop(), address, context.createHello(ConnectionKind.PEER_TRANSFER), this);
+    Link(Target target) {
+      this.target = target;
+      refusingAddresses.remove(target.address());
+      Hello hello =
+          target.brokerId() == null
+              ? context.createHello(ConnectionKind.PEER_TRANSFER)
+              : context.createHello(ConnectionKind.PEER_TRANSFER, target.brokerId());
+      this.connection = context.network().connect(context.loop(), target.address(), hello, this);
     }
 
     @Override
@@ -118,13 +135,13 @@ public final class TransferClient {
     @Override
     public void onClose(Failure failure) {
       if (failure.getMessage().toLowerCase(Locale.ROOT).contains("connection refused")) {
-        refusingAddresses.add(address);
+        refusingAddresses.add(target.address());
       }
       failRequests();
     }
 
     private void failRequests() {
-      linksByAddress.remove(address);
+      linksByTarget.remove(target);
       callbacks.values().forEach(c -> c.accept(TransferResponse.getDefaultInstance()));
     }
   }

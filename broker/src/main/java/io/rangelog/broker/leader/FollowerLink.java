@@ -190,7 +190,7 @@ final class FollowerLink implements ConnectionHandler {
             .connect(
                 context.loop(),
                 endpoint.getAddress(),
-                context.createHello(ConnectionKind.PEER_REPLICATION),
+                context.createHello(ConnectionKind.PEER_REPLICATION, endpoint.getBrokerId()),
                 this);
     commits = new PositionBatch(context, connection, FrameType.STREAM_COMMIT);
     listStreams().forEach(FollowerProgress::onConnected);

@@ -111,7 +111,7 @@ final class CoverageRepair {
 
   private void requestPage(FetchProducerState scan, Consumer<TransferResponse> callback) {
     transferClient.send(
-        getBroker().getAddress(),
+        getBroker(),
         TransferRequest.newBuilder().setFetchProducerState(scan.toBuilder().setTopicId(topicId)),
         response -> {
           callback.accept(response);
