@@ -67,7 +67,18 @@ Once real time has passed the wrong append times, nothing marks them any more: w
 those records are in a later window than they belong to. Records that a slow majority has stamped are in an earlier one, which
 `WrongClockTest#recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection` shows as an expected failure.
 
+No fix exists for that. Take two runs, in which time zero is a record's append:
+
+| | Before | Between | After |
+|---|---|---|---|
+| Wrong | All brokers' clocks are 12 h behind. | They stop, are corrected, and start at once on rebooted machines. | A client reads from minus 1 h, and needs the record. |
+| Right | All clocks are right, and the record is appended 12 h earlier. | The brokers are down for 12 h. | A client reads from the same time, and must not get it (C7). |
+
+Every clock reading, disk and message of the brokers and the reader is the same in both, so any answer is wrong in one, and a refusal would refuse every start by time after every outage.
+Without a stop, the brokers could see the wall clock jump against the monotonic one. A suspended machine shows the same, and a slewed correction shows no jump. A producer's clock is
+no better evidence, since one wrong client could then make a healthy topic refuse reads. Only a trusted source of time would tell the runs apart.
+
 A client whose clock is 6 hours ahead gets `TIMEOUT` for an `until` that is 1 hour in the future. It sees exactly what a correct client sees of brokers that are 6 hours behind,
-and returning at once would there leave a gap between windows.
+and returning at once would there leave a gap between windows. So it must wait or refuse in both, and its error names the clocks.
 
 The simulator's random clock fault steps one broker, which is now outvoted, so random runs see fewer jumps of positions than before.

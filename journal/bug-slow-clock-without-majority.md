@@ -25,21 +25,26 @@ has passed, so no record that is acknowledged later lies before it. It is refuse
 
 A barrier alone would have refused the tester's reads, but not answered them: those records already had wrong append times.
 
+**Keys that do not answer are checked when they return.** They were first only compared with the coordinator's clock, since waiting for them would let one
+unavailable range stop the reads of all others. Their leader could then return with a slow clock, and the consumer skipped its records without an error. The cursor now
+marks its position as an unconfirmed time, and each consumer of such a cursor requests barriers until those keys answer (`StartTimeCheck`). It fails with `INVALID_ARGUMENT` if they are behind.
+`TIMEOUT` would invite a retry, which succeeds once the slow clock has passed the time. A group's cursor has no such mark, so its start or reset by time waits for all keys.
+
 ## Tests
 
 `WrongClockTest` (`leaderThatRestartsWithAWrongClock…`, `startWithoutAnEndIsRefusedIfOnlyTheLeaderIsBehindIt` and
 `windowIsRefusedIfItsStreamTookAppendTimesThatAreAhead`, which used to demand that a start without an end is not refused).
-`StartInOutageTest#startByTimeServesTheKeysThatHaveAQuorum` covers the exception below. The simulator's readers accept the refusal only
+`StartInOutageTest#startByTimeServesTheKeysThatHaveAQuorum` and the three tests after it cover unavailable keys. The simulator's readers accept the refusal only
 in runs with a clock step.
 
 ## Cost
 
 A start by time takes one commit per stream, and 3 s if some keys have no quorum. While append times are ahead, it is refused for any time in the
-affected streams, also one before the jump.
+affected streams, also one before the jump. A group cannot be created at a time or reset to one while some keys are unavailable.
 
 ## What remains
 
-- Keys that do not answer within 3 s are compared with the coordinator's clock, as before. Waiting for them would let one unavailable range stop
-  the reads of all others, and a cursor cannot mark keys as unchecked. Records are skipped only if their leader then returns with a slow clock that nothing outvotes.
+- The check of returning keys sees a slow clock only while that is still before the time, and does not look for append times that are ahead. Afterwards these are
+  [wrong append times](bug-one-clock-sets-append-times.md#what-remains) like any other.
 - If two brokers both start while the third is down, neither has a median. A wrong clock then sets append times. Reads by time are refused while the
   positions are behind the time or ahead of the coordinator's clock, but afterwards nothing marks those records.

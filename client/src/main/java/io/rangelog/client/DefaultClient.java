@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.client.consume.StartTimeCheck;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
@@ -239,14 +240,15 @@ final class DefaultClient implements RangelogClient {
 
   private void startConsumer(
       ResolvedStart start, ConsumerOptions options, CompletableFuture<Consumer> future) {
-    Consumer consumer = openConsumer(start, options);
+    ConsumerHandle consumer = openConsumer(start, options);
     if (!future.complete(consumer)) {
       consumer.close();
     }
+    new StartTimeCheck(firstLoop.control(), sender.getBarrierRequester(), start, consumer).checkKeys();
   }
 
   /** Any thread may call this. */
-  private Consumer openConsumer(ResolvedStart start, ConsumerOptions options) {
+  private ConsumerHandle openConsumer(ResolvedStart start, ConsumerOptions options) {
     // The first loop comes last, because it also runs the producers.
     IoLoop ioLoop = ioLoops.get(Math.floorMod(consumerCount.incrementAndGet(), ioLoops.size()));
     ConsumerHandle consumer =

@@ -108,6 +108,15 @@ public final class ConsumerHandle implements Consumer {
     abort(new RangelogException(ErrorCode.CLOSED, "the consumer is closed"));
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops fetching, and makes polls throw {@code error} after the fetched records. */
+  void failAfterFetchedRecords(RangelogException error) {
+    loop.execute(() -> fetcher.onFailure(error));
+  }
+
   /**
    * Stops the consumer, wakes its poll or readiness callback, and makes polls throw {@code reason}.
    */

@@ -112,7 +112,9 @@ public final class StartResolver {
         restrictCursor(routes, cursor.rebaseOnto(Timeline.fromBytes(routes.getTimeline())));
       }
     } else if (start instanceof StartPosition.AtTime at) {
-      resolveEnd(routes, createTimeCursor(routes, getPositionBefore(at.time())));
+      long position = getPositionBefore(at.time());
+      TopicCursor cursor = createCursor(routes, createFlatLine(position));
+      resolveEnd(routes, position > routes.getClockNanos() ? cursor.markAsTime() : cursor);
     } else if (start instanceof StartPosition.Latest) {
       barriers.resolveEndLine(
           routes,
@@ -167,20 +169,13 @@ public final class StartResolver {
 
   private void resolveEnd(Routes routes, TopicCursor cursor) {
     IntervalMap<Long> pastLine = computePastLine(routes, cursor);
-    if (!options.hasEnd() && start instanceof StartPosition.AtTime) {
-      // Only a leader knows its positions. Keys without a quorum must not stop the other keys, so
-      // the coordinator's clock stands in for theirs.
-      IntervalMap<Long> clockLine = createFlatLine(routes.getClockNanos());
-      barriers.resolvePartialLine(
-          routes,
-          cursor.getIntervals(),
-          Math.min(START_BARRIER_TIMEOUT_NANOS, context.config().requestTimeout().toNanos()),
-          line ->
-              checkEndLine(routes, cursor, pastLine, PositionLines.overlayLine(clockLine, line)),
-          onFailure);
+    boolean startsAtTime = start instanceof StartPosition.AtTime;
+    // A group's cursor cannot mark keys as unchecked.
+    if (!options.hasEnd() && startsAtTime && !isFutureStartRefused) {
+      resolveAvailableKeys(routes, cursor, pastLine);
       return;
     }
-    if (!options.hasEnd()) {
+    if (!options.hasEnd() && !startsAtTime) {
       long maxPosition = findMaxPosition(pastLine);
       long gapNanos = maxPosition - routes.getClockNanos();
       if (gapNanos <= 0) {
@@ -196,6 +191,25 @@ public final class StartResolver {
         routes,
         cursor.getIntervals(),
         line -> checkEndLine(routes, cursor, pastLine, line),
+        onFailure);
+  }
+
+  /**
+   * Only a leader knows its positions. Keys without a quorum must not stop the other keys, so the
+   * coordinator's clock stands in for theirs until {@link StartTimeCheck} gets their answer.
+   */
+  private void resolveAvailableKeys(Routes routes, TopicCursor cursor, IntervalMap<Long> pastLine) {
+    IntervalMap<Long> clockLine = createFlatLine(routes.getClockNanos());
+    barriers.resolvePartialLine(
+        routes,
+        cursor.getIntervals(),
+        Math.min(START_BARRIER_TIMEOUT_NANOS, context.config().requestTimeout().toNanos()),
+        line ->
+            checkEndLine(
+                routes,
+                PositionLines.getKeys(line).equals(cursor.getIntervals()) ? cursor : cursor.markAsTime(),
+                pastLine,
+                PositionLines.overlayLine(clockLine, line)),
         onFailure);
   }
 
@@ -318,15 +332,6 @@ public final class StartResolver {
         TopicCursor.hashTopicName(topicName),
         line,
         Timeline.fromBytes(routes.getTimeline()));
-  }
-
-  private TopicCursor createTimeCursor(Routes routes, long position) {
-    return new TopicCursor(
-        routes.getTopicId(),
-        TopicCursor.hashTopicName(topicName),
-        createFlatLine(position),
-        Timeline.fromBytes(routes.getTimeline()),
-        position > routes.getClockNanos() ? position : 0);
   }
 
   private static HashInterval getKeyInterval(@Nullable ByteString key) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * from version 2:
  *   varint count of the timeline's forks
  *   the latest 8 forks, each an int32 ID and a varint position
- *   varint future position, or 0
+ *   varint time position, or 0
  * varint highest position
  * steps that cover the hash space in order, each:
  *   int8   bits 0 to 5: trailing zero bits of the step's hash count, or 63 for the last step
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * int32  CRC32C of all preceding bytes
  * </pre>
  *
- * <p>Version 1 stands for the initial timeline without a future position, and is written for that.
+ * <p>Version 1 stands for the initial timeline without a time position, and is written for that.
  */
 public final class CursorCodec {
   private static final int MIN_VERSION = 1;
@@ -51,13 +51,13 @@ public final class CursorCodec {
     }
     WireWriter writer = new WireWriter();
     int version =
-        cursor.timeline().equals(Timeline.INITIAL) && cursor.futurePosition() == 0
+        cursor.timeline().equals(Timeline.INITIAL) && cursor.timePosition() == 0
             ? MIN_VERSION
             : VERSION;
     writer.writeByte(version).writeLong(cursor.topicId()).writeInt(cursor.topicNameHash());
     if (version == VERSION) {
       cursor.timeline().writeTo(writer);
-      writer.writeVarint(cursor.futurePosition());
+      writer.writeVarint(cursor.timePosition());
     }
     writer.writeVarint(highestPosition);
     long first = 0;
@@ -92,7 +92,7 @@ public final class CursorCodec {
     long topicId = reader.readLong();
     int topicNameHash = reader.readInt();
     Timeline timeline = version == VERSION ? Timeline.readFrom(reader) : Timeline.INITIAL;
-    long futurePosition = version == VERSION ? reader.readVarint() : 0;
+    long timePosition = version == VERSION ? reader.readVarint() : 0;
     long highestPosition = reader.readVarint();
     IntervalMap<Long> positions = new IntervalMap<>();
     long first = 0;
@@ -105,7 +105,7 @@ public final class CursorCodec {
     if (reader.hasRemaining() || positions.isEmpty()) {
       throw new MalformedDataException("cursor has trailing bytes or an empty key slice");
     }
-    return new TopicCursor(topicId, topicNameHash, positions, timeline, futurePosition);
+    return new TopicCursor(topicId, topicNameHash, positions, timeline, timePosition);
   }
 
   private static void writeStep(WireWriter writer, HashInterval interval, int flags) {

@@ -16,15 +16,15 @@ import java.util.List;
  * @param topicNameHash distinguishes another topic from a deleted topic of the same name
  * @param positions not empty, not negative, and not modified after construction
  * @param timeline the history to which the positions belong
- * @param futurePosition stands for a start time that had not passed, and so belongs to every
- *     timeline. It is 0 if no key is at such a position.
+ * @param timePosition stands for a start time that the append times were not seen to have passed.
+ *     It belongs to every timeline, and is 0 if no key is at such a position.
  */
 public record TopicCursor(
     long topicId,
     int topicNameHash,
     IntervalMap<Long> positions,
     Timeline timeline,
-    long futurePosition) {
+    long timePosition) {
   public static final int MAX_SLICE_COUNT = 1 << 16;
 
   /** Slices are equal to within 2^-12 of their size, which keeps their boundaries short. */
@@ -34,14 +34,14 @@ public record TopicCursor(
     if (positions.isEmpty()) {
       throw new IllegalArgumentException("positions must not be empty");
     }
-    if (futurePosition != 0 && findKeysAt(positions, futurePosition).isEmpty()) {
-      futurePosition = 0;
+    if (timePosition != 0 && findKeysAt(positions, timePosition).isEmpty()) {
+      timePosition = 0;
     }
   }
 
   public TopicCursor(
       long topicId, int topicNameHash, IntervalMap<Long> positions, Timeline timeline) {
-    this(topicId, topicNameHash, positions, timeline, /* futurePosition= */ 0);
+    this(topicId, topicNameHash, positions, timeline, /* timePosition= */ 0);
   }
 
   public static int hashTopicName(String topicName) {
@@ -53,8 +53,19 @@ public record TopicCursor(
     return positions.findIntervals(position -> true);
   }
 
+  /** Returns the keys that have not advanced from {@link #timePosition}. */
+  public IntervalSet getKeysAtTime() {
+    return timePosition == 0 ? IntervalSet.EMPTY : findKeysAt(positions, timePosition);
+  }
+
+  /** Sets {@link #timePosition} for a cursor whose keys are all at one start time. */
+  public TopicCursor markAsTime() {
+    return new TopicCursor(
+        topicId, topicNameHash, positions, timeline, PositionLines.findMinPosition(positions));
+  }
+
   public TopicCursor withPositions(IntervalMap<Long> newPositions) {
-    return new TopicCursor(topicId, topicNameHash, newPositions, timeline, futurePosition);
+    return new TopicCursor(topicId, topicNameHash, newPositions, timeline, timePosition);
   }
 
   /** Returns the cursor that has consumed the same records of timeline {@code target}. */
@@ -63,8 +74,8 @@ public record TopicCursor(
       return this;
     }
     IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline));
-    rebased.put(findKeysAt(positions, futurePosition), futurePosition);
-    return new TopicCursor(topicId, topicNameHash, rebased, target, futurePosition);
+    rebased.put(getKeysAtTime(), timePosition);
+    return new TopicCursor(topicId, topicNameHash, rebased, target, timePosition);
   }
 
   /** Returns false if only the cluster can tell which of the two timelines was abandoned. */
@@ -117,7 +128,7 @@ public record TopicCursor(
         topicNameHash,
         PositionLines.mergeLines(rebaseOnto(later).positions, other.rebaseOnto(later).positions),
         later,
-        Math.max(futurePosition, other.futurePosition));
+        Math.max(timePosition, other.timePosition));
   }
 
   private static IntervalSet findKeysAt(IntervalMap<Long> line, long expectedPosition) {

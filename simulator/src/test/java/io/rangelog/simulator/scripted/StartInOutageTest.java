@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.rangelog.client.GroupOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,22 +33,49 @@ class StartInOutageTest {
 
   @Test
   void startByTimeServesTheKeysThatHaveAQuorum() {
-    run.forceOperation(ForceOperations.Kind.SPLIT);
-    run.handOff(Keys.LOWER, memberIds.subList(0, 3));
-    run.handOff(Keys.UPPER, otherIds.subList(0, 3));
-    otherIds.forEach(brokerId -> run.getBroker(brokerId).crash());
-    run.runFor(Duration.ofSeconds(5));
-    Instant time = Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos());
-    run.runFor(Duration.ofSeconds(1));
+    StartPosition start = stopUpperKeys();
     run.startProducer("producer").sendAndWait(Keys.LOWER);
 
-    Consumer consumer =
-        run.await(
-            client.createConsumerAsync(
-                topic, StartPosition.at(time), ConsumerOptions.createDefault()));
+    Consumer consumer = createConsumer(start);
     run.runFor(Duration.ofSeconds(2));
 
     assertThat(consumer.pollNow()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startByTimeFailsIfItsUnavailableKeysReturnWithSlowClocks(boolean resumesFromCursor) {
+    StartPosition start = stopUpperKeys();
+    Consumer consumer =
+        createConsumer(
+            resumesFromCursor
+                ? StartPosition.after(run.await(client.resolveCursorAsync(topic, start)))
+                : start);
+    for (int brokerId = 0; brokerId < 9; brokerId++) {
+      run.getBroker(brokerId).stepClock(Duration.ofMinutes(-5).toNanos());
+    }
+    run.runFor(Duration.ofSeconds(5));
+
+    produceToUpperKeys();
+
+    assertThatThrownBy(consumer::pollNow).hasMessageContainingAll("INVALID_ARGUMENT", "behind");
+  }
+
+  @Test
+  void startByTimeServesItsUnavailableKeysWhenTheyReturn() {
+    Consumer consumer = createConsumer(stopUpperKeys());
+
+    produceToUpperKeys();
+
+    assertThat(consumer.pollNow()).hasSize(1);
+  }
+
+  @Test
+  void groupDoesNotStartAtATimeThatSomeKeysCannotConfirm() {
+    GroupOptions options = GroupOptions.createDefault().withStart(stopUpperKeys());
+
+    assertThatThrownBy(() -> run.await(client.joinGroupAsync(topic, "group", options)))
+        .hasMessageContainingAll("TIMEOUT", "unavailable");
   }
 
   /** Each HTTP long poll makes this call before it continues with an earlier poll's consumer. */
@@ -78,5 +108,27 @@ class StartInOutageTest {
     majorityIds.forEach(brokerId -> run.getBroker(brokerId).start());
 
     assertThatThrownBy(() -> run.await(call)).hasMessageContaining("CURSOR_TOPIC_DELETED");
+  }
+
+  /** Returns a start at a time during the outage, which has passed. */
+  private StartPosition stopUpperKeys() {
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    run.handOff(Keys.LOWER, memberIds.subList(0, 3));
+    run.handOff(Keys.UPPER, otherIds.subList(0, 3));
+    otherIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+    run.runFor(Duration.ofSeconds(5));
+    Instant time = Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos());
+    run.runFor(Duration.ofSeconds(1));
+    return StartPosition.at(time);
+  }
+
+  private void produceToUpperKeys() {
+    otherIds.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.startProducer("producer").sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofSeconds(5));
+  }
+
+  private Consumer createConsumer(StartPosition start) {
+    return run.await(client.createConsumerAsync(topic, start, ConsumerOptions.createDefault()));
   }
 }
