@@ -10,12 +10,15 @@ record, for example with `--max-records`, may not have advanced in the other run
 **Fix.** The leader keeps the last record of each interval that it has opened (`LastRecordTracker`), and reports it with the end marker. Each run's floor is then its own last
 record. Sending advances sooner would only have narrowed the race, because the reader may not even have subscribed to the other run.
 
+A recovery has no end marker, and its leader may be gone. Every copy therefore keeps the same positions, and reports them once it is closed and complete. The coordinator commits them with
+the stream's size, and only ever lowers a run's last record. It ignores them for a stream with lost runs, and from a copy that is complete only for an earlier end, since a floor that is too low would hide a deleted record.
+
 **Test.** `CaughtUpCursorTest`.
 
-**Cost.** Each block takes two searches per run in which it has records.
+**Cost.** On each replica, a block takes two searches per run in which it has records.
 
-**What remains.** A stream that is closed by a recovery still has one last record for all its runs, because its leader may be gone, and a replica could learn more only by
-reading the whole stream. `cursorAfterTheLastRecordOfARecoveredStreamOutlivesThatRecord` shows that, and is expected to fail. The error is explicit, and a cursor from `stopAtEnd`
-or from a later poll is not affected.
+**What remains.** A copy that has restarted has forgotten those positions. If all replicas of an open stream restart at once, it still has one last record for all its runs.
+`cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas` shows that, and is expected to fail. The error is explicit, and a cursor from `stopAtEnd`
+or from a later poll is not affected. Reading each such stream again would fix it, but takes up to 1 GiB per stream just after a restart of the cluster, and was not built.
 
 The lead's other half, hidden records that still counted toward the size limit, is [fixed](bug-size-limit-deletes-newest-records.md).

@@ -1,5 +1,6 @@
 package io.rangelog.broker.leader;
 
+import io.rangelog.broker.replica.LastRecordTracker;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.producerstate.CoverageFetcher;

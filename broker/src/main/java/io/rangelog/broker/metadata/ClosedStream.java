@@ -1,5 +1,8 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.HashInterval;
 import java.util.List;
 
 /**
@@ -37,6 +40,28 @@ public record ClosedStream(
     return runs.stream().mapToLong(Run::lastRecordPosition).max().orElse(0);
   }
 
+  /**
+   * Returns the runs, with the last records that a complete copy has reported for their keys. A
+   * recovery knows only that of the whole stream. A copy knows nothing of lost records.
+   */
+  public List<Run> limitLastRecords(List<IntervalPosition> lastRecords) {
+    if (lastRecords.isEmpty() || runs.stream().anyMatch(Run::lost)) {
+      return runs;
+    }
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, Long.MAX_VALUE);
+    lastRecords.forEach(last -> line.put(HashInterval.fromProto(last.getInterval()), last.getPosition()));
+    return runs.stream()
+        .map(
+            run ->
+                run.limitLastRecord(
+                    line.getEntries(run.interval()).stream()
+                        .mapToLong(IntervalMap.Entry::value)
+                        .max()
+                        .orElseThrow()))
+        .toList();
+  }
+
   /** Returns a copy with {@code newReplicas}, of which those in {@code complete} are complete. */
   ClosedStream withReplicas(List<ReplicaId> newReplicas, List<ReplicaId> complete) {
     return new ClosedStream(
@@ -58,7 +83,7 @@ public record ClosedStream(
         idleNanos);
   }
 
-  ClosedStream withSize(long newSizeBytes, long newIdleNanos) {
+  ClosedStream withSize(long newSizeBytes, long newIdleNanos, List<Run> newRuns) {
     return new ClosedStream(
         streamId,
         topicId,
@@ -67,7 +92,7 @@ public record ClosedStream(
         replicaListVersion,
         leaderIncarnation,
         endPosition,
-        runs,
+        newRuns,
         closeElapsedNanos,
         closeWallClockNanos,
         lossEpoch,

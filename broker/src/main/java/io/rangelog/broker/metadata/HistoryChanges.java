@@ -83,8 +83,14 @@ final class HistoryChanges {
       // Lost records may be younger than the last one that a copy holds.
       boolean isAgeKnown =
           stream.computeLastRecordPosition() > 0 && stream.runs().stream().noneMatch(Run::lost);
+      List<Run> runs = stream.limitLastRecords(change.getLastRecordsList());
+      if (!runs.equals(stream.runs())) {
+        Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
+        stream.runs().forEach(topic.runIndex::remove);
+        runs.forEach(topic.runIndex::add);
+      }
       editor.updateStream(
-          stream.withSize(change.getSizeBytes(), isAgeKnown ? change.getIdleNanos() : 0));
+          stream.withSize(change.getSizeBytes(), isAgeKnown ? change.getIdleNanos() : 0, runs));
     }
   }
 }

@@ -8,7 +8,7 @@ import io.rangelog.protocol.HashInterval;
  * was recovered before it reached {@code startPosition}.
  *
  * @param lastRecordPosition at or above each record of the run, or 0. A recovery gives that of the
- *     whole stream.
+ *     whole stream, until a copy reports a lower one.
  * @param lost whether an operator has given up its records, if it had any
  */
 public record Run(
@@ -25,6 +25,11 @@ public record Run(
       long endPosition,
       long lastRecordPosition) {
     this(streamId, interval, startPosition, endPosition, lastRecordPosition, /* lost= */ false);
+  }
+
+  Run limitLastRecord(long maxPosition) {
+    return new Run(
+        streamId, interval, startPosition, endPosition, Math.min(lastRecordPosition, maxPosition), lost);
   }
 
   public boolean isEmpty() {

@@ -1,5 +1,7 @@
 package io.rangelog.broker.replica;
 
+import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
@@ -47,6 +49,10 @@ public final class StreamReplica {
   private StoredStream metadata;
   private ReplicaState state = new Created();
   private @Nullable BlockRepair repair;
+
+  /** Stands in for the leader's after a recovery. Null unless this object has seen every block. */
+  private @Nullable LastRecordTracker lastRecords;
+
   private long fenceRoundId;
   private int runningReplayCount;
   private boolean syncRequested;
@@ -81,6 +87,9 @@ public final class StreamReplica {
   static StreamReplica create(ReplicaServices services, StreamDescriptor descriptor) {
     StoredStream metadata = ReplicaMetadata.createMetadata(descriptor);
     StreamReplica replica = new StreamReplica(services, metadata);
+    replica.lastRecords = new LastRecordTracker();
+    // An accepted loss can replace an open marker with a filler.
+    replica.lastRecords.openInterval(HashInterval.ALL);
     replica.storeMetadata(metadata);
     return replica;
   }
@@ -210,6 +219,9 @@ public final class StreamReplica {
       positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
     }
     context.storage().append(block);
+    if (lastRecords != null) {
+      trackLastRecords(lastRecords, block);
+    }
     lastPosition = block.getLastPosition();
     lastRecordPosition = block.getLastRecordPosition();
     if (block.getRecordCount() > 0) {
@@ -356,6 +368,9 @@ public final class StreamReplica {
           .setLastPosition(position)
           .setSizeBytes(lastRecordPosition > getEndPosition() ? 0 : recordSizeBytes)
           .setIdleNanos(context.loop().getMonotonicNanos() - lastRecordNanos);
+    }
+    if (lastRecords != null && isComplete()) {
+      status.addAllLastRecords(lastRecords.listPositions(HashInterval.ALL));
     }
     if (repair == null && isComplete()) {
       status.addAllSurplusBrokerIds(surplusBrokerIds);
@@ -505,6 +520,18 @@ public final class StreamReplica {
     if (nanosSinceReport >= reportIntervalNanos) {
       reportIntervalNanos = Math.min(reportIntervalNanos * 5 / 4, MAX_REPORT_INTERVAL_NANOS);
       reportStatus();
+    }
+  }
+
+  private static void trackLastRecords(LastRecordTracker tracker, Block block) {
+    if (block.getRecordCount() > 0) {
+      tracker.addBlock(block);
+      return;
+    }
+    for (Marker marker : block.readMarkers()) {
+      if (marker.getKind() == Marker.Kind.OPEN) {
+        tracker.openInterval(HashInterval.fromProto(marker.getInterval()));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -47,15 +48,10 @@ class CaughtUpCursorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/lead-caught-up-cursor-expired.md",
-      withExceptions = AssertionError.class)
   void cursorAfterTheLastRecordOfARecoveredStreamOutlivesThatRecord() {
     producer.sendAndWait(Keys.LOWER);
     Cursor cursor = readRecords(1);
-    int leaderId = run.getReplicaIds(Keys.LOWER).getFirst();
-    run.getBroker(leaderId).crash();
-    run.getBroker(leaderId).start();
+    restartReplicas(1);
 
     run.waitUntil("the deletion of the record", stream::isRemoved);
 
@@ -63,14 +59,37 @@ class CaughtUpCursorTest {
   }
 
   @Test
-  void cursorBeforeTheLastRecordOfEitherRunExpiresWithIt() {
+  @ExpectedToFail(
+      value = "journal/lead-caught-up-cursor-expired.md",
+      withExceptions = AssertionError.class)
+  void cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas() {
+    producer.sendAndWait(Keys.LOWER);
+    Cursor cursor = readRecords(1);
+    restartReplicas(3);
+
+    run.waitUntil("the deletion of the record", stream::isRemoved);
+
+    assertThat(resumeAndPoll(cursor)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void cursorBeforeTheLastRecordOfEitherRunExpiresWithIt(int restartCount) {
     producer.sendAndWait(Keys.LOWER);
     producer.sendAndWait(Keys.UPPER);
     Cursor cursor = readRecords(1);
+    restartReplicas(restartCount);
 
     run.waitUntil("the deletion of the records", stream::isRemoved);
 
     assertThat(resumeAndPoll(cursor)).hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  /** The leader comes first. */
+  private void restartReplicas(int replicaCount) {
+    List<Integer> brokerIds = run.getReplicaIds(Keys.LOWER).subList(0, replicaCount);
+    brokerIds.forEach(brokerId -> run.getBroker(brokerId).crash());
+    brokerIds.forEach(brokerId -> run.getBroker(brokerId).start());
   }
 
   private Cursor readRecords(int recordCount) {

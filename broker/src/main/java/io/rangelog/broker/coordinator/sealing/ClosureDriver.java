@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects.DeletedStream;
@@ -67,13 +68,14 @@ public final class ClosureDriver {
 
   /** Takes a lower bound of the stream's size, from its last leader or a complete copy. */
   public void recordSize(ClosedStream stream, long sizeBytes) {
-    recordSize(stream, sizeBytes, /* idleNanos= */ 0);
+    recordSize(stream, sizeBytes, /* idleNanos= */ 0, /* lastRecords= */ List.of());
   }
 
-  /** Also takes a lower bound of the time from the stream's last record to its closing. */
-  private void recordSize(ClosedStream stream, long sizeBytes, long idleNanos) {
+  /** Also takes the last records, and a lower bound of the time from the latest to the closing. */
+  private void recordSize(ClosedStream stream, long sizeBytes, long idleNanos, List<IntervalPosition> lastRecords) {
+    boolean limitsRuns = !stream.limitLastRecords(lastRecords).equals(stream.runs());
     // Copies differ by milliseconds, which are worth no command.
-    if (sizeBytes > stream.sizeBytes()
+    if (limitsRuns || sizeBytes > stream.sizeBytes()
         || idleNanos > stream.idleNanos() + services.config().maintenance().intervalNanos()) {
       Change.SetStreamSize known =
           uncommittedSizesByStreamId.getOrDefault(
@@ -84,6 +86,7 @@ public final class ClosureDriver {
               .setStreamId(stream.streamId())
               .setSizeBytes(Math.max(sizeBytes, Math.max(stream.sizeBytes(), known.getSizeBytes())))
               .setIdleNanos(Math.max(idleNanos, Math.max(stream.idleNanos(), known.getIdleNanos())))
+              .addAllLastRecords(limitsRuns ? lastRecords : known.getLastRecordsList())
               .build());
     }
   }
@@ -140,7 +143,9 @@ public final class ClosureDriver {
       }
       if (isComplete) {
         long closedNanos = services.getElapsedNanos() - stream.closeElapsedNanos();
-        recordSize(stream, status.getSizeBytes(), status.getIdleNanos() - closedNanos);
+        recordSize(stream, status.getSizeBytes(), status.getIdleNanos() - closedNanos,
+// The copy may be complete only for an earlier closure.
+status.getLastPosition() >= stream.endPosition() ? status.getLastRecordsList() : List.of());
       }
       Copy copy = new Copy(stream.streamId(), sender);
       if (isComplete == stream.completeReplicas().contains(sender)) {

@@ -1,4 +1,4 @@
-package io.rangelog.broker.leader;
+package io.rangelog.broker.replica;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +12,7 @@ import java.util.List;
  * The last record of each interval that a stream has opened. Consumers advance separately in such
  * intervals, so the deletion of one's records must not expire a cursor in another (I2).
  */
-final class LastRecordTracker {
+public final class LastRecordTracker {
   /** Compared by identity, so that adjacent intervals stay apart. */
   private static final class LastRecord {
     long position;
@@ -20,12 +20,17 @@ final class LastRecordTracker {
 
   private final IntervalMap<LastRecord> lastRecords = new IntervalMap<>();
 
-  void openInterval(HashInterval interval) {
-    lastRecords.put(interval, new LastRecord());
+  /** Keeps the records of any part of {@code interval} that has not ended. */
+  public void openInterval(HashInterval interval) {
+    LastRecord opened = new LastRecord();
+    for (IntervalMap.Entry<LastRecord> entry : lastRecords.getEntries(interval)) {
+      opened.position = Math.max(opened.position, entry.value().position);
+    }
+    lastRecords.put(interval, opened);
   }
 
   /** All records of {@code block} are in open intervals, and it is sorted by key hash. */
-  void addBlock(Block block) {
+  public void addBlock(Block block) {
     int index = 0;
     while (index < block.getRecordCount()) {
       long hash = block.getKeyHash(index);
@@ -38,10 +43,16 @@ final class LastRecordTracker {
     }
   }
 
+  /** Returns {@link #listPositions}, and forgets the interval. */
+  public List<IntervalPosition> endInterval(HashInterval interval) {
+    List<IntervalPosition> positions = listPositions(interval);
+    lastRecords.put(interval, null);
+    return positions;
+  }
+
   /** Returns a position at or above each record, or 0, for each part of {@code interval}. */
-  List<IntervalPosition> endInterval(HashInterval interval) {
-    List<IntervalPosition> positions =
-        lastRecords.getEntries(interval).stream()
+  List<IntervalPosition> listPositions(HashInterval interval) {
+    return lastRecords.getEntries(interval).stream()
             .map(
                 entry ->
                     IntervalPosition.newBuilder()
@@ -49,7 +60,5 @@ final class LastRecordTracker {
                         .setPosition(entry.value().position)
                         .build())
             .toList();
-    lastRecords.put(interval, null);
-    return positions;
   }
 }
