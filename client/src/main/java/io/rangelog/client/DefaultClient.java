@@ -1,6 +1,5 @@
 package io.rangelog.client;
 
-import io.rangelog.client.consume.StartTimeCheck;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
@@ -8,6 +7,7 @@ import io.rangelog.client.consume.ConsumerHandle;
 import io.rangelog.client.consume.NameResolver;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
+import io.rangelog.client.consume.StartTimeCheck;
 import io.rangelog.client.control.AdminClient;
 import io.rangelog.client.control.BrokerDiscovery;
 import io.rangelog.client.control.ControlClient;
@@ -244,7 +244,8 @@ final class DefaultClient implements RangelogClient {
     if (!future.complete(consumer)) {
       consumer.close();
     }
-    new StartTimeCheck(firstLoop.control(), sender.getBarrierRequester(), start, consumer).checkKeys();
+    new StartTimeCheck(firstLoop.control(), sender.getBarrierRequester(), start, consumer)
+        .checkKeys();
   }
 
   /** Any thread may call this. */

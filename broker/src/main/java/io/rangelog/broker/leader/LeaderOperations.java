@@ -1,6 +1,5 @@
 package io.rangelog.broker.leader;
 
-import io.rangelog.broker.replica.LastRecordTracker;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.producerstate.CoverageFetcher;
@@ -8,6 +7,7 @@ import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.replica.CommitWatcher;
+import io.rangelog.broker.replica.LastRecordTracker;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;

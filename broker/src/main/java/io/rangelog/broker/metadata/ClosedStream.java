@@ -1,8 +1,8 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.proto.IntervalPosition;
-import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
 
 /**
@@ -50,7 +50,8 @@ public record ClosedStream(
     }
     IntervalMap<Long> line = new IntervalMap<>();
     line.put(HashInterval.ALL, Long.MAX_VALUE);
-    lastRecords.forEach(last -> line.put(HashInterval.fromProto(last.getInterval()), last.getPosition()));
+    lastRecords.forEach(
+        last -> line.put(HashInterval.fromProto(last.getInterval()), last.getPosition()));
     return runs.stream()
         .map(
             run ->

@@ -42,6 +42,20 @@ final class LossChanges {
         + CLOCK_MARGIN_NANOS;
   }
 
+  /** Positions do not follow a clock that steps back, so each leader may now be that far ahead. */
+  void observeClock() {
+    long offsetNanos = editor.getWallClockNanos() - metadata.elapsedNanos;
+    long stepNanos = metadata.clockOffsetNanos - offsetNanos;
+    if (metadata.clockOffsetNanos != 0 && stepNanos > CLOCK_MARGIN_NANOS) {
+      for (Topic topic : metadata.getTopics()) {
+        topic
+            .getOpenStreams()
+            .forEach(stream -> stream.clockLeadNanos = Math.max(stream.clockLeadNanos, stepNanos));
+      }
+    }
+    metadata.clockOffsetNanos = offsetNanos;
+  }
+
   void truncateStream(Change.TruncateStream change) {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null && stream.replicaListVersion() == change.getExpectedReplicaListVersion()) {

@@ -29,7 +29,12 @@ public record Run(
 
   Run limitLastRecord(long maxPosition) {
     return new Run(
-        streamId, interval, startPosition, endPosition, Math.min(lastRecordPosition, maxPosition), lost);
+        streamId,
+        interval,
+        startPosition,
+        endPosition,
+        Math.min(lastRecordPosition, maxPosition),
+        lost);
   }
 
   public boolean isEmpty() {

@@ -40,6 +40,10 @@ public final class ShardMetadata {
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
   long elapsedNanos;
+
+  /** The latest command's wall clock minus the elapsed time, or 0. */
+  long clockOffsetNanos;
+
   long lastStreamNumber;
   long lastOperationId;
 
@@ -73,6 +77,9 @@ public final class ShardMetadata {
     HistoryChanges history = new HistoryChanges(this, editor, command.getWallClockNanos());
     LossChanges losses = new LossChanges(this, editor);
     RebuildChanges rebuilds = new RebuildChanges(this, editor);
+    if (command.getFormatVersion() >= 3) {
+      losses.observeClock();
+    }
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case CREATE_TOPIC -> topics.createTopic(change.getCreateTopic());

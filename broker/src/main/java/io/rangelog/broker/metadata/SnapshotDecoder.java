@@ -57,6 +57,7 @@ public final class SnapshotDecoder {
     metadata.epochId = snapshot.getEpochId();
     metadata.restoreStreamNumber = snapshot.getRestoreStreamNumber();
     metadata.restorePosition = snapshot.getRestorePosition();
+    metadata.clockOffsetNanos = snapshot.getClockOffsetNanos();
     metadata.timeline = Timeline.fromBytes(snapshot.getTimeline());
     for (int index = 0; index < snapshot.getSkippedStreamNumbersCount(); index += 2) {
       metadata.skippedStreamNumbers.put(

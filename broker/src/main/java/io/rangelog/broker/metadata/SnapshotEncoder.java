@@ -45,6 +45,7 @@ public final class SnapshotEncoder {
             .setEpochId(metadata.epochId)
             .setRestoreStreamNumber(metadata.restoreStreamNumber)
             .setRestorePosition(metadata.restorePosition)
+            .setClockOffsetNanos(metadata.clockOffsetNanos)
             .setTimeline(metadata.timeline.toBytes())
             .addAllSkippedStreamNumbers(
                 metadata.skippedStreamNumbers.entrySet().stream()

@@ -53,12 +53,12 @@ public final class LastRecordTracker {
   /** Returns a position at or above each record, or 0, for each part of {@code interval}. */
   List<IntervalPosition> listPositions(HashInterval interval) {
     return lastRecords.getEntries(interval).stream()
-            .map(
-                entry ->
-                    IntervalPosition.newBuilder()
-                        .setInterval(entry.interval().toProto())
-                        .setPosition(entry.value().position)
-                        .build())
-            .toList();
+        .map(
+            entry ->
+                IntervalPosition.newBuilder()
+                    .setInterval(entry.interval().toProto())
+                    .setPosition(entry.value().position)
+                    .build())
+        .toList();
   }
 }

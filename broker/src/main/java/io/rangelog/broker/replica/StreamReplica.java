@@ -1,7 +1,5 @@
 package io.rangelog.broker.replica;
 
-import io.rangelog.protocol.proto.Marker;
-import io.rangelog.protocol.HashInterval;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
@@ -18,6 +16,8 @@ import io.rangelog.broker.replica.ReplicaState.Created;
 import io.rangelog.broker.replica.ReplicaState.Deleted;
 import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.Marker;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;

@@ -207,7 +207,9 @@ public final class StartResolver {
         line ->
             checkEndLine(
                 routes,
-                PositionLines.getKeys(line).equals(cursor.getIntervals()) ? cursor : cursor.markAsTime(),
+                PositionLines.getKeys(line).equals(cursor.getIntervals())
+                    ? cursor
+                    : cursor.markAsTime(),
                 pastLine,
                 PositionLines.overlayLine(clockLine, line)),
         onFailure);

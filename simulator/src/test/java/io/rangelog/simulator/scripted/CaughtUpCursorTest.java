@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -12,6 +11,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

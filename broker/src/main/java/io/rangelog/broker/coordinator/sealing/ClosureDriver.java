@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects.DeletedStream;
@@ -8,6 +7,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -72,10 +72,12 @@ public final class ClosureDriver {
   }
 
   /** Also takes the last records, and a lower bound of the time from the latest to the closing. */
-  private void recordSize(ClosedStream stream, long sizeBytes, long idleNanos, List<IntervalPosition> lastRecords) {
+  private void recordSize(
+      ClosedStream stream, long sizeBytes, long idleNanos, List<IntervalPosition> lastRecords) {
     boolean limitsRuns = !stream.limitLastRecords(lastRecords).equals(stream.runs());
     // Copies differ by milliseconds, which are worth no command.
-    if (limitsRuns || sizeBytes > stream.sizeBytes()
+    if (limitsRuns
+        || sizeBytes > stream.sizeBytes()
         || idleNanos > stream.idleNanos() + services.config().maintenance().intervalNanos()) {
       Change.SetStreamSize known =
           uncommittedSizesByStreamId.getOrDefault(
@@ -143,9 +145,14 @@ public final class ClosureDriver {
       }
       if (isComplete) {
         long closedNanos = services.getElapsedNanos() - stream.closeElapsedNanos();
-        recordSize(stream, status.getSizeBytes(), status.getIdleNanos() - closedNanos,
-// The copy may be complete only for an earlier closure.
-status.getLastPosition() >= stream.endPosition() ? status.getLastRecordsList() : List.of());
+        recordSize(
+            stream,
+            status.getSizeBytes(),
+            status.getIdleNanos() - closedNanos,
+            // The copy may be complete only for an earlier closure.
+            status.getLastPosition() >= stream.endPosition()
+                ? status.getLastRecordsList()
+                : List.of());
       }
       Copy copy = new Copy(stream.streamId(), sender);
       if (isComplete == stream.completeReplicas().contains(sender)) {
