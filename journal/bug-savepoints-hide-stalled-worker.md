@@ -15,4 +15,5 @@ waits. The first method stays, because it works with a pool of one connection.
 
 **Cost.** Such a claim takes two stall timeouts instead of one, and briefly a second connection.
 
-The rest of the lead is in [bug-http-commit-keeps-processing-timeout.md](bug-http-commit-keeps-processing-timeout.md).
+The rest of the lead is in [bug-http-commit-keeps-processing-timeout.md](bug-http-commit-keeps-processing-timeout.md) and
+[bug-shard-outage-exceeds-processing-timeout.md](bug-shard-outage-exceeds-processing-timeout.md).

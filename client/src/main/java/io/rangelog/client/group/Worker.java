@@ -231,9 +231,16 @@ final class Worker {
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
     long nowNanos = loop.getMonotonicNanos();
-    boolean isRevoking = !reader.getAssignment().revokedKeys().isEmpty();
+    boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !reader.canRelease();
     return (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
-        || (isRevoking && nowNanos - revocationStartNanos > processingTimeoutNanos);
+        || (blocksMove && nowNanos - revocationStartNanos > processingTimeoutNanos);
+  }
+
+  /** Excludes the time since {@code startNanos}, in which a commit waited, from the timeouts. */
+  synchronized void extendProcessingTimeout(long startNanos) {
+    long nowNanos = loop.getMonotonicNanos();
+    lastPollNanos += Math.min(nowNanos - startNanos, nowNanos - lastPollNanos);
+    revocationStartNanos += Math.min(nowNanos - startNanos, nowNanos - revocationStartNanos);
   }
 
   /** Applies the answer to a request that was first sent at {@code sendTime}, with {@code sent}. */
