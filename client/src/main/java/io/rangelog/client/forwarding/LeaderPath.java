@@ -3,7 +3,6 @@ package io.rangelog.client.forwarding;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.TimeoutBackoff;
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
@@ -61,6 +60,7 @@ public final class LeaderPath {
   private final LoopContext context;
   private final LeaderPaths paths;
   private final String address;
+  private final ForwarderSearch search;
   private final Set<String> triedForwarderAddresses = new HashSet<>();
 
   private final TimeoutBackoff backoff = new TimeoutBackoff();
@@ -78,7 +78,8 @@ public final class LeaderPath {
   private long offeredBytes;
   private boolean sendsFullBatches;
 
-  LeaderPath(LoopContext context, LeaderPaths paths, String address) {
+  LeaderPath(LoopContext context, LeaderPaths paths, String address, ForwarderSearch search) {
+    this.search = search;
     this.context = context;
     this.paths = paths;
     this.address = address;
@@ -90,8 +91,9 @@ public final class LeaderPath {
       nextKind = null;
       backoff.reset();
     }
-    if (nextKind == Kind.FALLBACK) {
-      link = paths.selectFallbackLink(address, triedForwarderAddresses);
+    ForwarderLink foundLink = search.takeFoundLink();
+    if (foundLink != null || nextKind == Kind.FALLBACK) {
+      link = foundLink != null ? foundLink : paths.selectFallbackLink(address, triedForwarderAddresses);
       kind = Kind.FALLBACK;
     } else {
       link = nextKind == Kind.DIRECT ? null : findPreferredLink();
@@ -145,6 +147,11 @@ public final class LeaderPath {
   }
 
   void onTick() {
+    if (handler == null ? tickCount > FAILURE_EXPIRY_TICK_COUNT : handler.isOpen()) {
+      search.reset();
+    } else if (handler != null && !triedForwarderAddresses.isEmpty()) {
+      search.onHandshakeTick();
+    }
     if (++tickCount % REVIEW_TICK_COUNT != 0 || handler == null || !handler.isOpen()) {
       return;
     }
@@ -154,13 +161,7 @@ public final class LeaderPath {
     closeProbe();
     ForwarderLink preferredLink = findPreferredLink();
     if (!Objects.equals(preferredLink, link)) {
-      // With the client's own ID, the probe would supersede the current connection.
-      Hello hello =
-          Hello.newBuilder()
-              .setKind(ConnectionKind.CLIENT_PRODUCE)
-              .setClientId(context.loop().getRandom().nextLong())
-              .build();
-      probe = connectThrough(preferredLink, hello, new ProbeHandler());
+      probe = connectThrough(preferredLink, ForwarderSearch.createProbeHello(context), new ProbeHandler());
     }
   }
 

@@ -15,7 +15,17 @@ class FallbackPathTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void producerTriesEachForwarderBeforeItRepeatsOne(long seed) {
-    ScriptedRun run = new RunBuilder(seed).setBrokerCount(4).start();
+    assertDelayThroughOnlyForwarder(seed, 4, MAX_DELAY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void producerFindsTheOnlyUsefulForwarderAmongManyBrokers(long seed) {
+    assertDelayThroughOnlyForwarder(seed, 30, Duration.ofSeconds(8));
+  }
+
+  private static void assertDelayThroughOnlyForwarder(long seed, int brokerCount, Duration maxDelay) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
     List<Integer> replicaIds = run.selectReplicas(3);
     run.handOff(Keys.UPPER, replicaIds);
     TestProducer producer = run.startProducer("producer");
@@ -27,13 +37,13 @@ class FallbackPathTest {
     run.getNetwork()
         .partition(
             leaderHost,
-            IntStream.range(0, 4)
+            IntStream.range(0, brokerCount)
                 .filter(id -> !replicaIds.subList(0, 2).contains(id))
                 .mapToObj(id -> run.getBroker(id).getHost())
                 .toList());
     producer.sendAndWait(Keys.UPPER);
 
-    assertThat(producer.getMaxAcknowledgementDelay()).isLessThanOrEqualTo(MAX_DELAY);
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThanOrEqualTo(maxDelay);
     run.getNetwork().heal();
     run.finish();
   }
