@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Probes several forwarders at once for one that reaches a leader. A produce connection can try only
- * one at a time, which in a large cluster outlasts the send timeout.
+ * Probes several forwarders at once for one that reaches a leader. A produce connection can try
+ * only one at a time, which in a large cluster outlasts the send timeout.
  */
 final class ForwarderSearch {
   /** 2 s after the first attempt through a forwarder, a failed leader has usually been replaced. */

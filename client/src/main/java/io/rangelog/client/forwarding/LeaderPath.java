@@ -93,7 +93,10 @@ public final class LeaderPath {
     }
     ForwarderLink foundLink = search.takeFoundLink();
     if (foundLink != null || nextKind == Kind.FALLBACK) {
-      link = foundLink != null ? foundLink : paths.selectFallbackLink(address, triedForwarderAddresses);
+      link =
+          foundLink != null
+              ? foundLink
+              : paths.selectFallbackLink(address, triedForwarderAddresses);
       kind = Kind.FALLBACK;
     } else {
       link = nextKind == Kind.DIRECT ? null : findPreferredLink();
@@ -161,7 +164,9 @@ public final class LeaderPath {
     closeProbe();
     ForwarderLink preferredLink = findPreferredLink();
     if (!Objects.equals(preferredLink, link)) {
-      probe = connectThrough(preferredLink, ForwarderSearch.createProbeHello(context), new ProbeHandler());
+      probe =
+          connectThrough(
+              preferredLink, ForwarderSearch.createProbeHello(context), new ProbeHandler());
     }
   }
 

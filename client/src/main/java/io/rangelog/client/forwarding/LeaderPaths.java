@@ -24,7 +24,9 @@ public final class LeaderPaths {
 
   public LeaderPath getOrCreatePath(String leaderAddress) {
     return pathsByAddress.computeIfAbsent(
-        leaderAddress, address -> new LeaderPath(context, this, address, new ForwarderSearch(context, links, address)));
+        leaderAddress,
+        address ->
+            new LeaderPath(context, this, address, new ForwarderSearch(context, links, address)));
   }
 
   /** Returns the shortest flush interval of any connection, which is 0 for a direct one. */

@@ -118,7 +118,11 @@ final class GroupConsumerHandle implements GroupConsumer {
       return CompletableFuture.failedFuture(e);
     }
     return calls.submitCall(
-        future -> session.commitProgress(workerBatch.getOrigin().workerId(), future));
+        future -> {
+          worker.startCommitWait();
+          var unused = future.whenComplete((isStored, error) -> worker.finishCommitWait());
+          session.commitProgress(workerBatch.getOrigin().workerId(), future);
+        });
   }
 
   @Override

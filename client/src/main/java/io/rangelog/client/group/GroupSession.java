@@ -52,10 +52,6 @@ final class GroupSession implements Ticker.Listener {
 
   private long lastCursorSequence;
   private long nextRequestNanos;
-
-  /** The start of the pending commits' wait that the processing timeout still includes. */
-  private long commitWaitStartNanos;
-
   private boolean requesting;
   private boolean closing;
 
@@ -110,9 +106,6 @@ final class GroupSession implements Ticker.Listener {
       future.completeExceptionally(
           new RangelogException(ErrorCode.CLOSED, "the worker of " + group + " has stopped"));
       return;
-    }
-    if (!hasPendingCommits()) {
-      commitWaitStartNanos = loop.getMonotonicNanos();
     }
     queuedCommits.add(new Commit(workerId, future));
     sendNextRequest();
@@ -290,20 +283,12 @@ final class GroupSession implements Ticker.Listener {
 
   private void finishRequest(Runnable handler) {
     requesting = false;
-    if (hasPendingCommits()) {
-      worker.extendProcessingTimeout(commitWaitStartNanos);
-      commitWaitStartNanos = loop.getMonotonicNanos();
-    }
     if (!stopFuture.isDone()) {
       handler.run();
       if (closing || !queuedCommits.isEmpty()) {
         sendNextRequest();
       }
     }
-  }
-
-  private boolean hasPendingCommits() {
-    return !queuedCommits.isEmpty() || !sentCommits.isEmpty();
   }
 
   private void stopUnlessTimeout(RangelogException error) {

@@ -67,6 +67,8 @@ final class Worker {
   private @Nullable ClockReading leaseStart;
   private long lastPollNanos;
   private long revocationStartNanos;
+  private long commitWaitStartNanos;
+  private int pendingCommitCount;
   private long maxSeenGeneration;
   private boolean claimRefused;
 
@@ -230,15 +232,24 @@ final class Worker {
 
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
-    long nowNanos = loop.getMonotonicNanos();
+    long nowNanos = pendingCommitCount > 0 ? commitWaitStartNanos : loop.getMonotonicNanos();
     boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !reader.canRelease();
     return (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
         || (blocksMove && nowNanos - revocationStartNanos > processingTimeoutNanos);
   }
 
-  /** Excludes the time since {@code startNanos}, in which a commit waited, from the timeouts. */
-  synchronized void extendProcessingTimeout(long startNanos) {
+  /** Suspends the processing timeout until {@link #finishCommitWait}. */
+  synchronized void startCommitWait() {
+    if (pendingCommitCount++ == 0) {
+      commitWaitStartNanos = loop.getMonotonicNanos();
+    }
+  }
+
+  synchronized void finishCommitWait() {
     long nowNanos = loop.getMonotonicNanos();
+    long startNanos = commitWaitStartNanos;
+    commitWaitStartNanos = nowNanos;
+    pendingCommitCount--;
     lastPollNanos += Math.min(nowNanos - startNanos, nowNanos - lastPollNanos);
     revocationStartNanos += Math.min(nowNanos - startNanos, nowNanos - revocationStartNanos);
   }

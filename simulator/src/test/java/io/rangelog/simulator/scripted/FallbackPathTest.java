@@ -24,7 +24,8 @@ class FallbackPathTest {
     assertDelayThroughOnlyForwarder(seed, 30, Duration.ofSeconds(8));
   }
 
-  private static void assertDelayThroughOnlyForwarder(long seed, int brokerCount, Duration maxDelay) {
+  private static void assertDelayThroughOnlyForwarder(
+      long seed, int brokerCount, Duration maxDelay) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
     List<Integer> replicaIds = run.selectReplicas(3);
     run.handOff(Keys.UPPER, replicaIds);
