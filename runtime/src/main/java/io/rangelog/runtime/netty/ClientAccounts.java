@@ -33,7 +33,7 @@ final class ClientAccounts {
   private static final int RESERVED_PERCENT = 75;
 
   /** Bounds the state of all clients' connections, which unlike a buffer does not drain. */
-  static final long MAX_STATE_BYTES = HeapBudget.getBaseBytes() / 4;
+  static final long MAX_STATE_BYTES = HeapBudget.getBaseBytes() / 8 * 3;
 
   private static final class Account {
     final String clientName;

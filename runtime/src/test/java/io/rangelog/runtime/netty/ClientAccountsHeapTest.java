@@ -65,6 +65,16 @@ class ClientAccountsHeapTest {
     assertThat(evictedNames).containsExactly("large");
   }
 
+  /** One of three brokers serves a third of the 3,000 intervals of each of 600 consumers. */
+  @Test
+  void subscriptionsOfASurgeFit() {
+    heapBudget.setMeasurement(HEAP_BYTES, 40 * MEBIBYTE);
+
+    IntStream.range(0, 600).forEach(index -> acquireLease("a", "reader").setStateBytes(1000 * 256));
+
+    assertThat(evictedNames).isEmpty();
+  }
+
   @Test
   void exhaustedHeapRefusesOnlyAClientWithManyConnections() {
     IntStream.range(0, 64).forEach(index -> acquireLease("a", "idle"));
