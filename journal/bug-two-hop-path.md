@@ -16,6 +16,6 @@ The producer tried forwarders one at a time, at 1.75 s each. From about 35 broke
 
 **Fix.** After 2 s of unanswered handshakes that include a forwarder, `ForwarderSearch` probes 16 brokers per 1.75 s, and the next connection goes through the first that reaches the leader. A probe has its own client ID, and carries no record.
 
-**Test.** `FallbackPathTest.producerFindsTheOnlyUsefulForwarderAmongManyBrokers`, on 30 brokers.
+**Test.** `FallbackPathTest.producerFindsTheOnlyUsefulForwarderAmongManyBrokers`, on 30 brokers. Six seeds took 4 to 38 s before, and take 3.6 to 5.4 s. A first version of the test passed without the fix, because its coordinator was no follower and recovered the stream.
 
 **Cost.** While a leader is silent and not replaced, each of its clients opens up to 16 links per 1.75 s. By calculation, the search takes up to 14 s on 90 brokers, and still exceeds the send timeout above about 500.

@@ -27,7 +27,7 @@ class FallbackPathTest {
   private static void assertDelayThroughOnlyForwarder(
       long seed, int brokerCount, Duration maxDelay) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(brokerCount).start();
-    List<Integer> replicaIds = run.selectReplicas(3);
+    List<Integer> replicaIds = run.selectReplicas(brokerCount - 1);
     run.handOff(Keys.UPPER, replicaIds);
     TestProducer producer = run.startProducer("producer");
     producer.sendAndWait(Keys.UPPER);
