@@ -24,6 +24,7 @@ final class AdmissionBudget {
   private final Storage storage;
   private final LeaderTotals totals;
   private final CatchUpThrottle catchUpThrottle;
+  private final ReplicationWindow replicationWindow;
   private long currentTickBytes;
   private long lastSyncCounter;
   private long nanosWithoutSync;
@@ -36,6 +37,7 @@ final class AdmissionBudget {
     this.quantumBytes = Math.ceilDiv(blockBytes, QUANTUM_DIVISOR);
     this.storage = context.storage();
     this.catchUpThrottle = new CatchUpThrottle(context, totals);
+    this.replicationWindow = new ReplicationWindow(totals);
     this.totals = totals;
   }
 
@@ -48,16 +50,18 @@ final class AdmissionBudget {
   }
 
   /**
-   * Returns what the disks can take now, which may be negative. One quantum may always be
-   * uncommitted, even if other leaders take all of this disk's headroom, unless a follower catches
-   * up.
+   * Returns what the disks and the links to them can take now, which may be negative. One quantum
+   * may always be uncommitted, even if other leaders take all of this disk's headroom, unless a
+   * follower catches up.
    */
   long computeDiskBytes() {
     long diskBytes =
         Math.max(
             storage.getWriteHeadroomBytes() / HEADROOM_DIVISOR,
             quantumBytes + commitWindowBytes - totals.getUncommittedBytes());
-    return Math.min(diskBytes, catchUpThrottle.computeAllowedBytes());
+    return Math.min(
+        diskBytes,
+        Math.min(catchUpThrottle.computeAllowedBytes(), replicationWindow.computeAllowedBytes()));
   }
 
   void addAdmittedBytes(long sizeBytes) {
@@ -70,6 +74,7 @@ final class AdmissionBudget {
    * their commits are prompt. If it hangs, waiting for it gains nothing, so they may take longer.
    */
   void onTick() {
+    replicationWindow.onTick();
     boolean isHung = storage.getSyncCounter() == lastSyncCounter && storage.getUnsyncedBytes() > 0;
     nanosWithoutSync = isHung ? nanosWithoutSync + DataPlaneConfig.TICK_NANOS : 0;
     lastSyncCounter = storage.getSyncCounter();

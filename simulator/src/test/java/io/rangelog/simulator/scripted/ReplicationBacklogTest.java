@@ -1,0 +1,71 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.Hosts;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A leader that receives records faster than its outbound link can replicate them. */
+class ReplicationBacklogTest {
+  private static final int VALUE_BYTES = 64 << 10;
+  private static final int RECORD_COUNT_PER_PRODUCER = 60;
+
+  /** After this time without an answer, a client may fail records with KEY_UNAVAILABLE. */
+  private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(3);
+
+  @Test
+  void handoffEndsBeforeItsKeysCountAsUnavailable() {
+    ScriptedRun run = startCluster(4 << 20);
+    List<TestProducer> producers = sendBursts(run, 4);
+    run.runFor(Duration.ofSeconds(1));
+
+    long startNanos = run.getNowNanos();
+    run.handOff(Keys.UPPER, run.selectReplicas(2));
+
+    assertThat(Duration.ofNanos(run.getNowNanos() - startNanos)).isLessThan(UNAVAILABLE_TIMEOUT);
+    producers.forEach(TestProducer::waitForSends);
+    assertThat(run.finish()).hasSize(producers.size() * RECORD_COUNT_PER_PRODUCER);
+  }
+
+  /** A stall drops the waiting acknowledgements, so their records would be resent as duplicates. */
+  @Test
+  void burstAboveHalfOfTheMemoryLimitCausesNoStall() {
+    ScriptedRun run = startCluster(2 << 20);
+
+    List<TestProducer> producers = sendBursts(run, 8);
+    producers.forEach(TestProducer::waitForSends);
+
+    assertThat(producers)
+        .flatMap(TestProducer::getRecords)
+        .map(record -> record.getSends().getLast().outcome())
+        .containsOnly(SentRecord.Outcome.APPENDED);
+  }
+
+  private static ScriptedRun startCluster(long leaderBytesPerSecond) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    run.handOff(Keys.UPPER, run.selectReplicas(0));
+    // The limit applies only to new connections, so the unused replication links must close.
+    run.runFor(Duration.ofSeconds(10));
+    List<Integer> replicaIds = run.selectReplicas(1);
+    run.getNetwork()
+        .setBandwidth(Hosts.formatBrokerHost(replicaIds.getFirst()), leaderBytesPerSecond);
+    run.handOff(Keys.UPPER, replicaIds);
+    return run;
+  }
+
+  private static List<TestProducer> sendBursts(ScriptedRun run, int producerCount) {
+    List<TestProducer> producers =
+        IntStream.range(0, producerCount)
+            .mapToObj(index -> run.startProducer("producer" + index))
+            .toList();
+    for (TestProducer producer : producers) {
+      producer.setValueBytes(VALUE_BYTES);
+      IntStream.range(0, RECORD_COUNT_PER_PRODUCER).forEach(_ -> producer.send(Keys.UPPER));
+    }
+    return producers;
+  }
+}
