@@ -9,12 +9,25 @@ import io.rangelog.runtime.ConnectionHandler;
 import java.util.function.Function;
 
 /**
- * Does to a peer what a new producer does: opens a connection, and sends a large frame. The peer
+ * Does to a peer what a new producer does: opens a connection, and sends large frames. The peer
  * acknowledges each frame without a body at once.
  */
 public final class ConnectionCheck implements ConnectionHandler {
+  /** Exceeds a jumbo frame. */
+  private static final int SMALL_PADDING_BYTES = 12 << 10;
+
+  /** Within the timeout of a check, this takes about 4 Mbit/s. */
+  private static final int LARGE_PADDING_BYTES = 1 << 20;
+
   private static final long HANDSHAKE_TIMEOUT_NANOS = 3_000_000_000L;
   private static final long MIN_TRANSFER_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** Connections that share a saturated link get unequal rates, but rarely by this factor. */
+  private static final int FAST_TRANSFER_FACTOR = 4;
+
+  /** The rate that a large check requires. */
+  public static final long REQUIRED_BYTES_PER_SECOND =
+      LARGE_PADDING_BYTES * 1_000_000_000L / MIN_TRANSFER_TIMEOUT_NANOS;
 
   /** A handshake has two or three round trips, and TCP's slow start takes about eight. */
   private static final int HANDSHAKES_PER_TRANSFER = 4;
@@ -24,26 +37,30 @@ public final class ConnectionCheck implements ConnectionHandler {
     CONNECTING,
     SENDING,
     PASSED,
+    /** The small frame of a large check has arrived, but the large one has timed out. */
+    SLOW,
     FAILED
   }
 
   private final LocalBroker local;
   private final Connection connection;
-  private final int paddingBytes;
+  private final boolean isLarge;
   private final long startNanos;
   private long minHandshakeNanos;
   private long deadlineNanos;
   private long durationNanos;
+  private boolean hasSmallFrameArrived;
+  private boolean isFastTransfer;
   private State state = State.CONNECTING;
 
   ConnectionCheck(
       LocalBroker local,
       Function<ConnectionHandler, Connection> connector,
-      int paddingBytes,
+      boolean isLarge,
       long minHandshakeNanos) {
     this.minHandshakeNanos = minHandshakeNanos;
     this.local = local;
-    this.paddingBytes = paddingBytes;
+    this.isLarge = isLarge;
     this.startNanos = local.getUptimeNanos();
     this.deadlineNanos = startNanos + HANDSHAKE_TIMEOUT_NANOS;
     this.connection = connector.apply(this);
@@ -54,7 +71,7 @@ public final class ConnectionCheck implements ConnectionHandler {
   public State pollState() {
     if (isRunning()
         && local.getUptimeNanos() >= deadlineNanos + local.getLoop().getTimeoutExtensionNanos()) {
-      finishCheck(State.FAILED);
+      finishCheck(hasSmallFrameArrived ? State.SLOW : State.FAILED);
     }
     return state;
   }
@@ -69,6 +86,11 @@ public final class ConnectionCheck implements ConnectionHandler {
     return durationNanos;
   }
 
+  /** Returns whether a large check has passed at several times the required rate. */
+  public boolean isFastTransfer() {
+    return isFastTransfer;
+  }
+
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     if (state == State.CONNECTING) {
@@ -78,8 +100,18 @@ public final class ConnectionCheck implements ConnectionHandler {
           local.getUptimeNanos()
               + MIN_TRANSFER_TIMEOUT_NANOS
               + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
-      sendFrame(PeerFrame.newBuilder().setPadding(ByteString.copyFrom(new byte[paddingBytes])));
+      sendPadding(SMALL_PADDING_BYTES);
+      if (isLarge) {
+        sendPadding(LARGE_PADDING_BYTES);
+      }
+    } else if (isLarge && !hasSmallFrameArrived) {
+      hasSmallFrameArrived = true;
     } else {
+      long remainingNanos = deadlineNanos - local.getUptimeNanos();
+      isFastTransfer =
+          isLarge
+              && MIN_TRANSFER_TIMEOUT_NANOS - remainingNanos
+                  <= MIN_TRANSFER_TIMEOUT_NANOS / FAST_TRANSFER_FACTOR;
       finishCheck(State.PASSED);
     }
   }
@@ -91,6 +123,10 @@ public final class ConnectionCheck implements ConnectionHandler {
 
   private boolean isRunning() {
     return state == State.CONNECTING || state == State.SENDING;
+  }
+
+  private void sendPadding(int sizeBytes) {
+    sendFrame(PeerFrame.newBuilder().setPadding(ByteString.copyFrom(new byte[sizeBytes])));
   }
 
   private void sendFrame(PeerFrame.Builder frame) {

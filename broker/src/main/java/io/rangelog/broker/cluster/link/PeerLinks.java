@@ -66,12 +66,12 @@ public final class PeerLinks {
   }
 
   /** Starts a check of {@code address} on a connection of its own, which affects no link. */
-  public ConnectionCheck startCheck(String address, int paddingBytes, long minHandshakeNanos) {
+  public ConnectionCheck startCheck(String address, boolean isLarge, long minHandshakeNanos) {
     return new ConnectionCheck(
         local,
         handler ->
             network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
-        paddingBytes,
+        isLarge,
         minHandshakeNanos);
   }
 

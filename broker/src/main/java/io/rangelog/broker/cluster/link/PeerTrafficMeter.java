@@ -3,6 +3,8 @@ package io.rangelog.broker.cluster.link;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -13,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
-/** Counts the bytes that one process sends to other brokers. Any thread may call it. */
+/**
+ * Counts the bytes that one process sends to other brokers, and the <i>data</i> that it exchanges
+ * with brokers and clients, which is everything but control connections. Any thread may call it.
+ */
 public final class PeerTrafficMeter {
   /** The length and the type that precede each payload. */
   public static final int FRAME_HEADER_BYTES = 5;
@@ -21,14 +26,17 @@ public final class PeerTrafficMeter {
   private final LongAdder controlBytes = new LongAdder();
   private final LongAdder replicationBytes = new LongAdder();
   private final LongAdder transferBytes = new LongAdder();
+  private final LongAdder clientBytes = new LongAdder();
+  private final LongAdder receivedDataBytes = new LongAdder();
 
-  /** Returns a view of {@code network} whose peer connections count toward this meter. */
+  /** Returns a view of {@code network} whose connections count toward this meter. */
   public Network wrapNetwork(Network network) {
     return new Network() {
       @Override
       public Connection connect(
           EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
-        return wrapConnection(hello, network.connect(loop, address, hello, handler));
+        return wrapConnection(
+            hello, network.connect(loop, address, hello, wrapHandler(hello, handler)));
       }
 
       @Override
@@ -57,11 +65,21 @@ public final class PeerTrafficMeter {
         .build();
   }
 
+  public long getSentDataBytes() {
+    return replicationBytes.sum() + transferBytes.sum() + clientBytes.sum();
+  }
+
+  public long getReceivedDataBytes() {
+    return receivedDataBytes.sum();
+  }
+
   private Network.Admission wrapAdmission(Hello hello, Network.Admission admission) {
     return admission instanceof Network.Accept accept
         ? new Network.Accept(
             accept.loop(),
-            connection -> accept.handlerFactory().apply(wrapConnection(hello, connection)),
+            connection ->
+                wrapHandler(
+                    hello, accept.handlerFactory().apply(wrapConnection(hello, connection))),
             accept.tokenName())
         : admission;
   }
@@ -71,8 +89,38 @@ public final class PeerTrafficMeter {
       case PEER_CONTROL -> new MeteredConnection(connection, controlBytes);
       case PEER_REPLICATION -> new MeteredConnection(connection, replicationBytes);
       case PEER_TRANSFER -> new MeteredConnection(connection, transferBytes);
-      default -> connection;
+      default -> new MeteredConnection(connection, clientBytes);
     };
+  }
+
+  private ConnectionHandler wrapHandler(Hello hello, ConnectionHandler handler) {
+    return hello.getKind() == ConnectionKind.PEER_CONTROL
+        ? handler
+        : new MeteredHandler(handler, receivedDataBytes);
+  }
+
+  private record MeteredHandler(ConnectionHandler handler, LongAdder receivedBytes)
+      implements ConnectionHandler {
+    @Override
+    public void onOpen() {
+      handler.onOpen();
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      receivedBytes.add(FRAME_HEADER_BYTES + (long) payload.length);
+      handler.onFrame(type, payload);
+    }
+
+    @Override
+    public void onPartialFrame() {
+      handler.onPartialFrame();
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      handler.onClose(failure);
+    }
   }
 
   private record MeteredConnection(Connection connection, LongAdder sentBytes)
@@ -92,6 +140,16 @@ public final class PeerTrafficMeter {
     @Override
     public long getQueuedBytes() {
       return connection.getQueuedBytes();
+    }
+
+    @Override
+    public void setRetainedBytes(long sizeBytes) {
+      connection.setRetainedBytes(sizeBytes);
+    }
+
+    @Override
+    public void setStateBytes(long sizeBytes) {
+      connection.setStateBytes(sizeBytes);
     }
 
     @Override

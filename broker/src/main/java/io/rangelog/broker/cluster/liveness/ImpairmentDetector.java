@@ -37,6 +37,7 @@ public final class ImpairmentDetector {
 
   private final LocalBroker local;
   private final PeerLinks links;
+  private final DataRates dataRates;
 
   /** By the incarnation of the checked process. */
   private final Map<Long, PeerChecker> checkers = new LinkedHashMap<>();
@@ -49,19 +50,29 @@ public final class ImpairmentDetector {
   public ImpairmentDetector(LocalBroker local, PeerLinks links) {
     this.local = local;
     this.links = links;
+    this.dataRates = new DataRates(local);
   }
 
   public void tick() {
+    dataRates.onTick();
     checkers
         .entrySet()
         .removeIf(
             entry ->
                 targets.stream().noneMatch(target -> target.incarnation() == entry.getKey())
                     && !entry.getValue().pollCheck());
+    boolean needsComparison =
+        dataRates.isBusy() && checkers.values().stream().anyMatch(PeerChecker::wasLastCheckSlow);
     for (BrokerInfo target : targets) {
-      checkers
-          .computeIfAbsent(target.incarnation(), _ -> new PeerChecker(local, links))
-          .tick(target.endpoint().getAddress());
+      PeerChecker checker =
+          checkers.computeIfAbsent(
+              target.incarnation(),
+              incarnation -> new PeerChecker(local, links, () -> isSlownessExplained(incarnation)));
+      // A check that ends here must get the request before the next one starts.
+      if (!checker.pollCheck() && needsComparison) {
+        checker.requestLargeCheck();
+      }
+      checker.tick(target.endpoint().getAddress());
     }
   }
 
@@ -78,7 +89,10 @@ public final class ImpairmentDetector {
     List<BrokerChecks> peerChecks = peers.stream().map(peer -> peer.load().checks()).toList();
     setImpairment(findImpairment(load.checks(), peerChecks));
     BrokerChecks.Builder checks =
-        load.checks().toBuilder().setImpairment(impairment).setReliable(isReliable);
+        load.checks().toBuilder()
+            .setImpairment(impairment)
+            .setReliable(isReliable)
+            .setReceivesRequiredRate(dataRates.receivesRequiredRate());
     checkers.forEach(
         (incarnation, checker) -> {
           if (checker.hasFailed()) {
@@ -103,6 +117,20 @@ public final class ImpairmentDetector {
       case READS_HANG -> "a read from its disk does not return";
       case NONE, UNRECOGNIZED -> "no known impairment";
     };
+  }
+
+  /**
+   * A check gets only one connection's share of a saturated link. That may be the target's inbound
+   * link, or this broker's outbound link unless a transfer to another peer is fast.
+   */
+  private boolean isSlownessExplained(long incarnation) {
+    return targets.stream()
+            .anyMatch(
+                target ->
+                    target.incarnation() == incarnation
+                        && target.load().checks().getReceivesRequiredRate())
+        || (dataRates.isBusy()
+            && checkers.values().stream().noneMatch(PeerChecker::wasLastTransferFast));
   }
 
   private void selectTargets(List<BrokerInfo> peers) {

@@ -3,20 +3,16 @@ package io.rangelog.broker.cluster.liveness;
 import io.rangelog.broker.cluster.link.ConnectionCheck;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats a {@link ConnectionCheck} of one process of another broker. A small check finds a closed
- * port, a bad certificate or a wrong MTU. If it fails or is slow, large checks decide.
+ * port, a bad certificate or a wrong MTU. If it fails or is slow, large checks decide. A large
+ * check that is only slow counts as passed if load explains that.
  */
 final class PeerChecker {
   private static final long INTERVAL_NANOS = 5_000_000_000L;
-
-  /** Exceeds a jumbo frame. */
-  private static final int SMALL_PADDING_BYTES = 12 << 10;
-
-  /** Within the timeout of a check, this takes about 4 Mbit/s. */
-  private static final int LARGE_PADDING_BYTES = 1 << 20;
 
   private static final long SLOW_CHECK_NANOS = 3 * LocalBroker.TICK_NANOS;
 
@@ -27,8 +23,12 @@ final class PeerChecker {
 
   private final LocalBroker local;
   private final PeerLinks links;
+  private final BooleanSupplier isSlownessExplained;
   private @Nullable ConnectionCheck check;
   private boolean usesLargePadding;
+  private boolean wasLastCheckLarge;
+  private boolean wasLastCheckSlow;
+  private boolean wasLastTransferFast;
   private int largeFailureCount;
   private ConnectionCheck.@Nullable State lastResult;
 
@@ -38,7 +38,8 @@ final class PeerChecker {
   private long nextCheckNanos;
   private long nextLargeCheckNanos;
 
-  PeerChecker(LocalBroker local, PeerLinks links) {
+  PeerChecker(LocalBroker local, PeerLinks links, BooleanSupplier isSlownessExplained) {
+    this.isSlownessExplained = isSlownessExplained;
     this.local = local;
     this.links = links;
     this.nextCheckNanos = local.getUptimeNanos() + INTERVAL_NANOS;
@@ -53,12 +54,28 @@ final class PeerChecker {
     return lastResult;
   }
 
+  boolean wasLastCheckSlow() {
+    return wasLastCheckSlow;
+  }
+
+  boolean wasLastTransferFast() {
+    return wasLastTransferFast;
+  }
+
+  /** Makes the next check large, and starts it at once unless the last one was large too. */
+  void requestLargeCheck() {
+    if (check == null) {
+      usesLargePadding = true;
+      nextCheckNanos = wasLastCheckLarge ? nextCheckNanos : local.getUptimeNanos();
+    }
+  }
+
   /** Returns whether a check is still running, which needs further calls to end. */
   boolean pollCheck() {
     if (check != null) {
       ConnectionCheck.State state = check.pollState();
       switch (state) {
-        case PASSED, FAILED -> finishCheck(state, check);
+        case PASSED, SLOW, FAILED -> finishCheck(state, check);
         case CONNECTING, SENDING -> {}
       }
     }
@@ -68,17 +85,18 @@ final class PeerChecker {
   /** The registered {@code address} of a process may change. */
   void tick(String address) {
     if (!pollCheck() && local.getUptimeNanos() >= nextCheckNanos) {
-      check =
-          links.startCheck(
-              address,
-              usesLargePadding ? LARGE_PADDING_BYTES : SMALL_PADDING_BYTES,
-              minHandshakeNanos);
+      check = links.startCheck(address, usesLargePadding, minHandshakeNanos);
     }
   }
 
   private void finishCheck(ConnectionCheck.State result, ConnectionCheck finished) {
-    lastResult = result;
-    boolean passed = result == ConnectionCheck.State.PASSED;
+    wasLastCheckLarge = usesLargePadding;
+    wasLastCheckSlow = result == ConnectionCheck.State.SLOW;
+    wasLastTransferFast = finished.isFastTransfer();
+    boolean passed =
+        result == ConnectionCheck.State.PASSED
+            || (wasLastCheckSlow && isSlownessExplained.getAsBoolean());
+    lastResult = passed ? ConnectionCheck.State.PASSED : ConnectionCheck.State.FAILED;
     long durationNanos = finished.getDurationNanos();
     minHandshakeNanos = finished.getMinHandshakeNanos();
     long nowNanos = local.getUptimeNanos();
@@ -88,9 +106,14 @@ final class PeerChecker {
       nextLargeCheckNanos = nowNanos + LARGE_INTERVAL_NANOS;
     }
     usesLargePadding =
-        !passed || (durationNanos >= SLOW_CHECK_NANOS && nowNanos >= nextLargeCheckNanos);
-    // A refused connection fails at once, but its fault must last for some time too.
-    long intervalNanos = usesLargePadding && !hasFailed() ? INTERVAL_NANOS / 2 : INTERVAL_NANOS;
-    nextCheckNanos = nowNanos + (hasFailed() ? intervalNanos : intervalNanos - durationNanos);
+        result != ConnectionCheck.State.PASSED
+            || (durationNanos >= SLOW_CHECK_NANOS && nowNanos >= nextLargeCheckNanos);
+    if (hasFailed() || (passed && wasLastCheckSlow)) {
+      nextCheckNanos = nowNanos + INTERVAL_NANOS;
+    } else {
+      // A refused connection fails at once, but its fault must last for some time too.
+      long intervalNanos = usesLargePadding ? INTERVAL_NANOS / 2 : INTERVAL_NANOS;
+      nextCheckNanos = nowNanos + intervalNanos - durationNanos;
+    }
   }
 }
