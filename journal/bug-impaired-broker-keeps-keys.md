@@ -31,7 +31,7 @@ broker drains briefly. The test now checks that none drains once all are impaire
 **Cost.** Each broker sends 5 KB/s and opens a connection every 2.5 s. Keys move 10 to 20 s after such a fault begins. A tokens file that
 takes more than 5 s to reach all brokers causes handoffs, and health is not `ok` meanwhile.
 
-**What remains.** A link that passes 4 Mbit/s, but less than the load, counts as overload. A fault that affects only the clients' network, such as a
+**What remains.** A link that passes 4 Mbit/s, but less than the load, counts as [overload](bug-saturated-link-counts-as-impaired.md). A fault that affects only the clients' network, such as a
 certificate that brokers trust and clients do not, leaves no evidence among brokers. The checks need three live brokers.
 
 ## Sends that stayed on the slow link

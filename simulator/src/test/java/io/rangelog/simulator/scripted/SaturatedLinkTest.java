@@ -17,7 +17,7 @@ class SaturatedLinkTest {
 
   private static final long SLOW_LINK_BYTES_PER_SECOND = 128 << 10;
 
-  private static final int CLIENT_COUNT_PER_LINK = 6;
+  private static final int CLIENT_COUNT_PER_LINK = 10;
   private static final int VALUE_BYTES = 64 << 10;
   private static final int DURATION_SECONDS = 25;
 
