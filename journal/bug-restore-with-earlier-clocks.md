@@ -41,6 +41,16 @@ A consumer's first cursor no longer always equals its start cursor. `consume` ha
 
 **Tests.** `TimelineRestoreTest`, `TimelineTest` and `CursorRestoreTest`. Four tests of `GroupRestoreTest` replace the machines, so that they still need the rules that they cover.
 
+### Two bugs of the second fix
+
+An independent model tester found both on real processes, and both made cursors and groups repeat records.
+
+- **The upgrade from ab1abc30 with a reboot.** Such a directory does not say which lineage last heard of a leader, so the ballot took it for a possible restore. It was no known loss, though,
+  so only the shard's members were asked. The fork lay below the blocks of the other brokers, and readers returned 310 records instead of 10.
+- **The replay of an earlier restore.** An entry that was written before timelines existed added a fork, to which all cursors that had been issued since fell back.
+
+A ballot now records whether it has asked every broker, and only such an entry forks. `TopicShardTest#onlyARestoreThatCoversAllBrokersForksTheTimeline` and `RestoreTest#restoreCoversAllBrokersButARebootOfAnEarlierReleaseDoesNot` show it.
+
 ## Cost
 
 - A reboot of all machines cannot be told from a restore. Each adds 13 bytes to every cursor, up to 115 in all, and such cursors have version 2.

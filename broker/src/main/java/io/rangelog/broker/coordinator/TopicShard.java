@@ -93,6 +93,10 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   @Override
   public void onClusterRestored(Watermarks watermarks) {
     getMetadata().applyClusterRestore(watermarks.getPosition());
+    // A fork below the blocks of a broker that was not asked would make cursors repeat them.
+    if (watermarks.getCoversAllBrokers()) {
+      getMetadata().forkTimeline();
+    }
   }
 
   @Override

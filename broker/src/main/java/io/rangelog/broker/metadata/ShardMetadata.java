@@ -128,18 +128,22 @@ public final class ShardMetadata {
     return epochId;
   }
 
-  /**
-   * Records that the streams so far continue from backups, whatever these lack. It follows {@link
-   * #startEpoch}, and no disk has a block above {@code highestPosition}.
-   */
+  /** Records that the streams so far continue from backups, whatever these lack. */
   public void applyClusterRestore(long highestPosition) {
     restorePosition = Math.max(restorePosition, highestPosition);
+    restoreStreamNumber = lastStreamNumber;
+  }
+
+  /**
+   * Starts a new timeline. It follows {@link #startEpoch}, and an {@link #applyClusterRestore}
+   * whose position is at or above the blocks of all disks.
+   */
+  public void forkTimeline() {
     for (Topic topic : getTopics()) {
       for (Range range : topic.getRanges()) {
         restorePosition = Math.max(restorePosition, range.segmentStartPosition());
       }
     }
-    restoreStreamNumber = lastStreamNumber;
     timeline = timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), restorePosition));
   }
 

@@ -2,11 +2,24 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.consensus.proto.LogEntry;
+import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.StateLog;
+import io.rangelog.storage.StorageConfig;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -47,6 +60,56 @@ class RestoreTest {
       assertThat(cluster.startAll().readNames(changed)).containsExactly("saved");
       cluster.runFor(2_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreCoversAllBrokersButARebootOfAnEarlierReleaseDoesNot(boolean isRestore) {
+    takeBackupsAndWriteName();
+    if (isRestore) {
+      restoreBackups(cluster.brokers);
+    } else {
+      cluster.brokers.forEach(TestBroker::crash);
+      cluster.brokers.forEach(this::removeAnnouncedLineages);
+    }
+    cluster.brokers.forEach(broker -> broker.disk.losePower());
+
+    List<LogEntry> entries = new ArrayList<>();
+    cluster.network.setInterceptor(
+        frame -> {
+          if (frame.type() == FrameType.PEER_CONTROL) {
+            var raft = Messages.parse(PeerFrame.parser(), frame.payload()).getRaft();
+            if (raft.getGroup() == 0) {
+              entries.addAll(
+                  Messages.parse(RaftMessage.parser(), raft.getPayload().toByteArray())
+                      .getAppendRequest()
+                      .getEntriesList());
+            }
+          }
+          return FrameInterceptor.Action.DELIVER;
+        });
+
+    cluster.startAll().runFor(2_000);
+
+    assertThat(entries)
+        .filteredOn(LogEntry::getClusterRestored)
+        .isNotEmpty()
+        .allMatch(entry -> entry.getWatermarks().getCoversAllBrokers() == isRestore);
+  }
+
+  /** Leaves only the terms in the log of {@code AnnouncedTerms}, as commit ab1abc30 wrote it. */
+  private void removeAnnouncedLineages(TestBroker broker) {
+    SimulatedProcess process = cluster.scheduler.createProcess("editor");
+    EventLoop loop = process.createLoop("storage");
+    StateLog log =
+        LogStorage.open(
+                StorageConfig.createForSimulation(16),
+                broker.disk.mount(loop, Assertions::fail),
+                loop)
+            .openStateLog("cluster-announced-terms-v1", loop);
+    loop.execute(() -> log.replace(log.takeRecoveredEntries().subList(0, 1), () -> {}));
+    cluster.runFor(1_000);
+    process.crash();
   }
 
   @ParameterizedTest

@@ -7,6 +7,8 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.consensus.proto.Watermarks;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,19 @@ class TopicShardTest {
     cluster.createTopic(RANGE_COUNT);
     snapshot = SnapshotEncoder.encode(cluster.getMetadata());
     follower.restoreSnapshot(snapshot);
+  }
+
+  @Test
+  void onlyARestoreThatCoversAllBrokersForksTheTimeline() {
+    Watermarks.Builder watermarks = Watermarks.newBuilder().setPosition(100);
+
+    follower.onClusterRestored(watermarks.build());
+    assertThat(follower.getMetadata().getTimeline().forks()).isEmpty();
+
+    follower.onClusterRestored(watermarks.setCoversAllBrokers(true).build());
+    assertThat(follower.getMetadata().getTimeline().forks())
+        .extracting(Timeline.Fork::position)
+        .containsExactly(100L);
   }
 
   @Test

@@ -70,6 +70,8 @@ final class LossEvidence {
       Watermarks watermarks = response.getWatermarks();
       highest.setPosition(Math.max(highest.getPosition(), watermarks.getPosition()));
       highest.setGeneration(Math.max(highest.getGeneration(), watermarks.getGeneration()));
+      highest.setCoversAllBrokers(
+          highest.getCoversAllBrokers() || watermarks.getCoversAllBrokers());
     }
     return highest.build();
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Selects the disks that may have joined a Raft group without the local log showing it. */
 final class GroupWitnesses {
@@ -48,6 +49,14 @@ final class GroupWitnesses {
     }
     brokerIds.forEach(brokerId -> witnesses.add(new MemberId(brokerId, view.getDiskId(brokerId))));
     return witnesses;
+  }
+
+  /** Returns whether {@code witnesses} has every broker that may hold a stream. */
+  static boolean containsAllBrokers(ClusterView view, List<MemberId> witnesses) {
+    return witnesses.stream()
+        .map(MemberId::brokerId)
+        .collect(Collectors.toSet())
+        .containsAll(listRegisteredIds(view));
   }
 
   /** Returns the earlier disks of the brokers {@code voterIds}. */

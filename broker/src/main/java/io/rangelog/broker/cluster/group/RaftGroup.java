@@ -232,7 +232,11 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public Watermarks getWatermarks() {
-    return new MachineWatermarks(environment.local().getStorage()).getValues();
+    return new MachineWatermarks(environment.local().getStorage())
+        .getValues().toBuilder()
+            .setCoversAllBrokers(
+                GroupWitnesses.containsAllBrokers(environment.store().getView(), listWitnesses()))
+            .build();
   }
 
   @Override
