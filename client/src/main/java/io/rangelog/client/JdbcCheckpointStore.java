@@ -33,6 +33,8 @@ public final class JdbcCheckpointStore implements CheckpointStore {
   /** Equal to the default session timeout, after which a paused worker loses its keys. */
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final String UNDEFINED_TABLE_STATE = "42P01";
+
   private static final String CREATE_GROUPS_TABLE =
       """
       CREATE TABLE IF NOT EXISTS rangelog_groups (
@@ -120,20 +122,25 @@ public final class JdbcCheckpointStore implements CheckpointStore {
         });
   }
 
-  /** PostgreSQL requires the CREATE privilege for CREATE TABLE IF NOT EXISTS in any case. */
-  private boolean canReadTables() {
-    try {
-      return runner.runTransaction(
-          connection -> {
-            try (Statement statement = connection.createStatement()) {
-              return statement.execute(
-                  "SELECT 1 FROM rangelog_groups, rangelog_checkpoints WHERE 1 = 0");
+  /**
+   * PostgreSQL requires the CREATE privilege for CREATE TABLE IF NOT EXISTS in any case, and checks
+   * only the first schema of the search path. Only a missing table may therefore lead to it.
+   */
+  private boolean canReadTables() throws SQLException {
+    return runner.runTransaction(
+        connection -> {
+          boolean isPostgres = JdbcTransactionRunner.isPostgres(connection);
+          try (Statement statement = connection.createStatement()) {
+            return statement.execute(
+                "SELECT 1 FROM rangelog_groups, rangelog_checkpoints WHERE 1 = 0");
+          } catch (SQLException e) {
+            // Other databases have no common SQLSTATE for a missing table.
+            if (isPostgres && !UNDEFINED_TABLE_STATE.equals(e.getSQLState())) {
+              throw e;
             }
-          });
-    } catch (SQLException e) {
-      // The creation reports any failure other than a missing table.
-      return false;
-    }
+            return false;
+          }
+        });
   }
 
   /**

@@ -203,8 +203,12 @@ final class JdbcTransactionRunner {
     return statement;
   }
 
+  static boolean isPostgres(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
+  }
+
   private static void executeOnPostgres(Connection connection, String sql) throws SQLException {
-    if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+    if (isPostgres(connection)) {
       try (Statement statement = connection.createStatement()) {
         statement.execute(sql);
       }

@@ -6,6 +6,7 @@ import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStoreException;
@@ -297,6 +298,45 @@ class JdbcCheckpointStoreIT {
     store.createTables();
 
     assertState(STORED);
+  }
+
+  @Test
+  void failedConnectionCreatesNoSecondStoreInAnEarlierSchema() throws SQLException {
+    String schema = queryColumn(jdbcUrl, "SELECT current_schema()").getFirst();
+    String earlierSchema =
+        queryColumn(POSTGRES.createSchema(), "SELECT current_schema()").getFirst();
+    AtomicBoolean isFirstConnection = new AtomicBoolean(true);
+    PGSimpleDataSource failingSource =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            if (isFirstConnection.getAndSet(false)) {
+              throw new SQLException("the connection was refused", "08001");
+            }
+            return super.getConnection();
+          }
+        };
+    failingSource.setUrl(jdbcUrl);
+    failingSource.setCurrentSchema(earlierSchema + "," + schema);
+    JdbcCheckpointStore restartedStore = new JdbcCheckpointStore(failingSource);
+
+    Throwable failure = catchThrowable(restartedStore::createTables);
+    restartedStore.createTables();
+
+    assertThat(restartedStore.readStoreId()).isEqualTo(store.readStoreId());
+    assertThat(failure).hasMessage("the connection was refused");
+  }
+
+  @Test
+  void lockTimeoutIsNotTakenForAMissingTable() throws SQLException {
+    try (Connection connection = dataSource.getConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("LOCK TABLE rangelog_checkpoints");
+
+      assertThatThrownBy(new JdbcCheckpointStore(dataSource, SHORT_TIMEOUT)::createTables)
+          .hasMessageContaining("lock timeout");
+    }
   }
 
   @Test
