@@ -26,9 +26,10 @@ final class AutomaticIdSweeper {
     return sweepCount;
   }
 
-  void advanceSweep(long sendSeconds, long timeoutSeconds) {
+  /** {@code expiredEndSeconds} is the end of the send times that are older than the timeout. */
+  void advanceSweep(long sendSeconds, long timeoutSeconds, long expiredEndSeconds) {
     // The floor already refuses the records of the producers below it.
-    long endSeconds = Math.max(sendSeconds - timeoutSeconds, table.getSendTimeFloorSeconds());
+    long endSeconds = Math.max(expiredEndSeconds, table.getSendTimeFloorSeconds());
     table.setAutomaticEndSeconds(endSeconds);
     if (nextRow == NO_ROW) {
       // An imported floor, or a shorter timeout, starts a sweep early.

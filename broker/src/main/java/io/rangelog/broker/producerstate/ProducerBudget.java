@@ -37,7 +37,7 @@ public final class ProducerBudget {
   private static final long AUTOMATIC_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** Twice the client's default send timeout. */
-  private static final long MIN_AUTOMATIC_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+  static final long MIN_AUTOMATIC_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final int BROKERS_PER_REPLICA_SET = 3;
 

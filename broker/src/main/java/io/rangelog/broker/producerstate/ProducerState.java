@@ -47,12 +47,13 @@ public final class ProducerState {
   private static final int SEAL_PAGE_SIZE_FACTOR = 4;
 
   /** A quarter of the shortest time for which an automatic producer is kept. */
-  private static final long MAX_CLIENT_CLOCK_LAG_SECONDS = 30;
+  static final long MAX_CLIENT_CLOCK_LAG_SECONDS = 30;
 
   private static final Logger LOG = LoggerFactory.getLogger(ProducerState.class);
 
   private final EventLoop loop;
   private final SendClock sendClock = new SendClock();
+  private final ExpiryClock expiryClock = new ExpiryClock();
   private final int pageBytes;
   private final long minIdleTimeoutNanos;
   private final long tableId;
@@ -201,8 +202,9 @@ public final class ProducerState {
 
   private long mergeSendSeconds(long otherSeconds) {
     long nowNanos = loop.getMonotonicNanos();
-    sendClock.advanceTo(
-        table.getSendTimeFloorSeconds() + MAX_CLIENT_CLOCK_LAG_SECONDS + 1, nowNanos);
+    long minSeconds = table.getSendTimeFloorSeconds() + MAX_CLIENT_CLOCK_LAG_SECONDS + 1;
+    sendClock.advanceTo(minSeconds, nowNanos);
+    expiryClock.advanceTo(minSeconds, nowNanos);
     if (otherSeconds > sendClock.getSeconds(nowNanos)) {
       // No correct send time reaches the Unix time, so this only keeps a wrong one from
       // overflowing.
@@ -214,8 +216,21 @@ public final class ProducerState {
 
   /** Adds the sequences of a block that is committed, or at or below a closed stream's end. */
   public void addBlock(Block block) {
-    table.addSummaries(
-        block.readProducerSummaries(), block.getLastPosition(), loop.getMonotonicNanos());
+    List<ProducerSummary> summaries = block.readProducerSummaries();
+    long ageNanos = loop.getWallClockNanos() - block.getLastPosition();
+    long nowNanos = loop.getMonotonicNanos();
+    for (ProducerSummary summary : summaries) {
+      addBlockTime(summary, ageNanos, nowNanos);
+    }
+    table.addSummaries(summaries, block.getLastPosition(), nowNanos);
+  }
+
+  private void addBlockTime(ProducerSummary summary, long blockAgeNanos, long nowNanos) {
+    if (summary.producerId().isAutomatic()
+        && expiryClock.addBlockTime(summary.sendTimes().maxSeconds(), blockAgeNanos, nowNanos)) {
+      // The next sweep computes it again.
+      table.setAutomaticEndSeconds(0);
+    }
   }
 
   /** Declares that all blocks with records of the interval in these positions were added here. */
@@ -228,6 +243,7 @@ public final class ProducerState {
   }
 
   void addSummary(ProducerSummary summary, long position) {
+    addBlockTime(summary, loop.getWallClockNanos() - position, loop.getMonotonicNanos());
     table.addSummary(summary, position, loop.getMonotonicNanos());
   }
 
@@ -235,6 +251,7 @@ public final class ProducerState {
   void addUncertainSummary(ProducerSummary summary, long position) {
     ProducerSummary empty =
         new ProducerSummary(summary.producerId(), 0, new SpanSet(), summary.sendTimes());
+    addBlockTime(summary, loop.getWallClockNanos() - position, loop.getMonotonicNanos());
     table.addSummary(empty, summary.sequences().getEnd(), position, loop.getMonotonicNanos());
   }
 
@@ -286,11 +303,13 @@ public final class ProducerState {
 
   /** Returns a page without coverage. */
   ProducerStatePage.Builder createPage(WireWriter entries) {
+    long sendSeconds = getSendSeconds();
     return ProducerStatePage.newBuilder()
         .setFormatVersion(FORMAT_VERSION)
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
-        .setSendClockSeconds(getSendSeconds())
+        .setSendClockSeconds(sendSeconds)
+        .setExpiryLagSeconds(expiryClock.getLagSeconds(sendSeconds, loop.getMonotonicNanos()))
         .addAllLostHistory(lostHistory.toProto())
         .setSendTimeFloorSeconds(table.getSendTimeFloorSeconds())
         .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
@@ -331,6 +350,8 @@ public final class ProducerState {
     extendRetention(page.getRetentionMillis());
     table.raiseSendTimeFloor(page.getSendTimeFloorSeconds());
     sendClock.advanceTo(page.getSendClockSeconds(), loop.getMonotonicNanos());
+    expiryClock.advanceTo(
+        page.getSendClockSeconds() - page.getExpiryLagSeconds(), loop.getMonotonicNanos());
     table.readEntries(
         new WireReader(page.getEntries().toByteArray()),
         page.getFormatVersion(),
@@ -367,10 +388,14 @@ public final class ProducerState {
 
   /** Removes automatic producers. {@link RowReconciler} removes the named ones. */
   void removeIdleProducers() {
-    long timeoutNanos = getIdleTimeoutNanos();
-    sweeper.advanceSweep(
-        getSendSeconds(),
+    long sendSeconds = getSendSeconds();
+    long timeoutSeconds =
         TimeUnit.NANOSECONDS.toSeconds(
-            Math.min(timeoutNanos, budget.getAutomaticTimeoutNanos(table.getProducerCount()))));
+            Math.min(
+                getIdleTimeoutNanos(), budget.getAutomaticTimeoutNanos(table.getProducerCount())));
+    sweeper.advanceSweep(
+        sendSeconds,
+        timeoutSeconds,
+        expiryClock.updateEndSeconds(sendSeconds, timeoutSeconds, loop.getMonotonicNanos()));
   }
 }
