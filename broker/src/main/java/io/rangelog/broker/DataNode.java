@@ -151,6 +151,7 @@ final class DataNode {
   void onBrokers(List<BrokerInfo> brokers) {
     forwarding.setBrokers(brokers);
     producerStates.setBrokers(brokers);
+    leaderServices.links().setBrokers(brokers);
     List<BrokerLoad> loads =
         brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList();
     producerStates

@@ -34,6 +34,8 @@ final class FollowerLink implements ConnectionHandler {
   private final BrokerEndpoint endpoint;
   private final Long2ObjectHashMap<FollowerProgress> progressByStreamId =
       new Long2ObjectHashMap<>();
+  private String registeredAddress;
+  private String dialedAddress = "";
   private @Nullable Connection connection;
   private @Nullable PositionBatch commits;
   private ProducerAdmission admission = ProducerAdmission.ALL;
@@ -49,6 +51,11 @@ final class FollowerLink implements ConnectionHandler {
     this.silenceDeadline =
         new TickDeadline(DataPlaneConfig.TICK_NANOS, context.config().stallTimeoutNanos());
     this.endpoint = endpoint;
+    this.registeredAddress = endpoint.getAddress();
+  }
+
+  void setRegisteredAddress(String address) {
+    registeredAddress = address;
   }
 
   void addStream(long streamId, FollowerProgress progress) {
@@ -182,6 +189,9 @@ final class FollowerLink implements ConnectionHandler {
   }
 
   private void connect() {
+    // The descriptor or this broker's registry may be outdated, so attempts alternate.
+    dialedAddress =
+        dialedAddress.equals(endpoint.getAddress()) ? registeredAddress : endpoint.getAddress();
     open = false;
     redialDeadline.restart();
     connection =
@@ -189,7 +199,7 @@ final class FollowerLink implements ConnectionHandler {
             .network()
             .connect(
                 context.loop(),
-                endpoint.getAddress(),
+                dialedAddress,
                 context.createHello(ConnectionKind.PEER_REPLICATION, endpoint.getBrokerId()),
                 this);
     commits = new PositionBatch(context, connection, FrameType.STREAM_COMMIT);

@@ -1,7 +1,9 @@
 package io.rangelog.broker.leader;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,18 @@ public final class FollowerLinks {
             .mapToLong(FollowerLink::getCatchUpBytesPerSecond)
             .max()
             .orElse(0);
+  }
+
+  /** A descriptor keeps the address that its follower had when the stream was created. */
+  public void setBrokers(List<BrokerInfo> brokers) {
+    Map<Integer, String> addressesByBrokerId = new HashMap<>();
+    for (BrokerInfo broker : brokers) {
+      addressesByBrokerId.put(broker.endpoint().getBrokerId(), broker.endpoint().getAddress());
+    }
+    linksByEndpoint.forEach(
+        (endpoint, link) ->
+            link.setRegisteredAddress(
+                addressesByBrokerId.getOrDefault(endpoint.getBrokerId(), endpoint.getAddress())));
   }
 
   FollowerLink getLink(BrokerEndpoint endpoint) {
