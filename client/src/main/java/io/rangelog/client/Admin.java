@@ -76,7 +76,8 @@ public interface Admin {
    *
    * @param acceptDataLoss whether to continue from the surviving copies where acknowledged data may
    *     exist only on lost or damaged disks. Otherwise such a call fails with {@link
-   *     ErrorCode#DATA_LOSS_NOT_ACCEPTED}, without effect.
+   *     ErrorCode#DATA_LOSS_NOT_ACCEPTED}, without effect. If true, the call returns once the
+   *     cluster has applied the loss, or awaits another disk.
    */
   default BrokerLost declareBrokerLost(int brokerId, boolean acceptDataLoss) {
     return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss));

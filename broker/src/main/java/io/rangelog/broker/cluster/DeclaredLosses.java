@@ -11,6 +11,11 @@ public record DeclaredLosses(LossDeclarations declarations) {
   public static final DeclaredLosses NONE =
       new DeclaredLosses(LossDeclarations.getDefaultInstance());
 
+  /** Returns a value that is equal on brokers with equal declarations. */
+  public long computeHash() {
+    return Hashes.hashKey(declarations.toByteArray());
+  }
+
   public boolean isLost(long diskId) {
     return declarations.getLostDiskIdsList().contains(diskId);
   }

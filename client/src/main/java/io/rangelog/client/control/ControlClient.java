@@ -150,6 +150,7 @@ public final class ControlClient {
           case TLS_FAILED -> ErrorCode.TLS_FAILED;
           case INSUFFICIENT_REDUNDANCY -> ErrorCode.INSUFFICIENT_REDUNDANCY;
           case DATA_LOSS_NOT_ACCEPTED -> ErrorCode.DATA_LOSS_NOT_ACCEPTED;
+          case ACCEPTANCE_TIMEOUT -> ErrorCode.TIMEOUT;
           case RESOURCE_EXHAUSTED -> ErrorCode.RESOURCE_EXHAUSTED;
           case WRONG_CLUSTER -> ErrorCode.WRONG_CLUSTER;
           default -> ErrorCode.INTERNAL;

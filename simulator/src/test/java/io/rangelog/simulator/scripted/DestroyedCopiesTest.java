@@ -1,7 +1,9 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
@@ -48,6 +50,7 @@ class DestroyedCopiesTest {
   private static final int DATA_LOST = -1;
 
   private Scheduler scheduler;
+  private FrameRules frameRules;
   private ClusterModel model;
   private SimulatedCluster cluster;
   private RangelogClient client;
@@ -240,11 +243,67 @@ class DestroyedCopiesTest {
     assertThat(readSequences()).containsExactly(DATA_LOST, 0);
   }
 
+  @SeededTest
+  void retryIsStoredAsSoonAsTheLastAcceptanceHasReturned(long seed) {
+    startCluster(seed);
+    destroyClosedStream(List.of());
+
+    declareLosses(replicaIds);
+
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
+  }
+
+  @SeededTest
+  void retryIsStoredAsSoonAsTheLossOfItsShardMajorityIsAccepted(long seed) {
+    startCluster(seed);
+    List<Integer> memberIds =
+        awaitResult(client.getAdmin().getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
+    List<Integer> lostMemberIds = memberIds.subList(2, 5);
+    destroyClosedStream(lostMemberIds);
+
+    declareLosses(replicaIds);
+    declareLosses(lostMemberIds);
+
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @Test
+  void acceptanceTimesOutWhileItsTruncationIsBlocked() {
+    startCluster(1);
+    destroyClosedStream(List.of());
+    FrameRules.Rule searches = frameRules.hold(Frames.hasCommand(StreamCommand::hasClose));
+    declareLosses(replicaIds.subList(0, 2));
+
+    CompletableFuture<?> call = client.getAdmin().declareBrokerLostAsync(replicaIds.getLast(), true);
+    scheduler.runFor(Duration.ofSeconds(25).toNanos());
+
+    assertThatThrownBy(() -> awaitResult(call))
+        .hasMessageContaining("TIMEOUT")
+        .hasMessageContaining("shards [0] have not applied it");
+    searches.release();
+    declareLosses(List.of(replicaIds.getLast()));
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
+  }
+
+  /** Loses record 0 and the brokers {@code otherIds}, while the keys serve on another stream. */
+  private void destroyClosedStream(List<Integer> otherIds) {
+    handOffTopic(replicaIds);
+    sendRecord(0);
+    handOffTopic(survivorIds);
+    sendRecord(1);
+    scheduler.runFor(Duration.ofSeconds(2).toNanos());
+    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    otherIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+  }
+
   private void startCluster(long seed) {
     SimulationScenario scenario =
         new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);
     SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+    frameRules = new FrameRules(network);
     model = new ClusterModel(new History(), scheduler::getNowNanos);
     model.allowFillerBlocks();
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
@@ -329,10 +388,14 @@ class DestroyedCopiesTest {
 
   private void acceptLosses(List<Integer> brokerIds) {
     scheduler.runFor(Duration.ofSeconds(5).toNanos());
+    declareLosses(brokerIds);
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+  }
+
+  private void declareLosses(List<Integer> brokerIds) {
     for (int brokerId : brokerIds) {
       awaitResult(client.getAdmin().declareBrokerLostAsync(brokerId, /* acceptDataLoss= */ true));
     }
-    scheduler.runFor(Duration.ofSeconds(5).toNanos());
   }
 
   private SendResult sendRecord(int sequence) {

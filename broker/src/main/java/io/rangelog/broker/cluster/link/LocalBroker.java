@@ -5,7 +5,6 @@ import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.consensus.raft.MemberId;
-import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.runtime.EventLoop;
@@ -119,8 +118,7 @@ public final class LocalBroker {
 
   public void setLosses(DeclaredLosses newLosses) {
     losses = newLosses;
-    long hash = Hashes.hashKey(losses.declarations().toByteArray());
-    sender = sender.toBuilder().setLossDeclarationsHash(hash).build();
+    sender = sender.toBuilder().setLossDeclarationsHash(losses.computeHash()).build();
   }
 
   public BrokerEndpoint getEndpoint() {

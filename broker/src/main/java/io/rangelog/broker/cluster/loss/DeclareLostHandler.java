@@ -53,7 +53,17 @@ public final class DeclareLostHandler {
                     ControlRequest.newBuilder()
                         .setGetHealth(GetHealth.getDefaultInstance())
                         .build(),
-                    response -> declareLost(request, probeNanos, response.getHealth(), responder)));
+                    response -> declareLost(request, probeNanos, response.getHealth(), result -> sendResponse(request, result, responder))));
+  }
+
+  private void sendResponse(
+      DeclareBrokerLost request, ControlResponse response, Consumer<ControlResponse> responder) {
+    if (request.getAcceptDataLoss() && response.hasBrokerLost()) {
+      new AcceptanceWait(environment.local(), requests, request.getBrokerId(), response, responder)
+          .pollHealth();
+    } else {
+      responder.accept(response);
+    }
   }
 
   private void declareLost(

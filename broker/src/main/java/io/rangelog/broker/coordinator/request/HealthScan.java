@@ -75,6 +75,7 @@ final class HealthScan {
   private final Health.Builder health = Health.newBuilder();
   private final Health.Shard.Builder totals = Health.Shard.newBuilder();
   private final Health.Roles.Builder roles = Health.Roles.newBuilder();
+  private final Health.LossProgress.Builder lossProgress = Health.LossProgress.newBuilder();
 
   /** Most of a long history is complete, on few distinct replica lists. */
   private final Map<List<ReplicaId>, Verdict> completeVerdicts = new HashMap<>();
@@ -100,6 +101,9 @@ final class HealthScan {
             cluster.getBrokerIds().stream()
                 .filter(id -> cluster.isAlive(id) && !cluster.isDraining(id))
                 .toList());
+    lossProgress
+        .setDeclarationsHash(services.brokers().getLosses().computeHash())
+        .setPending(hasPendingRecovery());
   }
 
   void addTopic(Topic topic) {
@@ -174,9 +178,25 @@ final class HealthScan {
     if (stoppedIds.isEmpty() && services.metadata().getShard() == 0) {
       addLowDisks();
     }
+    // A truncation during the scan has started the recoveries that change the producer scope.
+    totals.setLossProgress(lossProgress.setPending(lossProgress.getPending() || hasPendingRecovery()));
     return health
         .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
         .build();
+  }
+
+  /** Returns whether, after an accepted loss, a stream needs a recovery that awaits no disk. */
+  private boolean hasPendingRecovery() {
+    return services.brokers().getLosses().hasAcceptance()
+        && services.metadata().getTopics().stream()
+            .flatMap(topic -> topic.getOpenStreams().stream())
+            .anyMatch(
+                stream -> {
+                  DiskWait wait = findWait(stream);
+                  return wait == null
+                      ? assignments.isRecovering(stream)
+                      : wait.getBrokerIdsCount() == 0;
+                });
   }
 
   private void addOpenStream(TopicScan scan, OpenStream stream) {
@@ -353,6 +373,12 @@ final class HealthScan {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
         finding.addWait(truncations.describeWait(stream, verdict.missingIds()));
+      }
+      boolean lacksProvenCopy =
+          verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE
+              || verdict.missingIds().size() == stream.replicas().size();
+      if (lacksProvenCopy && truncations.isTruncationPending(stream)) {
+        lossProgress.setPending(true);
       }
       if (verdict.hasUnusedRack()) {
         finding.setError(SHARED_RACK_ERROR);

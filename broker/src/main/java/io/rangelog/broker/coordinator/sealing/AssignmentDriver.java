@@ -115,6 +115,10 @@ public final class AssignmentDriver {
         && cluster.countAlive(stream.getBrokerIds()) >= stream.getMajorityCount();
   }
 
+  public boolean isRecovering(OpenStream stream) {
+    return recoveries.isRecovering(stream);
+  }
+
   public @Nullable DiskWait findWait(OpenStream stream) {
     return recoveries.findWait(stream);
   }

@@ -54,6 +54,17 @@ public final class SurvivingCopies {
         .toList();
   }
 
+  /** Returns whether every disk whose reply is missing belongs to a running broker. */
+  boolean canCompleteSearch() {
+    return getUnsearchedBrokerIds().stream().allMatch(brokers.getView()::isAlive)
+        && replicas.stream()
+            .filter(replica -> getAwaitedBrokerIds().contains(replica.brokerId()))
+            .allMatch(
+                replica ->
+                    brokers.getView().isAlive(replica.brokerId())
+                        && brokers.getCurrentReplica(replica).equals(replica));
+  }
+
   /** Returns an unlisted copy that is longer than all listed ones. */
   Optional<ReplicaId> findLongerUnlistedCopy() {
     long endPosition = getEndPosition();

@@ -71,6 +71,21 @@ public final class TruncationDriver {
         wait.build(), brokers, stream.replicas(), shortReplicas::contains);
   }
 
+  /**
+   * Returns whether {@code stream}, which has no known complete copy, may be truncated without a
+   * further declaration or the return of a broker.
+   */
+  public boolean isTruncationPending(ClosedStream stream) {
+    scanIfLossesChanged();
+    BrokerTracker brokers = services.brokers();
+    SurvivingCopies copies =
+        copiesByStreamId.getOrDefault(
+            stream.streamId(), new SurvivingCopies(brokers, stream.replicas()));
+    return (isLossAccepted(stream) || mayBeDeleted(stream))
+        && copies.canCompleteSearch()
+        && (!copies.getAwaitedBrokerIds().isEmpty() || mayTruncate(stream, copies.getEndPosition()));
+  }
+
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
     scanIfLossesChanged();
     ReplicaId replica = ReplicaId.fromIdentity(sender);
@@ -179,11 +194,14 @@ public final class TruncationDriver {
         && stream.replicas().stream().noneMatch(services.brokers()::isDeclaredLost);
   }
 
+  private boolean mayTruncate(ClosedStream stream, long endPosition) {
+    return endPosition == 0 || (endPosition < stream.endPosition() && isLossAccepted(stream));
+  }
+
   private void truncateIfDecided(ClosedStream stream) {
     SurvivingCopies copies = getCopies(stream);
     long endPosition = copies.getEndPosition();
-    if (!copies.getAwaitedBrokerIds().isEmpty()
-        || (endPosition > 0 && (endPosition >= stream.endPosition() || !isLossAccepted(stream)))) {
+    if (!copies.getAwaitedBrokerIds().isEmpty() || !mayTruncate(stream, endPosition)) {
       return;
     }
     Optional<ReplicaId> longerCopy = copies.findLongerUnlistedCopy();

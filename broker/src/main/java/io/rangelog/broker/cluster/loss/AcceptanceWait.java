@@ -1,0 +1,98 @@
+package io.rangelog.broker.cluster.loss;
+
+import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Delays the response to an acceptance until every shard has applied it, or awaits another disk.
+ * Until then, a leader may answer the retry of a lost record from producer rows that list it.
+ */
+final class AcceptanceWait {
+  private static final long POLL_INTERVAL_NANOS = 100_000_000;
+
+  /** Below the default request timeout of a client, which then receives the reason. */
+  private static final long TIMEOUT_SECONDS = 20;
+
+  private final LocalBroker local;
+  private final RequestRouter requests;
+  private final int declaredBrokerId;
+  private final ControlResponse response;
+  private final Consumer<ControlResponse> responder;
+  private final long deadlineNanos;
+
+  AcceptanceWait(
+      LocalBroker local,
+      RequestRouter requests,
+      int declaredBrokerId,
+      ControlResponse response,
+      Consumer<ControlResponse> responder) {
+    this.local = local;
+    this.requests = requests;
+    this.declaredBrokerId = declaredBrokerId;
+    this.response = response;
+    this.responder = responder;
+    this.deadlineNanos = local.getUptimeNanos() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+  }
+
+  void pollHealth() {
+    requests.routeRequest(
+        ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()).build(),
+        report -> onHealth(report.getHealth()));
+  }
+
+  private void onHealth(Health health) {
+    List<Integer> pendingShards = listPendingShards(health);
+    if (pendingShards.isEmpty()) {
+      responder.accept(response);
+    } else if (local.getUptimeNanos() < deadlineNanos) {
+      local.getLoop().schedule(POLL_INTERVAL_NANOS, this::pollHealth);
+    } else {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.ACCEPTANCE_TIMEOUT,
+              ("the loss of broker %d is accepted, but the shards %s have not applied it within %d s;"
+                      + " do not resend lost records while 'cluster status' reports unavailable data")
+                  .formatted(declaredBrokerId, pendingShards, TIMEOUT_SECONDS)));
+    }
+  }
+
+  private List<Integer> listPendingShards(Health health) {
+    long declarationsHash = local.getLosses().computeHash();
+    Stream<Integer> applyingShards =
+        health.getShardsList().stream()
+            .filter(Health.Shard::hasLossProgress)
+            .filter(
+                shard ->
+                    shard.getLossProgress().getPending()
+                        || shard.getLossProgress().getDeclarationsHash() != declarationsHash)
+            .map(Health.Shard::getShard);
+    List<Finding> outages =
+        health.getFindingsList().stream()
+            .filter(finding -> finding.getKind() == Finding.Kind.METADATA_UNAVAILABLE)
+            .toList();
+    // A shard may depend on the registry, so the wait of any group can explain its outage.
+    Stream<Integer> recoveringShards =
+        outages.stream().anyMatch(this::needsFurtherDeclaration)
+            ? Stream.empty()
+            : outages.stream().map(Finding::getShard).filter(shard -> shard >= 0);
+    return Stream.concat(applyingShards, recoveringShards).distinct().sorted().toList();
+  }
+
+  /** A wait that names a broker without an undeclared disk predates the declaration. */
+  private boolean needsFurtherDeclaration(Finding finding) {
+    List<Integer> awaitedIds = finding.getWait().getBrokerIdsList();
+    return !awaitedIds.isEmpty()
+        && (response.getBrokerLost().getPresentDiskKept() || !awaitedIds.contains(declaredBrokerId));
+  }
+}
