@@ -116,6 +116,7 @@ final class RebuildChanges {
               addLostStream(topic, successor.getMembers(), intervals, gaps);
               openSuccessor(topic, successor, intervals, previousStreams, startPosition);
             });
+    topic.addUnprovenTails(change.getUnprovenTailsList());
     topic.producerScopes.startRebuildOfAllKeys(
         topic.getLostRuns().getFirst(), topic.lossEpoch, startPosition);
     HistoryChanges history = new HistoryChanges(metadata, editor, editor.getWallClockNanos());

@@ -116,6 +116,7 @@ public final class SnapshotDecoder {
     for (IntervalPosition bound : encoded.getExpiryBoundsList()) {
       topic.expiryBounds.put(HashInterval.fromProto(bound.getInterval()), bound.getPosition());
     }
+    topic.unprovenTails.addAll(encoded.getUnprovenTailsList());
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {

@@ -73,6 +73,7 @@ public final class SnapshotEncoder {
             .setSettingsVersion(topic.settingsVersion)
             .setEarlierExpiredPosition(topic.earlierExpiredPosition)
             .setRecoveryLog(topic.recoveryLog)
+            .addAllUnprovenTails(topic.unprovenTails)
             .addAllExpiryBounds(encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)

@@ -2,6 +2,8 @@ package io.rangelog.broker.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalLong;
+import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
@@ -44,6 +46,7 @@ public final class Topic {
   final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
   final IntervalMap<Long> floors = new IntervalMap<>();
   final IntervalMap<Long> expiryBounds = new IntervalMap<>();
+  final List<Snapshot.Run> unprovenTails = new ArrayList<>(0);
   final LinkedHashMap<Long, ForcedRequest> forcedRequests = new LinkedHashMap<>();
 
   // Derived from the streams, and therefore not part of a snapshot.
@@ -242,6 +245,29 @@ public final class Topic {
     return lostRuns.stream()
         .sorted(Comparator.comparingLong(Run::startPosition).thenComparing(Run::interval))
         .toList();
+  }
+
+  /**
+   * Returns the start of the unproven tail that {@code lostRun} follows, if any. A forgotten
+   * recovery may have discarded that tail, and its successor may have stored records at the same
+   * positions.
+   */
+  public OptionalLong findUnprovenStart(Run lostRun) {
+    return unprovenTails.stream()
+        .filter(tail -> precedesRun(tail, lostRun))
+        .mapToLong(Snapshot.Run::getStartPosition)
+        .min();
+  }
+
+  /** Adds the tails of a rebuild, and keeps only those that a retained lost run follows. */
+  void addUnprovenTails(List<Snapshot.Run> tails) {
+    unprovenTails.addAll(tails);
+    unprovenTails.removeIf(tail -> lostRuns.stream().noneMatch(run -> precedesRun(tail, run)));
+  }
+
+  private static boolean precedesRun(Snapshot.Run tail, Run run) {
+    return tail.getEndPosition() == run.startPosition()
+        && HashInterval.fromProto(tail.getInterval()).overlaps(run.interval());
   }
 
   /** Returns the known bytes of the closed streams, counting one copy of each. */

@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.Messages;
@@ -72,6 +73,11 @@ final class FakeShard implements ShardStateMachine<Integer> {
           context.propose(request.getTopicName().getBytes(UTF_8), _ -> answer.run());
         } else if (request.hasListTopics()) {
           context.confirmLeadership(answer);
+        } else if (request.hasGetHealth()) {
+          Health.Builder health = Health.newBuilder();
+          health.addShardsBuilder().setShard(request.getShard());
+          context.confirmLeadership(
+              () -> responder.accept(ControlResponse.newBuilder().setHealth(health).build()));
         } else {
           unansweredCount++;
         }

@@ -64,7 +64,6 @@ final class LossTracker {
       return Optional.empty();
     }
     IntervalMap<Long> lossEnds = computeLossEnds();
-    long startPosition = PositionLines.findMinPosition(progress.getPositions(stoppedIntervals));
     long endPosition = StartResolver.findMaxPosition(lossEnds);
     if (lostRuns.stream().anyMatch(run -> run.getStartPosition() < endPosition && isAhead(run))) {
       return Optional.empty();
@@ -73,7 +72,7 @@ final class LossTracker {
         "records of topic '%s' that were appended between %s and %s may have been lost with their disks"
             .formatted(
                 start.topicName(),
-                Instant.ofEpochSecond(0, startPosition),
+                Instant.ofEpochSecond(0, computeLossStart()),
                 Instant.ofEpochSecond(0, endPosition));
     IntervalMap<Long> resumeLine = PositionLines.mergeLines(computeConsumedLine(), lossEnds);
     return Optional.of(
@@ -81,12 +80,29 @@ final class LossTracker {
             detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
   }
 
+  /** Returns the position above which the stopped keys may lack records. */
+  private long computeLossStart() {
+    IntervalMap<Long> positions = progress.getPositions(stoppedIntervals);
+    return lostRuns.stream()
+        .filter(TopicState.Run::hasLossStartPosition)
+        .filter(
+            run ->
+                positions.getEntries(getInterval(run)).stream()
+                    .anyMatch(entry -> containsNextPosition(run, entry.value())))
+        .mapToLong(TopicState.Run::getLossStartPosition)
+        .reduce(PositionLines.findMinPosition(positions), Math::min);
+  }
+
+  private static boolean containsNextPosition(TopicState.Run run, long position) {
+    return run.getStartPosition() <= position && position < run.getEndPosition();
+  }
+
   /** Returns, for each stopped key, the position after its loss. */
   private IntervalMap<Long> computeLossEnds() {
     IntervalMap<Long> lossEnds = progress.getPositions(stoppedIntervals);
     for (TopicState.Run run : lostRuns) {
       for (IntervalMap.Entry<Long> entry : lossEnds.getEntries(getInterval(run))) {
-        if (run.getStartPosition() <= entry.value() && entry.value() < run.getEndPosition()) {
+        if (containsNextPosition(run, entry.value())) {
           lossEnds.put(entry.interval(), run.getEndPosition());
         }
       }

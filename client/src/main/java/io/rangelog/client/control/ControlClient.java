@@ -406,7 +406,11 @@ public final class ControlClient {
           !open && links.iterator().next() == this
               ? context.config().requestTimeout().toNanos()
               : LINK_LINGER_NANOS + context.network().getMaxUsualHandshakeNanos();
-      if (!calls.isEmpty() && loop.getMonotonicNanos() - retirementNanos < lingerNanos) {
+      // No other link can deliver the response to a pinned call.
+      boolean hasPinnedCall =
+          calls.values().stream().anyMatch(call -> call.link == this && call.isPinnedToLink());
+      if (hasPinnedCall
+          || (!calls.isEmpty() && loop.getMonotonicNanos() - retirementNanos < lingerNanos)) {
         loop.schedule(LINGER_CHECK_INTERVAL_NANOS, () -> closeAfterLinger(retirementNanos));
       } else {
         close();

@@ -2,6 +2,7 @@ package io.rangelog.simulator.loss;
 
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.simulator.history.History;
@@ -23,10 +24,10 @@ final class ReadLog {
   /** A record with the append time that the client reported. */
   record Delivery(SentRecord record, long position) {}
 
-  /** One {@code DATA_LOST}, which skips each key's positions in (start, end]. */
-  private record LossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
+  /** One {@code DATA_LOST}, which skips each key's positions in (start, end], and names (reported start, end] as possibly lost. */
+  private record LossReport(IntervalMap<Long> reportedStarts, IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
     boolean covers(long keyHash, long position) {
-      Long start = startPositions.get(keyHash);
+      Long start = reportedStarts.get(keyHash);
       Long end = endPositions.get(keyHash);
       return end != null && position <= end && (start == null || start < position);
     }
@@ -81,7 +82,12 @@ final class ReadLog {
 
   /** A key that is missing from {@code startPositions} has an unknown start. */
   void addLossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
-    reports.add(new LossReport(startPositions, endPositions));
+    reports.add(new LossReport(startPositions, startPositions, endPositions));
+  }
+
+  /** Logs the {@code error} of a consumer at {@code cursor}. */
+  void addLossReport(DataLostException error, Cursor cursor) {
+    reports.add(new LossReport(ReportedLosses.computeStartPositions(error, cursor), decodePositions(cursor), decodePositions(error.getResumeCursor())));
   }
 
   static IntervalMap<Long> decodePositions(Cursor cursor) {

@@ -76,9 +76,7 @@ final class ResumingReader {
       consumer.pollNow().forEach(received -> log.addRecord(history, received));
     } catch (DataLostException e) {
       history.requireAcceptedLoss(e);
-      log.addLossReport(
-          ReadLog.decodePositions(consumer.getCursor()),
-          ReadLog.decodePositions(e.getResumeCursor()));
+      log.addLossReport(e, consumer.getCursor());
       consumer.close();
       openConsumer(StartPosition.after(e.getResumeCursor()));
       return;

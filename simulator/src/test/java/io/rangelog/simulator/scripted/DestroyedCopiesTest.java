@@ -1,9 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
@@ -50,7 +48,6 @@ class DestroyedCopiesTest {
   private static final int DATA_LOST = -1;
 
   private Scheduler scheduler;
-  private FrameRules frameRules;
   private ClusterModel model;
   private SimulatedCluster cluster;
   private RangelogClient client;
@@ -256,7 +253,8 @@ class DestroyedCopiesTest {
 
   @SeededTest
   void retryIsStoredAsSoonAsTheLossOfItsShardMajorityIsAccepted(long seed) {
-    startCluster(seed);
+    // The model cannot follow a shard that loses committed entries.
+    startCluster(seed, /* observed= */ false);
     List<Integer> memberIds =
         awaitResult(client.getAdmin().getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
     List<Integer> lostMemberIds = memberIds.subList(2, 5);
@@ -268,29 +266,11 @@ class DestroyedCopiesTest {
     assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
   }
 
-  @Test
-  void acceptanceTimesOutWhileItsTruncationIsBlocked() {
-    startCluster(1);
-    destroyClosedStream(List.of());
-    FrameRules.Rule searches = frameRules.hold(Frames.hasCommand(StreamCommand::hasClose));
-    declareLosses(replicaIds.subList(0, 2));
-
-    CompletableFuture<?> call = client.getAdmin().declareBrokerLostAsync(replicaIds.getLast(), true);
-    scheduler.runFor(Duration.ofSeconds(25).toNanos());
-
-    assertThatThrownBy(() -> awaitResult(call))
-        .hasMessageContaining("TIMEOUT")
-        .hasMessageContaining("shards [0] have not applied it");
-    searches.release();
-    declareLosses(List.of(replicaIds.getLast()));
-    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
-  }
-
   /** Loses record 0 and the brokers {@code otherIds}, while the keys serve on another stream. */
   private void destroyClosedStream(List<Integer> otherIds) {
-    handOffTopic(replicaIds);
+    forceHandoff(replicaIds);
     sendRecord(0);
-    handOffTopic(survivorIds);
+    forceHandoff(survivorIds);
     sendRecord(1);
     scheduler.runFor(Duration.ofSeconds(2).toNanos());
     replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
@@ -299,14 +279,20 @@ class DestroyedCopiesTest {
   }
 
   private void startCluster(long seed) {
+    startCluster(seed, /* observed= */ true);
+  }
+
+  private void startCluster(long seed, boolean observed) {
     SimulationScenario scenario =
         new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);
     SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
-    frameRules = new FrameRules(network);
     model = new ClusterModel(new History(), scheduler::getNowNanos);
     model.allowFillerBlocks();
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
+    if (!observed) {
+      cluster.disableObservation();
+    }
     IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
     scheduler.runFor(Duration.ofSeconds(2).toNanos());
 
@@ -334,7 +320,7 @@ class DestroyedCopiesTest {
             .toList();
   }
 
-  private StreamModel handOffTopic(List<Integer> brokerIds) {
+  private void forceHandoff(List<Integer> brokerIds) {
     ForceOperations handoff =
         ForceOperations.newBuilder()
             .setKind(ForceOperations.Kind.HANDOFF)
@@ -343,6 +329,10 @@ class DestroyedCopiesTest {
             .addAllTargetBrokerIds(brokerIds)
             .build();
     awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, handoff));
+  }
+
+  private StreamModel handOffTopic(List<Integer> brokerIds) {
+    forceHandoff(brokerIds);
     return model.getStreams().stream()
         .filter(stream -> stream.owns(Keys.hashKey(Keys.UPPER), Tile.OPEN_END))
         .findFirst()

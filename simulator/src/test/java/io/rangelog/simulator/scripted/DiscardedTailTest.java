@@ -3,6 +3,10 @@ package io.rangelog.simulator.scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import io.rangelog.simulator.loss.ReportedLosses;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -57,6 +61,8 @@ class DiscardedTailTest {
           scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
   private final BrokerHost leader;
   private final List<BrokerHost> followers;
+  private final Map<Integer, Instant> appendTimesBySequence = new LinkedHashMap<>();
+  private final List<DataLostException> lossErrors = new ArrayList<>();
   private int clientCount;
 
   private record Read(List<Integer> sequences, Cursor cursor) {}
@@ -163,6 +169,34 @@ class DiscardedTailTest {
     assertThat(readTopic(StartPosition.after(cursor)).sequences()).containsExactly(1);
   }
 
+  @Test
+  void reportedLossCoversALostRecordBelowTheEndOfTheDiscardedTail() {
+    // The step puts the tail above the successor's record.
+    long stepNanos = Duration.ofMinutes(1).toNanos();
+    cluster.getBrokers().forEach(broker -> broker.stepClock(stepNanos));
+    FrameRules.Rule appends = appendOnlyOnLeader(1);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-stepNanos));
+    appends.release();
+    readPastDiscardedTail();
+    Instant lostTime = appendTimesBySequence.get(2);
+
+    followers.forEach(BrokerHost::destroy);
+    startBrokers(List.of(leader));
+    for (BrokerHost follower : followers) {
+      await(createClient().getAdmin().declareBrokerLostAsync(follower.getBrokerId(), true));
+    }
+
+    assertThat(readTopic(StartPosition.earliest()).sequences()).containsExactly(0, 1);
+    assertThat(appendTimesBySequence.get(1)).isAfter(lostTime);
+    assertThat(lossErrors).hasSize(1);
+    assertThat(ReportedLosses.parseStart(lossErrors.getFirst())).isBefore(lostTime);
+    assertThat(await(createClient().getAdmin().describeTopicAsync(TOPIC, false)).getLostRunsList())
+        .singleElement()
+        .matches(TopicState.Run::hasLossStartPosition)
+        .matches(run -> Instant.ofEpochSecond(0, run.getLossStartPosition()).isBefore(lostTime));
+  }
+
   /** Sends a record from a client that then ends. Returns the rule that holds its block. */
   private FrameRules.Rule appendOnlyOnLeader(int sequence) {
     FrameRules.Rule appends = frameRules.hold(Frames.hasType(FrameType.STREAM_APPEND));
@@ -237,10 +271,12 @@ class DiscardedTailTest {
     for (int pollCount = 0; pollCount < 100 && !consumer.isAtEnd(); pollCount++) {
       runFor(Duration.ofMillis(100));
       try {
-        consumer
-            .pollNow()
-            .forEach(each -> sequences.add(Integer.valueOf(new String(each.getValue(), UTF_8))));
+        for (ConsumerRecord record : consumer.pollNow()) {
+          sequences.add(Integer.valueOf(new String(record.getValue(), UTF_8)));
+          appendTimesBySequence.put(sequences.getLast(), record.getAppendTime());
+        }
       } catch (DataLostException e) {
+        lossErrors.add(e);
         StartPosition resumed = StartPosition.after(e.getResumeCursor());
         consumer = await(client.createConsumerAsync(TOPIC, resumed, options));
       }

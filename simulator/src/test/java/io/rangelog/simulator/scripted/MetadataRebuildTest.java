@@ -465,18 +465,51 @@ class MetadataRebuildTest {
     memberIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
     CompletableFuture<SendResult> send = startSend(0, Keys.UPPER);
     runForSeconds(5);
-    memberIds.forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
+    CompletableFuture<?> acceptance = startLastAcceptance();
+    runForSeconds(2);
     CompletableFuture<List<String>> topics = admin.listTopicsAsync();
 
     runForSeconds(8);
     assertThat(fetches.hasMatched()).isTrue();
     assertThat(topics).isNotDone();
+    assertThat(acceptance).isNotDone();
 
     fetches.release();
+    awaitResult(acceptance);
     assertThat(awaitResult(topics)).containsExactly(TOPIC_NAME);
     network.setInterceptor(null);
     awaitResult(send);
     assertThat(readSequences(Keys.UPPER)).containsOnlyOnce(0);
+  }
+
+  @Test
+  void acceptanceTimesOutWhileTheRebuildIsBlocked() {
+    startCluster(1);
+    createTopic(firstIds);
+    FrameRules rules = new FrameRules(network);
+    rules.hold(Frames.hasType(FrameType.STREAM_APPEND).and(Frames.isFrom(firstIds.getFirst())));
+    FrameRules.Rule fetches = rules.hold(Frames.hasType(FrameType.TRANSFER_REQUEST));
+    memberIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    var _ = startSend(0, Keys.UPPER);
+    runForSeconds(5);
+
+    CompletableFuture<?> acceptance = startLastAcceptance();
+    runForSeconds(28);
+
+    assertThat(acceptance).isCompletedExceptionally();
+    assertThat(acceptance.exceptionNow())
+        .hasMessageContaining("TIMEOUT")
+        .hasMessageContaining("shards [0] have not applied it");
+    fetches.release();
+    assertThat(awaitResult(admin.listTopicsAsync())).containsExactly(TOPIC_NAME);
+  }
+
+  /** Accepts the loss of each member of the shard, and returns the call for the last one. */
+  private CompletableFuture<?> startLastAcceptance() {
+    memberIds
+        .subList(0, memberIds.size() - 1)
+        .forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
+    return admin.declareBrokerLostAsync(memberIds.getLast(), true);
   }
 
   @SeededTest

@@ -216,6 +216,7 @@ public final class RebuildPlanner {
             .sorted(Comparator.comparingLong(StreamEvidence::getEndPosition))
             .toList()) {
       List<Run> streamRuns = runsByStreamId.getOrDefault(stream.getStreamId(), List.of());
+      addUnprovenTails(reopening, stream, streamRuns);
       if (!stream.isForgotten()) {
         reopening.addOpenStreams(createAdoption(topicId, stream, streamRuns));
       } else if (!streamRuns.isEmpty() || !stream.hasRecords()) {
@@ -231,6 +232,24 @@ public final class RebuildPlanner {
     addSuccessors(reopening, streams, lastOwnerIds);
     addExpiryBounds(reopening, record, streams, runs);
     changes.add(Change.newBuilder().setReopenTopic(reopening));
+  }
+
+  /** A forgotten recovery may have closed the stream anywhere above its committed position. */
+  private static void addUnprovenTails(
+      Change.ReopenTopic.Builder reopening, StreamEvidence stream, List<Run> runs) {
+    if (!stream.hasUndecidedEnd()) {
+      return;
+    }
+    long committedPosition = stream.computeCommittedPosition(Set.of());
+    for (Run run : runs) {
+      if (run.endPosition() > committedPosition) {
+        reopening
+            .addUnprovenTailsBuilder()
+            .setInterval(run.interval().toProto())
+            .setStartPosition(Math.max(run.startPosition(), committedPosition))
+            .setEndPosition(run.endPosition());
+      }
+    }
   }
 
   /**

@@ -43,7 +43,13 @@ public final class TopicDescriber {
     this.closures = closures;
   }
 
-  static TopicState.Run describeRun(Run run) {
+  static TopicState.Run describeLostRun(Topic topic, Run run) {
+    TopicState.Run.Builder description = describeRun(run).toBuilder();
+    topic.findUnprovenStart(run).ifPresent(description::setLossStartPosition);
+    return description.build();
+  }
+
+  private static TopicState.Run describeRun(Run run) {
     return TopicState.Run.newBuilder()
         .setInterval(run.interval().toProto())
         .setStartPosition(run.startPosition())
@@ -77,7 +83,7 @@ public final class TopicDescriber {
     List<Run> lostRuns = topic.getLostRuns();
     lostRuns.stream()
         .skip(Math.max(0, lostRuns.size() - MAX_CLOSED_STREAM_COUNT))
-        .forEach(run -> state.addLostRuns(describeRun(run)));
+        .forEach(run -> state.addLostRuns(describeLostRun(topic, run)));
     if (includeRanges) {
       long sizeBytes = 0;
       for (Range range : topic.getRanges()) {

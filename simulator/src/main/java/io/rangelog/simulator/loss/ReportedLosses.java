@@ -1,0 +1,46 @@
+package io.rangelog.simulator.loss;
+
+import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
+import io.rangelog.protocol.IntervalMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads from a {@code DATA_LOST} error where its possible loss starts. */
+public final class ReportedLosses {
+  private static final Pattern START_PATTERN = Pattern.compile("appended between (\\S+) and ");
+
+  private ReportedLosses() {}
+
+  /** Returns the earlier of the two times in the message of {@code error}. */
+  public static Instant parseStart(DataLostException error) {
+    Matcher matcher = START_PATTERN.matcher(String.valueOf(error.getMessage()));
+    if (!matcher.find()) {
+      throw new IllegalArgumentException("the message names no start time", error);
+    }
+    return Instant.parse(matcher.group(1));
+  }
+
+  /**
+   * Returns the positions of {@code cursor}, at which the consumer got {@code error}. If the
+   * message starts below those of all keys that the resume cursor advances, these keys start there.
+   */
+  static IntervalMap<Long> computeStartPositions(DataLostException error, Cursor cursor) {
+    long reportedStart = Duration.between(Instant.EPOCH, parseStart(error)).toNanos();
+    IntervalMap<Long> positions = ReadLog.decodePositions(cursor);
+    List<IntervalMap.Entry<Long>> advancedKeys =
+        ReadLog.decodePositions(error.getResumeCursor()).getEntries().stream()
+            .flatMap(
+                end ->
+                    positions.getEntries(end.interval()).stream()
+                        .filter(start -> start.value() < end.value()))
+            .toList();
+    if (advancedKeys.stream().allMatch(start -> reportedStart < start.value())) {
+      advancedKeys.forEach(start -> positions.put(start.interval(), reportedStart));
+    }
+    return positions;
+  }
+}
