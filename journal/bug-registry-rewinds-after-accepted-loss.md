@@ -16,6 +16,10 @@ accepted loss has heard every broker, and each frame spreads the newest version.
 
 **Test.** `LostRootTest#registryContinuesFromTheCacheOfASurvivorOnALaterDisk` and `#replacedDiskWithTheLastLogRegistersItself`.
 
+**A fork with the same cause.** Seed 30021162 at `a1434e10` halted a broker because two had committed different metadata. The rewound registry named only disks that were declared lost for the
+two brokers with a shard's logs. An emptied broker that had just registered therefore asked neither, and won the shard from its first entry. `MemberlessRootTest` shows that halt at `a1434e10` (its seed 3; seed 2
+stays unavailable), and passes with this fix. A first version of the test passed at `a1434e10` too: if all emptied brokers register at once, they take over the root group and register the survivors again.
+
 **Cost.** One more command after an accepted loss. A command's version now only has to rise, instead of rising by exactly one.
 
 **Wrong guess.** The seeds were first taken for [a shard without members](bug-memberless-shard-names-no-broker.md), which has the same finding in health.

@@ -17,7 +17,7 @@ class MemberlessRootTest {
   private static final int SHARD_COUNT = 4;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  @ValueSource(longs = {1, 2, 3})
   void shardsContinueFromTheLogsOnLaterDisks(long seed) {
     TestCluster cluster =
         new TestCluster(seed, BROKER_COUNT, SHARD_COUNT, TestCluster.SHORT_TIMEOUTS).startAll();
@@ -28,7 +28,10 @@ class MemberlessRootTest {
             .toList();
     assertThat(survivors).hasSize(2);
     for (TestBroker survivor : survivors) {
-      replaceDisks(cluster, List.of(survivor), survivor, /* acceptDataLoss= */ false);
+      wipeDisk(survivor);
+      survivor.startProcess();
+      cluster.runFor(10_000);
+      assertThat(cluster.declareLost(survivor, survivor.getBrokerId(), false).hasBrokerLost()).isTrue();
     }
     IntStream.range(0, 16).forEach(index -> cluster.writeName(survivors.getFirst(), "name" + index));
     cluster.runFor(1_000);
@@ -41,12 +44,19 @@ class MemberlessRootTest {
             .toList();
     assertThat(survivingNames).isNotEmpty();
 
-    replaceDisks(
-        cluster,
-        cluster.brokers.stream().filter(broker -> !survivors.contains(broker)).toList(),
-        survivors.getFirst(),
-        /* acceptDataLoss= */ true);
+    List<TestBroker> lost =
+        cluster.brokers.stream().filter(broker -> !survivors.contains(broker)).toList();
+    lost.forEach(MemberlessRootTest::wipeDisk);
+    // Too few return to take over the root group and register the survivors again.
+    lost.getLast().startProcess();
+    cluster.runFor(10_000);
+    for (TestBroker broker : lost) {
+      assertThat(cluster.declareLost(survivors.getFirst(), broker.getBrokerId(), true).hasBrokerLost()).isTrue();
+    }
+    cluster.runFor(10_000);
+    lost.subList(0, lost.size() - 1).forEach(TestBroker::startProcess);
 
+    cluster.waitUntilHealthy(20_000);
     assertThat(cluster.readNames(survivors.getFirst())).containsAll(survivingNames);
   }
 
@@ -54,19 +64,8 @@ class MemberlessRootTest {
     return broker.node.getMemberStatus().raftStatusesByGroup().containsKey(group);
   }
 
-  private static void replaceDisks(
-      TestCluster cluster, List<TestBroker> brokers, TestBroker recipient, boolean acceptDataLoss) {
-    for (TestBroker broker : brokers) {
-      broker.losePower();
-      broker.disk.wipe();
-    }
-    brokers.forEach(TestBroker::startProcess);
-    cluster.runFor(10_000);
-    for (TestBroker broker : brokers) {
-      assertThat(cluster.declareLost(recipient, broker.getBrokerId(), acceptDataLoss).hasBrokerLost())
-          .isTrue();
-    }
-    cluster.runFor(20_000);
-    cluster.waitUntilHealthy(20_000);
+  private static void wipeDisk(TestBroker broker) {
+    broker.losePower();
+    broker.disk.wipe();
   }
 }

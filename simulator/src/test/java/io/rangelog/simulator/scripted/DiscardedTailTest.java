@@ -171,12 +171,10 @@ class DiscardedTailTest {
 
   @Test
   void reportedLossCoversALostRecordBelowTheEndOfTheDiscardedTail() {
-    // The step puts the tail above the successor's record.
-    long stepNanos = Duration.ofMinutes(1).toNanos();
-    cluster.getBrokers().forEach(broker -> broker.stepClock(stepNanos));
     FrameRules.Rule appends = appendOnlyOnLeader(1);
     cluster.getBrokers().forEach(BrokerHost::crash);
-    cluster.getBrokers().forEach(broker -> broker.stepClock(-stepNanos));
+    // The step puts the successor's record below the end of the tail.
+    followers.forEach(broker -> broker.stepClock(-Duration.ofMinutes(1).toNanos()));
     appends.release();
     readPastDiscardedTail();
     Instant lostTime = appendTimesBySequence.get(2);
