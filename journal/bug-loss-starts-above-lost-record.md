@@ -7,7 +7,7 @@ producer that resends that span leaves the record out.
 
 **Cause.** A leader whose clock was ahead stopped with blocks that no follower had. A recovery closed its stream below them, and the successor stored the record at a position within
 that discarded tail. Three disks then went back to snapshots, which erased the recovery and the successor. The rebuild kept the leader's tail, as it must
-([those blocks might have been acknowledged](bug-discarded-records-return.md)), and the lost run started at its end. The code of `b338c3d7` derives the lost run in the same way.
+([those blocks might have been acknowledged](bug-discarded-records-return.md)), and the lost run started at its end. The test fails at `b338c3d7` too.
 
 **Fix.** A rebuild stores the *unproven tail* of each stream whose end no copy knows: the positions above the highest one that is known to be committed. The
 lost run that follows is reported from the start of that tail, in the error and in `topic describe`. The tiling and the resume cursor are unchanged, so the tail's records are still delivered, before the error.

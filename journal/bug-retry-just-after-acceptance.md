@@ -18,8 +18,8 @@ connection open until the response. It used to close that connection a few secon
 **Rejected.** A leader could refuse duplicates once it hears of an acceptance. It does not know which closed streams its rows came from, so every
 topic of the cluster would wait. It would also still answer wrongly until the declaration had reached it.
 
-**Test.** `DestroyedCopiesTest#retryIsStoredAsSoonAsTheLastAcceptanceHasReturned` and `#retryIsStoredAsSoonAsTheLossOfItsShardMajorityIsAccepted`, and
-`MetadataRebuildTest#acceptanceTimesOutWhileTheRebuildIsBlocked`.
+**Test.** `DestroyedCopiesTest#retryIsStoredAsSoonAsTheLastAcceptanceHasReturned` gets `DUPLICATE` at `b338c3d7`.
+`MetadataRebuildTest#acceptanceTimesOutWhileTheRebuildIsBlocked` covers the wait for a shard. A retry just after the loss of a shard's majority was stored without the fix too, so that window is known only from reading.
 
 **Cost.** The last command takes as long as the truncation or the shard's rebuild. It does not wait for the rebuild of producer rows, during which sends wait anyway.
 An unrelated recovery that is stuck without an awaited disk makes it fail with `TIMEOUT`.

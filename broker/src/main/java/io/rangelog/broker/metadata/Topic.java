@@ -2,12 +2,11 @@ package io.rangelog.broker.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.OptionalLong;
-import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.metadata.proto.ScopeChange;
+import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;

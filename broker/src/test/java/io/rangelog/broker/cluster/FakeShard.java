@@ -3,12 +3,12 @@ package io.rangelog.broker.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.protocol.proto.Health;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicList;
 import java.util.ArrayList;
 import java.util.List;

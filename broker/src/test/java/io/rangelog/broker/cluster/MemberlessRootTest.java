@@ -31,9 +31,11 @@ class MemberlessRootTest {
       wipeDisk(survivor);
       survivor.startProcess();
       cluster.runFor(10_000);
-      assertThat(cluster.declareLost(survivor, survivor.getBrokerId(), false).hasBrokerLost()).isTrue();
+      assertThat(cluster.declareLost(survivor, survivor.getBrokerId(), false).hasBrokerLost())
+          .isTrue();
     }
-    IntStream.range(0, 16).forEach(index -> cluster.writeName(survivors.getFirst(), "name" + index));
+    IntStream.range(0, 16)
+        .forEach(index -> cluster.writeName(survivors.getFirst(), "name" + index));
     cluster.runFor(1_000);
     assertThat(survivors).noneMatch(survivor -> isMember(survivor, ClusterView.ROOT_GROUP));
     List<String> survivingNames =
@@ -51,7 +53,9 @@ class MemberlessRootTest {
     lost.getLast().startProcess();
     cluster.runFor(10_000);
     for (TestBroker broker : lost) {
-      assertThat(cluster.declareLost(survivors.getFirst(), broker.getBrokerId(), true).hasBrokerLost()).isTrue();
+      assertThat(
+              cluster.declareLost(survivors.getFirst(), broker.getBrokerId(), true).hasBrokerLost())
+          .isTrue();
     }
     cluster.runFor(10_000);
     lost.subList(0, lost.size() - 1).forEach(TestBroker::startProcess);

@@ -169,7 +169,10 @@ public final class Reports {
     return JsonNodeFactory.instance
         .objectNode()
         .put("interval", formatInterval(run.getInterval()))
-        .put("start", formatPosition(run.hasLossStartPosition() ? run.getLossStartPosition() : run.getStartPosition()))
+        .put(
+            "start",
+            formatPosition(
+                run.hasLossStartPosition() ? run.getLossStartPosition() : run.getStartPosition()))
         .put("end", formatPosition(run.getEndPosition()));
   }
 

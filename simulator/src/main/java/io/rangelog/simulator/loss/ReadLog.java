@@ -24,8 +24,14 @@ final class ReadLog {
   /** A record with the append time that the client reported. */
   record Delivery(SentRecord record, long position) {}
 
-  /** One {@code DATA_LOST}, which skips each key's positions in (start, end], and names (reported start, end] as possibly lost. */
-  private record LossReport(IntervalMap<Long> reportedStarts, IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
+  /**
+   * One {@code DATA_LOST}, which skips each key's positions in (start, end], and names (reported
+   * start, end] as possibly lost.
+   */
+  private record LossReport(
+      IntervalMap<Long> reportedStarts,
+      IntervalMap<Long> startPositions,
+      IntervalMap<Long> endPositions) {
     boolean covers(long keyHash, long position) {
       Long start = reportedStarts.get(keyHash);
       Long end = endPositions.get(keyHash);
@@ -87,7 +93,11 @@ final class ReadLog {
 
   /** Logs the {@code error} of a consumer at {@code cursor}. */
   void addLossReport(DataLostException error, Cursor cursor) {
-    reports.add(new LossReport(ReportedLosses.computeStartPositions(error, cursor), decodePositions(cursor), decodePositions(error.getResumeCursor())));
+    reports.add(
+        new LossReport(
+            ReportedLosses.computeStartPositions(error, cursor),
+            decodePositions(cursor),
+            decodePositions(error.getResumeCursor())));
   }
 
   static IntervalMap<Long> decodePositions(Cursor cursor) {

@@ -243,7 +243,13 @@ class DestroyedCopiesTest {
   @SeededTest
   void retryIsStoredAsSoonAsTheLastAcceptanceHasReturned(long seed) {
     startCluster(seed);
-    destroyClosedStream(List.of());
+    handOffTopic(replicaIds);
+    sendRecord(0);
+    handOffTopic(survivorIds);
+    sendRecord(1);
+    scheduler.runFor(Duration.ofSeconds(2).toNanos());
+    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
 
     declareLosses(replicaIds);
 
@@ -251,38 +257,7 @@ class DestroyedCopiesTest {
     assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
   }
 
-  @SeededTest
-  void retryIsStoredAsSoonAsTheLossOfItsShardMajorityIsAccepted(long seed) {
-    // The model cannot follow a shard that loses committed entries.
-    startCluster(seed, /* observed= */ false);
-    List<Integer> memberIds =
-        awaitResult(client.getAdmin().getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
-    List<Integer> lostMemberIds = memberIds.subList(2, 5);
-    destroyClosedStream(lostMemberIds);
-
-    declareLosses(replicaIds);
-    declareLosses(lostMemberIds);
-
-    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
-  }
-
-  /** Loses record 0 and the brokers {@code otherIds}, while the keys serve on another stream. */
-  private void destroyClosedStream(List<Integer> otherIds) {
-    forceHandoff(replicaIds);
-    sendRecord(0);
-    forceHandoff(survivorIds);
-    sendRecord(1);
-    scheduler.runFor(Duration.ofSeconds(2).toNanos());
-    replicaIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
-    otherIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
-    scheduler.runFor(Duration.ofSeconds(5).toNanos());
-  }
-
   private void startCluster(long seed) {
-    startCluster(seed, /* observed= */ true);
-  }
-
-  private void startCluster(long seed, boolean observed) {
     SimulationScenario scenario =
         new RunBuilder(seed).setBrokerCount(BROKER_COUNT).createScenario();
     scheduler = new Scheduler(seed);
@@ -290,9 +265,6 @@ class DestroyedCopiesTest {
     model = new ClusterModel(new History(), scheduler::getNowNanos);
     model.allowFillerBlocks();
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
-    if (!observed) {
-      cluster.disableObservation();
-    }
     IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
     scheduler.runFor(Duration.ofSeconds(2).toNanos());
 
@@ -320,7 +292,7 @@ class DestroyedCopiesTest {
             .toList();
   }
 
-  private void forceHandoff(List<Integer> brokerIds) {
+  private StreamModel handOffTopic(List<Integer> brokerIds) {
     ForceOperations handoff =
         ForceOperations.newBuilder()
             .setKind(ForceOperations.Kind.HANDOFF)
@@ -329,10 +301,6 @@ class DestroyedCopiesTest {
             .addAllTargetBrokerIds(brokerIds)
             .build();
     awaitResult(client.getAdmin().forceOperationsAsync(TOPIC_NAME, handoff));
-  }
-
-  private StreamModel handOffTopic(List<Integer> brokerIds) {
-    forceHandoff(brokerIds);
     return model.getStreams().stream()
         .filter(stream -> stream.owns(Keys.hashKey(Keys.UPPER), Tile.OPEN_END))
         .findFirst()

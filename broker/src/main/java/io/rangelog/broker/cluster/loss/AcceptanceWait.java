@@ -93,6 +93,7 @@ final class AcceptanceWait {
   private boolean needsFurtherDeclaration(Finding finding) {
     List<Integer> awaitedIds = finding.getWait().getBrokerIdsList();
     return !awaitedIds.isEmpty()
-        && (response.getBrokerLost().getPresentDiskKept() || !awaitedIds.contains(declaredBrokerId));
+        && (response.getBrokerLost().getPresentDiskKept()
+            || !awaitedIds.contains(declaredBrokerId));
   }
 }

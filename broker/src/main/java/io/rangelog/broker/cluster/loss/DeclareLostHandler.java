@@ -53,7 +53,12 @@ public final class DeclareLostHandler {
                     ControlRequest.newBuilder()
                         .setGetHealth(GetHealth.getDefaultInstance())
                         .build(),
-                    response -> declareLost(request, probeNanos, response.getHealth(), result -> sendResponse(request, result, responder))));
+                    response ->
+                        declareLost(
+                            request,
+                            probeNanos,
+                            response.getHealth(),
+                            result -> sendResponse(request, result, responder))));
   }
 
   private void sendResponse(

@@ -179,7 +179,8 @@ final class HealthScan {
       addLowDisks();
     }
     // A truncation during the scan has started the recoveries that change the producer scope.
-    totals.setLossProgress(lossProgress.setPending(lossProgress.getPending() || hasPendingRecovery()));
+    totals.setLossProgress(
+        lossProgress.setPending(lossProgress.getPending() || hasPendingRecovery()));
     return health
         .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
         .build();

@@ -146,7 +146,9 @@ public final class RouteRequests {
           StatusCode.UNAVAILABLE, "the addresses of a stream's replicas are not known yet");
     }
     if (response.getLocationsList().stream().anyMatch(Locations.Location::getLost)) {
-      topic.getLostRuns().forEach(run -> response.addLostRuns(TopicDescriber.describeLostRun(topic, run)));
+      topic
+          .getLostRuns()
+          .forEach(run -> response.addLostRuns(TopicDescriber.describeLostRun(topic, run)));
     }
     return ControlResponse.newBuilder().setLocations(response).build();
   }

@@ -83,7 +83,8 @@ public final class TruncationDriver {
             stream.streamId(), new SurvivingCopies(brokers, stream.replicas()));
     return (isLossAccepted(stream) || mayBeDeleted(stream))
         && copies.canCompleteSearch()
-        && (!copies.getAwaitedBrokerIds().isEmpty() || mayTruncate(stream, copies.getEndPosition()));
+        && (!copies.getAwaitedBrokerIds().isEmpty()
+            || mayTruncate(stream, copies.getEndPosition()));
   }
 
   public void onReplicaStatus(ClosedStream stream, BrokerIdentity sender, ReplicaStatus status) {
