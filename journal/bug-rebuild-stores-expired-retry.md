@@ -20,6 +20,10 @@ Storing the present floors in the copies was rejected on paper: the survivor may
 
 The first version failed whenever the new leader lacked the state. The empty stream that holds the lost runs added them to its replicas' coverage, so the leader saw nothing missing. Such runs no longer count as covered.
 
+An independent model tester then stored all 100 retries again with replacement disks running. The blocks that the reconciliation had copied to them counted as a second copy, because only a replica
+that had been active excluded its copied blocks. `CopyListTest#blocksThatWereCopiedToAnEmptyDiskDoNotCountAsReplicated` shows that. The same tester showed the cost below on a topic with a limit of 1 TB
+and 200 records. It stays, against P14 and U9, because the other choice stores records twice. A bound from a maximum write rate was rejected: any safe rate fills such a limit before an operator has accepted the loss.
+
 **Tests.** In `MetadataRebuildTest`, `#retryOfAnExpiredRecordIsRefusedAndThatOfANewRecordIsStored` and the four tests after it.
 
 **Cost.** If a span may have expired and no broker has its producer state, the keys refuse named producers for up to 7 days, also if nothing had expired. With a size limit, or a retention shorter than the

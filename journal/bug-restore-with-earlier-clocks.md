@@ -41,15 +41,18 @@ A consumer's first cursor no longer always equals its start cursor. `consume` ha
 
 **Tests.** `TimelineRestoreTest`, `TimelineTest` and `CursorRestoreTest`. Four tests of `GroupRestoreTest` replace the machines, so that they still need the rules that they cover.
 
-### Two bugs of the second fix
+### Three bugs of the second fix
 
-An independent model tester found both on real processes, and both made cursors and groups repeat records.
+An independent model tester found them on real processes. The first two made cursors and groups repeat records.
 
 - **The upgrade from ab1abc30 with a reboot.** Such a directory does not say which lineage last heard of a leader, so the ballot took it for a possible restore. It was no known loss, though,
   so only the shard's members were asked. The fork lay below the blocks of the other brokers, and readers returned 310 records instead of 10.
 - **The replay of an earlier restore.** An entry that was written before timelines existed added a fork, to which all cursors that had been issued since fell back.
 
 A ballot now records whether it has asked every broker, and only such an entry forks. `TopicShardTest#onlyARestoreThatCoversAllBrokersForksTheTimeline` and `RestoreTest#restoreCoversAllBrokersButARebootOfAnEarlierReleaseDoesNot` show it.
+
+The third was a shard that had lost its entries, and with them a fork that groups and cursors still listed. New cursors seemed to precede that fork, and fell to it, so `consume --group --until-end`
+printed nothing. An accepted loss of entries now adds a fork of its own, which lowers no position (`TopicShardTest#timelineAfterALossOfEntriesSupersedesAForgottenForkAndLowersNoPosition`).
 
 ## Cost
 

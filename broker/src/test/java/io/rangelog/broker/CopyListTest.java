@@ -53,7 +53,27 @@ class CopyListTest extends DataPlaneFixture {
     assertThat(page.getDeletedTopicIdsList()).containsExactly(TOPIC_ID);
   }
 
+  @Test
+  void blocksThatWereCopiedToAnEmptyDiskDoNotCountAsReplicated() {
+    a.losePower();
+    TestStream stream = openStream(ALL, b, c, a);
+    TestClient.createProducer(this, b).sendAndWait(LOWER_KEY, 0);
+    long position = stream.fence(b);
+    stream.fence(c);
+    a.start();
+    stream.copy(a, position);
+
+    CopyList.Copy copy = requestPage(0, stream.streamId).getCopies(0);
+
+    assertThat(copy.getLastPosition()).isEqualTo(position);
+    assertThat(copy.getReplicatedPosition()).isZero();
+  }
+
   private CopyList requestPage(long afterStreamId) {
+    return requestPage(afterStreamId, OPEN_ID);
+  }
+
+  private CopyList requestPage(long afterStreamId, long openStreamId) {
     int pageCount = a.copyLists.size();
     a.sendCommand(
         createCommand(FLOOR_ID)
@@ -61,7 +81,7 @@ class CopyListTest extends DataPlaneFixture {
                 StreamCommand.ListCopies.newBuilder()
                     .setAfterStreamId(afterStreamId)
                     .setFirstForgottenStreamId(FIRST_FORGOTTEN_ID)
-                    .addOpenStreamIds(OPEN_ID)));
+                    .addOpenStreamIds(openStreamId)));
     waitUntil(() -> a.copyLists.size() > pageCount);
     return a.copyLists.getLast();
   }

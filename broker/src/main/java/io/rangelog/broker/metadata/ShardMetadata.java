@@ -160,6 +160,11 @@ public final class ShardMetadata {
   public void applyLossOfEntries(long electionNumber) {
     new LossChanges(this, new StreamEditor(this, /* wallClockNanos= */ 0))
         .startReconciliation(electionNumber);
+    // The lost entries may have had forks that cursors still list, and new cursors must not seem to
+    // precede those. This fork lowers no position. Entries of commit ab1abc30 have no epoch.
+    if (epochId != 0) {
+      timeline = timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), Long.MAX_VALUE));
+    }
   }
 
   /** Returns whether streams may still commit on the strength of commands that were lost. */

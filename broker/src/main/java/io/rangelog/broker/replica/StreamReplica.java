@@ -215,7 +215,7 @@ public final class StreamReplica {
       // Written first, so that no durable block lacks its entries.
       ReplicaMetadata.addMarkers(metadata, block).ifPresent(this::storeMetadata);
     }
-    if (state instanceof Fenced) {
+    if (state instanceof Fenced || state instanceof Created) {
       positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
     }
     context.storage().append(block);

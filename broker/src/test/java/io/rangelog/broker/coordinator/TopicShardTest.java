@@ -8,6 +8,8 @@ import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.consensus.proto.Watermarks;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +37,20 @@ class TopicShardTest {
     cluster.createTopic(RANGE_COUNT);
     snapshot = SnapshotEncoder.encode(cluster.getMetadata());
     follower.restoreSnapshot(snapshot);
+  }
+
+  @Test
+  void timelineAfterALossOfEntriesSupersedesAForgottenForkAndLowersNoPosition() {
+    Timeline forgotten = Timeline.INITIAL.addFork(new Timeline.Fork(1, 100));
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, 200L);
+
+    follower.onEpochStarted(2);
+    follower.onEntriesLost(/* term= */ 5);
+
+    Timeline timeline = Timeline.fromBytes(follower.getMetadata().getTimeline().toBytes());
+    assertThat(forgotten.advanceTo(timeline)).isEqualTo(timeline);
+    assertThat(timeline.rebaseLine(line, forgotten).getEntries()).isEqualTo(line.getEntries());
   }
 
   @Test
