@@ -11,6 +11,12 @@ creates a missing group during that time. A start from `earliest`, an explicit c
 
 The coordinator decides both, and not the state machine, because a member with a snapshot of an earlier release does not know of an earlier loss.
 
+An independent model tester found that the refusal never ended on a shard without groups, because only a group command gave the loss its time. The coordinator now proposes an empty one
+(`GroupShardTest#refusalOfNewGroupsEndsAWeekAfterALossWithoutAnyGroupCommand`).
+
+**Open after a restore.** The same tester restored a backup from before a group's creation. The restarted worker skipped the 100 records that had been produced since. A restore cannot be told from a reboot of all
+machines, so the same refusal would hit plain use, and it was not tried. `GroupRestoreTest#groupThatIsNewerThanTheBackupSkipsNoRecordAfterTheRestore` is expected to fail, and the runbook has the order of steps that avoids it.
+
 **Tests.** `MetadataRebuildTest#erasedGroupIsNotCreatedAgainAboveItsCursorWithoutAReset` and `GroupLossTest`.
 
 **Cost.** During those 7 days, a group that is really new needs the same reset, also on a new topic.

@@ -45,6 +45,9 @@ final class GroupCoordinator {
     for (Group group : table.getGroups()) {
       group.getWorkers().forEach(worker -> sessions.startSession(group.getKey(), worker));
     }
+    if (table.getLoss().awaitsClock()) {
+      proposer.proposeClock();
+    }
     scheduleTick();
   }
 

@@ -28,14 +28,17 @@ final class GroupLoss {
     lossMillis = UNKNOWN_TIME_MILLIS;
   }
 
+  boolean awaitsClock() {
+    return lossMillis == UNKNOWN_TIME_MILLIS;
+  }
+
   void observeClock(long wallClockMillis) {
-    if (lossMillis == UNKNOWN_TIME_MILLIS) {
+    if (awaitsClock()) {
       lossMillis = wallClockMillis;
     }
   }
 
   boolean mayHaveErasedGroups(long nowMillis) {
-    return lossMillis == UNKNOWN_TIME_MILLIS
-        || (lossMillis > 0 && nowMillis - lossMillis < GROUP_TIMEOUT.toMillis());
+    return awaitsClock() || (lossMillis > 0 && nowMillis - lossMillis < GROUP_TIMEOUT.toMillis());
   }
 }

@@ -53,6 +53,11 @@ final class GroupProposer {
     scheduleFlush();
   }
 
+  /** Proposes a command without changes, which tells the state machine the time. */
+  void proposeClock() {
+    context.propose(encodeCommand(GroupCommand.newBuilder()), _ -> {});
+  }
+
   /** Runs {@code callback} once a majority has confirmed this leadership after the call. */
   void confirmLeadership(Runnable callback) {
     readCallbacks.add(callback);
@@ -84,7 +89,7 @@ final class GroupProposer {
     List<Consumer<Outcome>> callbacks = changeCallbacks;
     changeCallbacks = new ArrayList<>();
     context.propose(
-        command.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray(),
+        encodeCommand(command),
         outcomes -> {
           for (int i = 0; i < callbacks.size(); i++) {
             callbacks.get(i).accept(outcomes.get(i));
@@ -92,5 +97,9 @@ final class GroupProposer {
           reads.forEach(Runnable::run);
         });
     command = GroupCommand.newBuilder();
+  }
+
+  private byte[] encodeCommand(GroupCommand.Builder builder) {
+    return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }
 }

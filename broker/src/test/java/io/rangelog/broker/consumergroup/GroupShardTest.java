@@ -33,6 +33,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +52,8 @@ class GroupShardTest {
   private static final HashInterval UPPER_HALF = HashInterval.ALL.getUpperHalf();
 
   private final Scheduler scheduler = new Scheduler(1);
-  private final EventLoop loop = scheduler.createProcess("broker").createLoop("control");
+  private final SimulatedProcess process = scheduler.createProcess("broker");
+  private final EventLoop loop = process.createLoop("control");
   private StatusCode routesStatus = StatusCode.UNAVAILABLE;
   private Routes routes = Routes.getDefaultInstance();
   private boolean hasQuorum = true;
@@ -94,6 +96,21 @@ class GroupShardTest {
         createRequest("group", GroupRequest.newBuilder().setHeartbeat(createHeartbeat(first)));
     assertThat(sendRequest(restored.startCoordinator(new Context()), request).getGroupResponse())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void refusalOfNewGroupsEndsAWeekAfterALossWithoutAnyGroupCommand() {
+    coordinator.stop();
+    shard.onEntriesLost(/* term= */ 5);
+    ShardCoordinator successor = shard.startCoordinator(new Context());
+    ControlRequest.Builder join = createJoin("group").toBuilder();
+    join.getGroupRequestBuilder().getJoinBuilder().setMaySkipRecords(true);
+    assertThat(sendRequest(successor, join.build()).getFailure().getCode())
+        .isEqualTo(StatusCode.INVALID_ARGUMENT);
+
+    process.setWallClockOffsetNanos(Duration.ofDays(8).toNanos());
+
+    assertThat(sendRequest(successor, join.build()).getGroupResponse().hasAssignment()).isTrue();
   }
 
   @Test

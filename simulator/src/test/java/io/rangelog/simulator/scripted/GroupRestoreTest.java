@@ -67,6 +67,29 @@ class GroupRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-erased-group-skips-records.md",
+      withExceptions = AssertionError.class)
+  void groupThatIsNewerThanTheBackupSkipsNoRecordAfterTheRestore() {
+    GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
+    Runnable restore = cluster.takeBackup();
+    cluster.await(cluster.await(client.joinGroupAsync(TOPIC, "late", latest)).closeAsync());
+    restore.run();
+    produceRecord();
+
+    GroupConsumer worker = cluster.await(client.joinGroupAsync(TOPIC, "late", latest));
+    int recordCount = 0;
+    for (int pollCount = 0; pollCount < 5; pollCount++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      for (var _ : worker.pollNow()) {
+        recordCount++;
+      }
+    }
+
+    assertThat(recordCount).isEqualTo(1);
+  }
+
+  @Test
   void storeWithoutRowsStartsAtTheClustersCursor() {
     produceAndProcess();
 
