@@ -14,11 +14,18 @@ final class HeapSemaphore {
   record Reservation(long sizeBytes, int permitCount) {}
 
   private final int capacityBytes;
+  private final int minLimitBytes;
   private final Semaphore permits;
   private final SharedHeapBudget.Account account;
 
   HeapSemaphore(int capacityBytes, boolean isFair, SharedHeapBudget heapBudget) {
+    this(capacityBytes, /* minLimitBytes= */ 0, isFair, heapBudget);
+  }
+
+  /** {@code minLimitBytes} of the capacity are available however full the heap is. */
+  HeapSemaphore(int capacityBytes, int minLimitBytes, boolean isFair, SharedHeapBudget heapBudget) {
     this.capacityBytes = capacityBytes;
+    this.minLimitBytes = minLimitBytes;
     this.permits = new Semaphore(capacityBytes, isFair);
     this.account = heapBudget.createAccount(1);
   }
@@ -48,7 +55,8 @@ final class HeapSemaphore {
   }
 
   private Reservation createReservation(long sizeBytes) {
-    long permitCount = sizeBytes * capacityBytes / account.computeLimitBytes(capacityBytes);
+    long limitBytes = Math.max(minLimitBytes, account.computeLimitBytes(capacityBytes));
+    long permitCount = sizeBytes * capacityBytes / limitBytes;
     return new Reservation(sizeBytes, Math.clamp(permitCount, 0, capacityBytes));
   }
 }

@@ -10,6 +10,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.gateway.http.SmallRequestReserve;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,14 +35,22 @@ final class ProduceEndpoint {
 
   private final SharedHeapBudget.Account parsedLineAccount =
       SharedHeapBudget.PROCESS.createAccount(1);
+  private final SmallRequestReserve parsedLineReserve = new SmallRequestReserve();
 
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
     this.bodies = new RetainedBodies(limits.maxUnacknowledgedBytes() / 16, System::nanoTime);
-    this.freeBytes =
-        new HeapSemaphore(
-            limits.maxUnacknowledgedBytes(), /* isFair= */ false, SharedHeapBudget.PROCESS);
+    this.freeBytes = createSendSemaphore(limits.maxUnacknowledgedBytes(), SharedHeapBudget.PROCESS);
+  }
+
+  /**
+   * One token's send buffer is a quarter of {@code capacityBytes}, and its shortest records count
+   * about twice as much here. The limit stays above that, so that other tokens can still send.
+   */
+  static HeapSemaphore createSendSemaphore(int capacityBytes, SharedHeapBudget heapBudget) {
+    return new HeapSemaphore(
+        capacityBytes, /* minLimitBytes= */ capacityBytes / 4 * 3, /* isFair= */ false, heapBudget);
   }
 
   Route createRoute(ClientPool clients) {
@@ -93,7 +102,7 @@ final class ProduceEndpoint {
   private ProduceOutcomes sendBody(Request request, ProducerCache.Key key)
       throws IOException, InterruptedException {
     RecordSender sender = producers.getSender(key);
-    try (ParsedLineCharge charge = new ParsedLineCharge(parsedLineAccount)) {
+    try (ParsedLineCharge charge = new ParsedLineCharge(parsedLineAccount, parsedLineReserve)) {
       return sendToCurrentTopic(sender, key, ProduceInput.readLines(request, charge));
     }
   }

@@ -33,7 +33,10 @@ final class ConnectionBudgets {
             limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION,
             SharedHeapBudget.PROCESS.createAccount(1));
     requestBytes =
-        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+        new EvictingBudget(
+            limits.maxBufferedBytes(),
+            SharedHeapBudget.PROCESS.createAccount(1),
+            new SmallRequestReserve());
     responseBytes =
         new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
   }
