@@ -49,5 +49,5 @@ Two histories leave the same disk and the same cursor. In one, a follower had th
 it was discarded. The first forbids both dropping the block (D2, P14) and delivering it again, and the second demands one of those. Only a cursor that lists every
 recovery that it has passed could tell them apart, and such a cursor has no bound on its size.
 
-`LossChecker` excuses exactly these skips: a disk stored a closure below the record, the incident erased every copy of that closure, and either the backup was not
-graceful or the reader got a `DATA_LOST` above the record. That replaces the rule that excused a reader with a later copy after any restore.
+`LossChecker` fails a run for these skips, and names this file if they match: a disk stored a closure below the record, the incident erased every copy of that closure, and either the backup was not
+graceful or the reader got a `DATA_LOST` above the record. After a restore of killed brokers, a reader that had received the record's retry has not skipped it.

@@ -112,5 +112,29 @@ off, a session enters that mode before it subscribes and never leaves it, and ea
 `resolveCursor` are still refused, so X5 and X11 hold for the public calls. On the wire, such a token can now resolve an end, learn each record's append time and 16 bits of its key hash, and so test whether a guessed key is active.
 By splitting and handing off ranges, it could narrow the hashes of later records further.
 
-Two later changes have had no independent check. `Reader` also allows that refusal after a step back, which leaves earlier append times ahead (seed 24000744, one broker).
+Two later changes are checked in the next section. `Reader` also allows that refusal after a step back, which leaves earlier append times ahead (seed 24000744, one broker).
 `ReadAheadLimitTest` now demands that the limit doubles per timeout, where its first version let one timeout lift it.
+
+## Changes after b338c3d7
+
+An independent model compared the tests at 59b28ffd with those at b338c3d7. It ran its own corrections, and the other verdicts come from reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LossChecker`, skips | It excused the skips of [an open bug](bug-discarded-records-return.md). | Weaker: those skips break B3 and C13, so the old rule was right to report them. Corrected: they fail the run, and the message names the bug. The old allowance for a delivered retry now also needs killed brokers and an erased closure. |
+| `LossChecker`, stored twice | It counts distinct positions. | The old rule counted one delivery twice. As strict, because the final read rejects a repeated position. |
+| `ReadLog` | A report may start at the time in its message. | Justified: the application is told that span. Skips are still judged from the cursor. |
+| `LossDemandChecker` | A closed stream whose only complete copy may be silent justifies a demand. | Wider, and justified (P13): open streams and shards already count a silent broker as failed. |
+| `LossSimulationTest` | Five seeds that were expected to fail are removed. | No check is lost. Their schedules have shifted, all five pass with the corrected checker, and directed tests show each cause. |
+| `continue_after_lost_majority` | Three schedules accept a loss. | The old ones were wrong for a failed majority (D5, P13), but the new ones were weaker. Corrected: the flag must be demanded, `backup_before_growth` with fewer than three founders needs no command, and the load stops before its reader is polled. They still tolerate `DATA_LOST` without a missing record (W10). |
+| `OldDiskTest` | It checks each command's answer, 5 s apart. | Stricter, but it lost the commands without a pause. Corrected: it runs both ways. |
+| The coordinator's `AcceptedLossTest` | Running brokers are not named as lost. | The old test demanded wrong advice (P12, P13). As strict: it checks the wait, and the advice once they are down. |
+| `MemoryBudgetSumTest` | The expected failure for `-Xmx` covers only spans and groups. | The old sum cannot hold beside R4, R5, U6 and U8. The new test is narrower. Not corrected: only unit tests replace the rest, and no regular test fills several budgets of one broker. |
+| The simulator's `Reader` | A step back also allows the refusal of a start by time. | Needed, because earlier append times are then ahead (W11). Wider than needed, and not corrected: a step of one broker among many allows it for the rest of the run. |
+| `ReadAheadLimitTest` | The limit doubles per timeout. | The old test demanded the bug. Stricter. |
+| `FramePacerTest` | The limits are suppliers. | As strict. No test of this class changes a limit, and three depend on real time. |
+| `ImpairedBrokerTest`, `SlowCommitTest`, `CaughtUpCursorTest`, `AbandonedHistoryTest`, `MetadataRebuildTest`, `RetryAfterStateLossTest` | More cases or assertions. | Stricter. |
+| `cases/known/rebuild-stores-expired-retry` | It is removed. | `MetadataRebuildTest` replaces it, and keeps the remaining variant as an expected failure. |
+| The other tests | New signatures and set-up methods, and fewer expected failures. | As strict. |
+
+With the corrections, `two_old_disks`, `declared_while_partitioned`, and `backup_before_growth` with one and three founders each passed once. The corrections were not run against planted bugs.

@@ -26,7 +26,11 @@ def run_backup_before_growth(cluster, founder_count="3", *options):
     start_brokers(*founders)
     topic.probe_answers(LONG_OUTAGE_SECONDS)
     cluster.heal_network()
-    continue_after_lost_majority(cluster, founders)
+    if len(founders) < len(joiners):
+        # The restored disks are a minority, so no command may be needed.
+        cluster.wait_until_healthy()
+    else:
+        continue_after_lost_majority(cluster, founders)
 
 
 def run_backup_before_decommission(cluster, restored_count="3"):

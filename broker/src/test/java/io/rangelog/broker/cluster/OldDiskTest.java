@@ -194,8 +194,16 @@ class OldDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
-  void backupsFromBeforeTheClusterGrewDoNotLeadAlone(int founderCount, boolean reboots) {
+  @CsvSource({
+    "1, false, 0",
+    "1, true, 0",
+    "3, false, 0",
+    "3, true, 0",
+    "3, false, 5000",
+    "3, true, 5000"
+  })
+  void backupsFromBeforeTheClusterGrewDoNotLeadAlone(
+      int founderCount, boolean reboots, int commandIntervalMillis) {
     cluster = TestCluster.startFounders(founderCount);
     restoreFoundersAfterGrowth(reboots);
     assertNoCoordinatorStarts();
@@ -210,7 +218,7 @@ class OldDiskTest {
       for (TestBroker founder : cluster.brokers.subList(0, 3)) {
         assertThat(cluster.declareLost(founder, founder.getBrokerId(), true).hasBrokerLost())
             .isTrue();
-        cluster.runFor(5_000);
+        cluster.runFor(commandIntervalMillis);
       }
     }
     cluster.startAll();

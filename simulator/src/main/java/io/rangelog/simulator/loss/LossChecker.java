@@ -34,7 +34,14 @@ record LossChecker(
     for (ReadLog read : runningReads) {
       for (ReadLog.Delivery delivery : finalRead.getDeliveries()) {
         if (isSkipped(read, delivery)) {
-          throw new Violation(Property.P3, "%s skipped the surviving %s", read, delivery);
+          boolean matchesOpenBug =
+              listAppearances(delivery).stream().anyMatch(stored -> mayHavePassed(read, stored));
+          throw new Violation(
+              Property.P3,
+              "%s skipped the surviving %s%s",
+              read,
+              delivery,
+              matchesOpenBug ? ", as in journal/bug-discarded-records-return.md" : "");
         }
       }
     }
@@ -46,14 +53,37 @@ record LossChecker(
   }
 
   private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {
+    return listAppearances(delivery).stream()
+        .noneMatch(stored -> read.hasReceived(stored) || hasReceivedDroppedRetry(read, stored));
+  }
+
+  private List<StoredRecord> listAppearances(ReadLog.Delivery delivery) {
     return ledger.getAppearances(delivery.record()).stream()
         .filter(stored -> stored.position() == delivery.position())
-        .noneMatch(stored -> read.hasReceived(stored) || mayHavePassed(read, stored));
+        .toList();
+  }
+
+  /**
+   * A backup of killed brokers can hold a discarded send, which the restore then commits. An
+   * application that has received its retry at a later position has not missed the record.
+   */
+  private boolean hasReceivedDroppedRetry(ReadLog read, StoredRecord stored) {
+    return ledger.getAppearances(stored.record()).stream()
+        .filter(retry -> retry.position() > stored.position() && read.hasReceived(retry))
+        .anyMatch(
+            retry ->
+                incidents.stream()
+                    .anyMatch(
+                        incident ->
+                            incident instanceof Incident.ClusterRestore restore
+                                && !restore.graceful()
+                                && restore.hasErasedClosureBelow(stored)
+                                && restore.mayDrop(retry)));
   }
 
   /**
    * Returns whether {@code read} may have passed {@code stored} while a closure excluded it, and no
-   * disk can prove that any more. See journal/bug-discarded-records-return.md.
+   * disk can prove that any more. The result only selects the message of a violation.
    */
   private boolean mayHavePassed(ReadLog read, StoredRecord stored) {
     return incidents.stream()

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Each test starts with one record, acknowledged at time 10 at position 100 of stream 1. */
 class LossCheckerTest {
   private static final HistoryTopic TOPIC = new HistoryTopic("topic", Long.MAX_VALUE);
+  private static final String OPEN_BUG_PATH = "journal/bug-discarded-records-return.md";
 
   private final History history = new History();
   private long nowNanos = 10;
@@ -97,17 +98,17 @@ class LossCheckerTest {
   }
 
   @Test
-  void acceptsASkipAboveAnErasedClosureOnlyWithALaterReport() {
+  void attributesASkipToTheOpenBugOnlyWithALaterReport() {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
     closedEnds = Map.of(1L, 99L);
     addLoss(/* survivingPosition= */ 100).markAccepted();
-    assertViolation("skipped the surviving");
+    assertUnexplainedSkip();
 
     reportLoss(99, 200, runningRead);
-    assertViolation("skipped the surviving");
+    assertUnexplainedSkip();
 
     reportLoss(150, 200, runningRead);
-    assertThat(checkRecords()).isZero();
+    assertViolation(OPEN_BUG_PATH);
   }
 
   @Test
@@ -118,18 +119,27 @@ class LossCheckerTest {
     loss.markAccepted();
     loss.addSurvivingEnds(closedEnds);
     reportLoss(150, 200, runningRead);
-    assertViolation("skipped the surviving");
+    assertUnexplainedSkip();
   }
 
   @Test
-  void acceptsASkipAfterARestoreOnlyAboveAnErasedClosureOfKilledBrokers() {
+  void detectsASkipAfterARestoreOfKilledBrokers() {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 99L)));
+    assertViolation(OPEN_BUG_PATH);
+  }
+
+  @Test
+  void acceptsADeliveredRetryOnlyAboveAnErasedClosureOfKilledBrokers() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    ledger.addAppearance(record, 2, 200);
+    runningRead.addDelivery(new ReadLog.Delivery(record, 200));
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of(1L, 99L)));
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 100L)));
-    assertViolation("skipped the surviving");
+    assertUnexplainedSkip();
 
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 99L)));
-    assertThat(checkRecords()).isZero();
+    assertThat(checkRecords()).isOne();
   }
 
   @Test
@@ -159,6 +169,12 @@ class LossCheckerTest {
         .hasMessageContaining("after position 100");
     assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(foreign, 200)))
         .hasMessageContaining("of another topic");
+  }
+
+  private void assertUnexplainedSkip() {
+    assertThatThrownBy(this::checkRecords)
+        .hasMessageContaining("skipped the surviving")
+        .hasMessageNotContaining(OPEN_BUG_PATH);
   }
 
   private void addSend(Outcome outcome) {
