@@ -31,3 +31,27 @@ A broker without a leader answers each request for one with a second small frame
 
 Naming the last voters whenever no member reports a wait would propose an accepted loss during an ordinary election. Disk IDs in the leader's announcement
 would not cover a broker that has restarted and knows only the placement.
+
+## Regression: a moved placement named running brokers
+
+An independent model tester found this in the fix above (`b46cf2b2`), as the case `verify1/01`. All members of a shard were stopped for more than 60 s, and then the other brokers were restarted.
+Health advised `declare-lost --accept-data-loss` for running brokers that had never held the shard, and did not name the stopped members. Nothing was lost.
+
+**Cause.** `GroupPlanner` moved the placement off the failed members, although a shard without a leader cannot change its voters. A restarted broker has no leader hint, and takes the placement for the voters.
+
+**Fix.** The root group's leader changes the members of a shard's placement only while it knows a reachable leader of that shard.
+
+**Test.** `MemberlessShardTest.restartedBrokersNameStoppedMembersAfterReplacementDelay` named five running brokers without the fix. `GroupPlannerTest.keepsMembersOnlyOfLeaderlessShards` covers the planner.
+
+**Case.** With the fix, it passed in both runs that had the reported layout. It failed in a third, in which the root group lost its majority too, so that no placement could move.
+There health named the three stopped members and also the running broker 0, whose disk had been replaced. The likely cause is a ballot of a former member, whose log lists that earlier disk.
+This was not diagnosed, or compared with the code before the fix.
+
+**Cost.** A shard's members are replaced only after its election. By reading: a ballot that needs every broker of the placement (`GroupWitnesses`) now waits for a stopped one
+until it returns or is declared lost, also if that broker has not become a voter yet. Before, that wait ended after 60 s.
+
+**Limit.** By reading: if all voters stop after a change of the placement and before the shard has followed it, a restarted broker still names the new placement.
+So does a placement that an earlier version has already moved.
+
+**Rejected.** Voters stored with `AnnouncedTerms` would be missing on a new disk, and outdated on a broker that was down. Keeping only a placement whose members have all failed
+would miss members that fail at different times, and would never move a shard that other brokers have rebuilt after an accepted loss.

@@ -262,7 +262,7 @@ public final class RaftGroups {
 
   private GroupService<?> createService(int group) {
     return group == ClusterView.ROOT_GROUP
-        ? new RootService(environment)
+        ? new RootService(environment, leaders)
         : new ShardService<>(group, environment, shardFactory.apply(group));
   }
 }

@@ -17,6 +17,7 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.GroupPlanner;
 import io.rangelog.broker.cluster.registry.ModeRules;
 import io.rangelog.broker.cluster.routing.CallGate;
+import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -36,6 +37,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +69,7 @@ final class RegistryLeader implements GroupService.Role {
   private final BrokerDirectory directory;
   private final RaftNode<ClusterState> node;
   private final GroupEnvironment environment;
+  private final LeaderTable leaders;
   private final CallGate modeGate;
 
   /** The committed registry with all changes that this leader has accepted since. */
@@ -83,6 +87,7 @@ final class RegistryLeader implements GroupService.Role {
   /** Proposes {@code nextState} first, unless it equals the committed {@code state}. */
   RegistryLeader(
       GroupEnvironment environment,
+      LeaderTable leaders,
       RaftNode<ClusterState> node,
       ClusterState state,
       ClusterState nextState) {
@@ -91,6 +96,7 @@ final class RegistryLeader implements GroupService.Role {
     this.directory = environment.directory();
     this.node = node;
     this.environment = environment;
+    this.leaders = leaders;
     this.modeGate =
         new CallGate(local.getLoop().getRandom(), node::confirmLeadership, this::setMode);
     this.state = state;
@@ -285,9 +291,18 @@ final class RegistryLeader implements GroupService.Role {
       Set<Integer> failedIds =
           Set.copyOf(directory.findBrokersDownFor(timeouts.memberReplacementNanos()));
       next.clearGroups()
-          .addAllGroups(GroupPlanner.planGroups(state, directory.getAliveBrokerIds(), failedIds));
+          .addAllGroups(
+              GroupPlanner.planGroups(
+                  state, directory.getAliveBrokerIds(), failedIds, findLeaderlessShards()));
     }
     proposeChanges(next);
+  }
+
+  private Set<Integer> findLeaderlessShards() {
+    return IntStream.range(0, environment.store().getView().getShardCount())
+        .filter(shard -> leaders.findLeader(shard) == null)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private void updateAbsence() {

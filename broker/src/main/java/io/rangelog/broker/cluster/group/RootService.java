@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.group;
 
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
@@ -12,14 +13,16 @@ import io.rangelog.protocol.Messages;
  */
 final class RootService implements GroupService<ClusterState> {
   private final GroupEnvironment environment;
+  private final LeaderTable leaders;
   private ClusterState state;
 
   // Each is set until the next command, in which the leader reacts to it.
   private boolean entriesLost;
   private boolean clusterRestored;
 
-  RootService(GroupEnvironment environment) {
+  RootService(GroupEnvironment environment, LeaderTable leaders) {
     this.environment = environment;
+    this.leaders = leaders;
     this.state = environment.store().getInitialView().getState();
   }
 
@@ -62,7 +65,8 @@ final class RootService implements GroupService<ClusterState> {
 
   @Override
   public Role startLeading(RaftNode<ClusterState> node) {
-    return new RegistryLeader(environment, node, state, createNextState(node.getStatus().term()));
+    return new RegistryLeader(
+        environment, leaders, node, state, createNextState(node.getStatus().term()));
   }
 
   /**

@@ -30,11 +30,18 @@ public final class GroupPlanner {
   private final Set<Integer> leavingBrokerIds = new HashSet<>();
   private final int groupSize;
   private final List<List<Integer>> groups = new ArrayList<>();
+
+  /** The elements of {@code groups} whose members may change. */
+  private final List<List<Integer>> movableGroups = new ArrayList<>();
+
   private final Map<Integer, String> racks = new HashMap<>();
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
 
-  private GroupPlanner(ClusterState state, List<Integer> aliveIds, Set<Integer> failedIds) {
-
+  private GroupPlanner(
+      ClusterState state,
+      List<Integer> aliveIds,
+      Set<Integer> failedIds,
+      Set<Integer> leaderlessShards) {
     this.failedBrokerIds = failedIds;
     for (Registration broker : state.getBrokersList()) {
       racks.put(broker.getEndpoint().getBrokerId(), broker.getEndpoint().getRack());
@@ -50,7 +57,11 @@ public final class GroupPlanner {
                 .map(racks::get)
                 .toList());
     for (GroupPlacement placement : state.getGroupsList()) {
+      int group = ClusterView.ROOT_GROUP + groups.size();
       groups.add(new ArrayList<>(placement.getBrokerIdsList()));
+      if (!leaderlessShards.contains(group)) {
+        movableGroups.add(groups.getLast());
+      }
       placement.getBrokerIdsList().forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
     }
   }
@@ -60,15 +71,21 @@ public final class GroupPlanner {
    *
    * @param aliveBrokerIds the brokers that may receive a membership, in ID order
    * @param failedBrokerIds the brokers to replace where a replacement exists
+   * @param leaderlessShards the shards that keep their members. Only a leader can change the
+   *     voters, and a broker without a leader hint takes the placement for them.
    */
   public static List<GroupPlacement> planGroups(
-      ClusterState state, List<Integer> aliveBrokerIds, Set<Integer> failedBrokerIds) {
-    GroupPlanner planner = new GroupPlanner(state, aliveBrokerIds, failedBrokerIds);
-    planner.groups.forEach(planner::fillGroup);
-    planner.groups.forEach(planner::trimGroup);
+      ClusterState state,
+      List<Integer> aliveBrokerIds,
+      Set<Integer> failedBrokerIds,
+      Set<Integer> leaderlessShards) {
+    GroupPlanner planner =
+        new GroupPlanner(state, aliveBrokerIds, failedBrokerIds, leaderlessShards);
+    planner.movableGroups.forEach(planner::fillGroup);
+    planner.movableGroups.forEach(planner::trimGroup);
     planner.balanceMembers();
-    planner.groups.forEach(planner::removeLeavingMembers);
-    planner.groups.forEach(planner::shrinkGroup);
+    planner.movableGroups.forEach(planner::removeLeavingMembers);
+    planner.movableGroups.forEach(planner::shrinkGroup);
     planner.balanceLeaders();
     return planner.groups.stream()
         .map(members -> GroupPlacement.newBuilder().addAllBrokerIds(members).build())
@@ -89,7 +106,7 @@ public final class GroupPlanner {
         founders.stream().map(founder -> founder.getEndpoint().getBrokerId()).toList();
     return unplaced.toBuilder()
         .clearGroups()
-        .addAllGroups(planGroups(unplaced, brokerIds, Set.of()))
+        .addAllGroups(planGroups(unplaced, brokerIds, Set.of(), Set.of()))
         .build();
   }
 
@@ -161,7 +178,7 @@ public final class GroupPlanner {
     boolean changed = true;
     while (changed) {
       changed = false;
-      for (List<Integer> members : groups) {
+      for (List<Integer> members : movableGroups) {
         changed |= replaceOneMember(members);
       }
     }

@@ -57,7 +57,7 @@ class GroupPlannerTest {
       assertThat(Collections.frequency(leaderIds, group.getBrokerIds(0)))
           .isLessThanOrEqualTo(Math.ceilDiv(SHARD_COUNT + 1, brokerCount) + 1);
     }
-    assertThat(GroupPlanner.planGroups(state, listIds(brokerCount), Set.of()))
+    assertThat(GroupPlanner.planGroups(state, listIds(brokerCount), Set.of(), Set.of()))
         .isEqualTo(state.getGroupsList());
   }
 
@@ -67,43 +67,62 @@ class GroupPlannerTest {
     brokers.getBrokersBuilder(7).getEndpointBuilder().setRack("r1");
     brokers.getBrokersBuilder(8).getEndpointBuilder().setRack("r2");
 
-    assertThat(GroupPlanner.planGroups(brokers.build(), listIds(9), Set.of()))
+    assertThat(GroupPlanner.planGroups(brokers.build(), listIds(9), Set.of(), Set.of()))
         .allSatisfy(group -> assertThat(group.getBrokerIdsList()).hasSize(3).contains(7, 8));
   }
 
   @Test
   void keepsMemberThatIsDownButHasNotFailed() {
     ClusterState state = createState(9, 3);
-    assertThat(GroupPlanner.planGroups(state, listIds(8), Set.of()))
+    assertThat(GroupPlanner.planGroups(state, listIds(8), Set.of(), Set.of()))
         .isEqualTo(state.getGroupsList());
   }
 
   @Test
   void keepsFailedMemberWithoutReplacementButNotAsLeader() {
-    assertThat(GroupPlanner.planGroups(createState(3, 3), listIds(2), Set.of(2)))
+    assertThat(GroupPlanner.planGroups(createState(3, 3), listIds(2), Set.of(2), Set.of()))
         .allMatch(group -> group.getBrokerIdsList().indexOf(2) > 0);
   }
 
   @Test
   void replacesFailedMember() {
-    assertThat(GroupPlanner.planGroups(createState(9, 3), listIds(8), Set.of(8)))
+    assertThat(GroupPlanner.planGroups(createState(9, 3), listIds(8), Set.of(8), Set.of()))
         .allMatch(group -> group.getBrokerIdsCount() == 5 && !group.getBrokerIdsList().contains(8));
+  }
+
+  @Test
+  void keepsMembersOnlyOfLeaderlessShards() {
+    ClusterState state = createState(9, 3);
+    ClusterView view = new ClusterView(state);
+    int failedId = view.getPlacement(0).getFirst();
+    List<Integer> aliveIds = listIds(9).stream().filter(id -> id != failedId).toList();
+
+    List<GroupPlacement> groups =
+        GroupPlanner.planGroups(state, aliveIds, Set.of(failedId), Set.of(0));
+
+    assertThat(groups).filteredOn(group -> group.getBrokerIdsList().contains(failedId)).hasSize(1);
+    assertThat(
+            new ClusterView(state.toBuilder().clearGroups().addAllGroups(groups).build())
+                .getPlacement(0))
+        .containsExactlyInAnyOrderElementsOf(view.getPlacement(0));
   }
 
   @Test
   void dropsFailedMembersWithoutReplacementOnlyIfTheMajorityShrinks() {
     ClusterState state = createState(5, 3);
-    assertThat(GroupPlanner.planGroups(state, listIds(4), Set.of(4)))
+    assertThat(GroupPlanner.planGroups(state, listIds(4), Set.of(4), Set.of()))
         .allMatch(group -> group.getBrokerIdsCount() == 5);
 
-    List<GroupPlacement> groups = GroupPlanner.planGroups(state, listIds(3), Set.of(3, 4));
+    List<GroupPlacement> groups =
+        GroupPlanner.planGroups(state, listIds(3), Set.of(3, 4), Set.of());
     assertThat(groups)
         .allSatisfy(
             group -> assertThat(group.getBrokerIdsList()).containsExactlyInAnyOrder(0, 1, 2));
 
     ClusterState shrunk = state.toBuilder().clearGroups().addAllGroups(groups).build();
-    assertThat(GroupPlanner.planGroups(shrunk, listIds(3), Set.of(3, 4))).isEqualTo(groups);
-    assertThat(GroupPlanner.planGroups(shrunk, listIds(5), Set.of()))
+    assertThat(GroupPlanner.planGroups(shrunk, listIds(3), Set.of(3, 4), Set.of()))
+        .isEqualTo(groups);
+    assertThat(GroupPlanner.planGroups(shrunk, listIds(5), Set.of(), Set.of()))
         .allMatch(group -> group.getBrokerIdsCount() == 5);
   }
 
@@ -114,7 +133,7 @@ class GroupPlannerTest {
     ClusterState.Builder state = createState(brokerCount, 3).toBuilder();
     state.getBrokersBuilder(leavingId).setMode(BrokerMode.DECOMMISSIONING);
     List<GroupPlacement> groups =
-        GroupPlanner.planGroups(state.build(), listIds(brokerCount), Set.of());
+        GroupPlanner.planGroups(state.build(), listIds(brokerCount), Set.of(), Set.of());
 
     long rackCount =
         listIds(brokerCount).stream()
@@ -130,6 +149,7 @@ class GroupPlannerTest {
               rack -> Collections.frequency(racks, rack) <= Math.ceilDiv(expectedSize, rackCount));
     }
     ClusterState planned = state.clearGroups().addAllGroups(groups).build();
-    assertThat(GroupPlanner.planGroups(planned, listIds(brokerCount), Set.of())).isEqualTo(groups);
+    assertThat(GroupPlanner.planGroups(planned, listIds(brokerCount), Set.of(), Set.of()))
+        .isEqualTo(groups);
   }
 }
