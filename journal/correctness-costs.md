@@ -88,3 +88,39 @@ median broker CPU time by 4.0%, from 103.8 s to 107.9 s. For these two, the rang
 increase. A small cost is likely, but three pairs do not establish its size.
 
 `latency.json` was not run on this commit. No run was profiled, so no difference is attributed to any one change.
+
+## Commit 900e6f59
+
+These runs compare `ab1abc30` with `900e6f59`, 283 commits later, on 8 January 2027. Each scenario had a fresh, otherwise
+idle virtual machine with 32 AMD EPYC cores, 126 GiB of memory, ext4 and Linux 6.18, on a host with other tenants. The
+commits alternated, the older one first, with no warm-up run and no run discarded. The scenarios were unchanged, and each
+run was `bin/rangelog bench run scenarios/SCENARIO --report report.json`.
+
+| Scenario | Pair | Commit | Violations | Records/s | p50, ms | p99, ms | Maximum, ms | Broker CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| `latency.json` | 1 | `ab1abc30` | 0 | 474,431 | 9.02 | 2,900.0 | 3,178 | 110.47 |
+| `latency.json` | 1 | `900e6f59` | 0 | 499,864 | 4.35 | 22.9 | 219 | 133.63 |
+| `latency.json` | 2 | `ab1abc30` | 0 | 499,953 | 2.34 | 10.4 | 169 | 133.22 |
+| `latency.json` | 2 | `900e6f59` | 0 | 499,923 | 2.32 | 6.7 | 158 | 137.81 |
+| `latency.json` | 3 | `ab1abc30` | 0 | 499,853 | 2.62 | 56.1 | 130 | 122.78 |
+| `latency.json` | 3 | `900e6f59` | 0 | 499,790 | 2.88 | 51.5 | 111 | 121.45 |
+| `producers.json` | 1 | `ab1abc30` | 0 | 49,989 | 4.06 | 21.6 | 257 | 179.41 |
+| `producers.json` | 1 | `900e6f59` | 0 | 49,989 | 4.22 | 27.9 | 257 | 182.76 |
+| `producers.json` | 2 | `ab1abc30` | 0 | 49,991 | 4.00 | 16.9 | 241 | 177.89 |
+| `producers.json` | 2 | `900e6f59` | 0 | 49,990 | 4.26 | 22.4 | 328 | 184.01 |
+| `producers.json` | 3 | `ab1abc30` | 0 | 49,991 | 4.02 | 18.4 | 252 | 177.73 |
+| `producers.json` | 3 | `900e6f59` | 0 | 49,988 | 4.35 | 21.4 | 285 | 184.07 |
+
+In `latency.json`, no run had a violation, and all kept the offered rate except the older commit's first, which fell 5%
+short. The host was contended during the first three runs, in which the virtual CPUs waited 133, 116 and 47 s for it,
+against 0.3 s or less in the others. The median broker CPU time rose by 8.8%, from 122.8 s to 133.6 s, but the pairs
+disagree (+21.0%, +3.4% and -1.1%) and the older commit's range is 22.8 s, so these runs establish neither a CPU cost nor
+a difference in latency.
+
+In `producers.json`, on Java 25.0.3, no run had a violation and all kept the offered rate. The median broker CPU time rose
+by 3.4%, from 177.9 s to 184.0 s, and the median p50 from 4.02 ms to 4.26 ms; in both, every run of the newer commit was
+above every run of the older one, so a small cost is likely. The p99 was higher in each pair (medians 18.4 ms and 22.4 ms)
+and the maximum in two (medians 252 ms and 285 ms), but their ranges overlap or touch, and three pairs do not establish
+the size of a difference.
+
+No other scenario was run for this comparison. No run was profiled, so no difference is attributed to any one change.
