@@ -15,6 +15,6 @@ Of 1,222 ordinary runs from seed 25,000,003, 12 failed, against 3 of 2,004 at co
 
 | Seeds | Symptom |
 |---|---|
-| 25000355, 25000382, 25000584, 25000885, 25000943 | A group's worker gets `INVALID_ARGUMENT`. That is probably the [refusal of erased groups](bug-erased-group-skips-records.md), which the simulator's application does not handle. |
-| 25000207, 25000551, 25000582, 25000687, 25001015 | The availability check fails for a probe record. |
+| 25000355, 25000382, 25000584, 25000885, 25000943 | A group's worker gets `INVALID_ARGUMENT`. That is the [refusal of erased groups](bug-erased-group-skips-records.md), which the simulator's application does not handle. |
+| 25000207, 25000551, 25000582, 25000687, 25001015 | A waiting send gets `STALE_SEQUENCE`. The [refusals after a rebuild](bug-rebuild-stores-expired-retry.md) may be the cause. |
 | 25000556, 25000653 | `--accept-data-loss` is demanded for something that the checker does not count as possibly lost. |
