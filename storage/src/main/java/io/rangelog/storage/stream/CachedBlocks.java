@@ -72,7 +72,7 @@ final class CachedBlocks {
     return copy;
   }
 
-  /** Selects blocks as {@code Storage.readCached} does, whether or not they are evicted. */
+  /** Selects blocks as {@code StreamReader.readCached} does, whether or not they are evicted. */
   @Nullable Selection select(long afterPosition, long throughPosition, int maxBytes) {
     int limit = getCount();
     if (afterPosition < firstPreviousPosition || afterPosition >= getPreviousPosition(limit)) {

@@ -38,8 +38,8 @@ final class StreamFileReader {
   }
 
   /**
-   * Reads as {@code Storage.read} does, and stops at the first damaged block. The blocks are valid
-   * until the next call of any method.
+   * Reads as {@code StreamReader.read} does, and stops at the first damaged block. The blocks are
+   * valid until the next call of any method.
    */
   List<Block> read(
       StoredStream stream,
@@ -97,7 +97,7 @@ final class StreamFileReader {
     }
   }
 
-  /** Verifies as {@code Storage.verify} does. Only a failure to rewrite the index throws. */
+  /** Verifies as {@code StreamRepair.verify} does. Only a failure to rewrite the index throws. */
   Verification verify(StoredStream stream, BlockBoundary start) throws IOException {
     long endOffset = stream.writtenBytes;
     if (start.offsetBytes() >= endOffset) {

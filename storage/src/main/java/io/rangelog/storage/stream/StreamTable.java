@@ -204,14 +204,14 @@ public final class StreamTable {
     }
   }
 
-  /** Implements {@code Storage.readCached}. */
+  /** Implements {@code StreamReader.readCached}. */
   public @Nullable List<Block> readCached(
       long streamId, long afterPosition, long throughPosition, int maxBytes) {
     StoredStream stream = streams.get(computeKey(streamId));
     return stream == null ? null : readCached(stream, afterPosition, throughPosition, maxBytes);
   }
 
-  /** Implements {@code Storage.readConverted}. */
+  /** Implements {@code StreamReader.readConverted}. */
   public <T> void readConverted(
       long streamId,
       long afterPosition,
@@ -244,7 +244,7 @@ public final class StreamTable {
         result -> loop.execute(() -> callback.accept(result)));
   }
 
-  /** Implements {@code Storage.readUnverifiedBlock}, with the callback on a disk thread. */
+  /** Implements {@code StreamRepair.readUnverifiedBlock}, with the callback on a disk thread. */
   public void readUnverifiedBlock(
       StoredStream stream, long offsetBytes, Consumer<byte[]> callback) {
     readThreads.submitRead(reader -> reader.readUnverifiedBlock(stream, offsetBytes), callback);

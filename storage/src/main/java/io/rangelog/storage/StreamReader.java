@@ -1,0 +1,56 @@
+package io.rangelog.storage;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads blocks from the tail cache, or else from data files. Any loop may call it. */
+public interface StreamReader {
+  /**
+   * Reads consecutive appended blocks, durable or not, starting with the first one whose last
+   * position is above {@code afterPosition}. Stops after the block that reaches {@code
+   * throughPosition} or {@code maxBytes}.
+   *
+   * @return at least one block, or null if the first one is not in the tail cache
+   */
+  @Nullable List<Block> readCached(
+      long streamId, long afterPosition, long throughPosition, int maxBytes);
+
+  /**
+   * Reads like {@link #readCached}, from the cache or from disk, and passes the blocks to {@code
+   * callback} on {@code loop}. It may stop early. The list is empty if the first block does not
+   * exist, was deleted or fails its checksum.
+   */
+  default void read(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      EventLoop loop,
+      Consumer<List<Block>> callback) {
+    readConverted(
+        streamId,
+        afterPosition,
+        throughPosition,
+        maxBytes,
+        blocks -> blocks.stream().map(Block::createCopy).toList(),
+        loop,
+        callback);
+  }
+
+  /**
+   * Reads like {@link #read}, and passes the result of {@code converter} to {@code callback}. The
+   * converter may run on a disk thread, whose next read overwrites the blocks' bytes.
+   */
+  <T> void readConverted(
+      long streamId,
+      long afterPosition,
+      long throughPosition,
+      int maxBytes,
+      Function<List<Block>, T> converter,
+      EventLoop loop,
+      Consumer<T> callback);
+}
