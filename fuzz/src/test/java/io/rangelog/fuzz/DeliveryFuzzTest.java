@@ -1,16 +1,17 @@
 package io.rangelog.fuzz;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -69,7 +70,8 @@ class DeliveryFuzzTest {
         throw new AssertionError("record position " + delivery.getPosition() + " is out of bounds");
       }
       RecordView record = delivery.getRecord();
-      HeaderCodec.decode(record.getArray(), record.getHeadersOffset(), record.getHeadersLength());
+      HeaderCodec.decode(
+          record.getArray(), record.getHeadersOffset(), record.getHeadersLength(), Map::entry);
     }
   }
 }

@@ -3,10 +3,10 @@ package io.rangelog.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.client.Header;
-import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -31,7 +31,9 @@ final class Samples {
 
   static byte[] encodeRecord(int index) {
     WireWriter writer = new WireWriter();
-    byte[] headers = HeaderCodec.encode(List.of(new Header("name", new byte[index])));
+    byte[] headers =
+        HeaderCodec.encode(
+            List.of(new Header("name", new byte[index])), Header::getName, Header::getValue);
     RecordView.write(writer, createKey(index), "value".getBytes(UTF_8), headers);
     return writer.toByteArray();
   }

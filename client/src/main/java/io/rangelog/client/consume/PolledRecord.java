@@ -4,7 +4,7 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Header;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.common.HeaderCodec;
+import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
@@ -46,7 +46,7 @@ final class PolledRecord implements ConsumerRecord {
   @Override
   public List<Header> getHeaders() {
     try {
-      return HeaderCodec.decode(array, getValueOffset() + valueLength, headersLength);
+      return HeaderCodec.decode(array, getValueOffset() + valueLength, headersLength, Header::new);
     } catch (MalformedDataException e) {
       throw new RangelogException(
           ErrorCode.MALFORMED_HEADERS,

@@ -8,8 +8,8 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendException;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
-import io.rangelog.client.common.HeaderCodec;
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.RecordView;
@@ -87,7 +87,7 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
               + Limits.MAX_KEY_BYTES
               + " bytes");
     }
-    byte[] encodedHeaders = HeaderCodec.encode(headers);
+    byte[] encodedHeaders = HeaderCodec.encode(headers, Header::getName, Header::getValue);
     long contentBytes = (long) key.length + value.length + encodedHeaders.length;
     if (contentBytes > Limits.MAX_RECORD_BYTES) {
       return refuseRecord(
