@@ -13,11 +13,13 @@ A wait for an unreadable block carries a damage ID, of the stream and its presen
 at that moment, and nothing is cut at an unreadable block without its ID. An accepted loss of metadata covers only streams of which
 no block is left, which is what a lost deletion leaves.
 
-## Test
+An accepted lost disk still covered a last copy that a later start found truncated: 16 of 20 records were given up unasked. Every truncation now needs the
+stream's damage ID, unless the loss of every listed disk is accepted.
 
-`DestroyedCopiesTest#acceptanceCoversNoDamageThatIsFoundLater`. The narrower rule for lost metadata has no test of its own.
+## Tests
+
+`DestroyedCopiesTest#acceptanceCoversNoDamageThatIsFoundLater` and `#acceptanceCoversNoLaterTruncationOfTheLastCopy`. The narrower rule for lost metadata has no test of its own.
 
 ## Cost
 
-Damage that is found after the command, or in a shard that had no leader then, needs another command. An accepted lost disk still
-covers copies of the same stream that a later start finds truncated.
+Damage or a short copy that is found after the command, or in a shard that had no leader then, needs another command. Health names the broker that holds the copy.

@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.broker.cluster.proto.LossDeclarations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.ClosedStream;
@@ -42,6 +44,7 @@ class AcceptedLossTest {
     assertThat(cluster.getTopic().getLostRuns()).isEmpty();
 
     cluster.brokers.get(4).declareLost(/* acceptDataLoss= */ true);
+    acceptKnownDamage();
     cluster.runForSeconds(5);
 
     assertThat(cluster.getTopic().getLostRuns())
@@ -82,6 +85,8 @@ class AcceptedLossTest {
     listedIds.forEach(brokerId -> acceptLoss(cluster.brokers.get(brokerId)));
     unlisted.restart();
     cluster.runForSeconds(30);
+    acceptKnownDamage();
+    cluster.runForSeconds(5);
 
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition())
         .isEqualTo(survivingPosition);
@@ -149,6 +154,18 @@ class AcceptedLossTest {
 
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).replicas())
         .isEqualTo(stream.getReplicas());
+  }
+
+  /** Adds the damage IDs that health reports, as {@code declare-lost --accept-data-loss} does. */
+  private void acceptKnownDamage() {
+    LossDeclarations.Builder added = LossDeclarations.newBuilder();
+    cluster
+        .executeRequest(ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()))
+        .getHealth()
+        .getFindingsList()
+        .forEach(finding -> added.addAllAcceptedDamageIds(finding.getWait().getDamageIdsList()));
+    cluster.losses = cluster.losses.addDeclarations(added.build());
+    cluster.publishGossip();
   }
 
   private static void acceptLoss(FakeBroker broker) {

@@ -135,6 +135,39 @@ class DestroyedCopiesTest {
     assertThat(awaitResult(copyCount)).isGreaterThan(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25})
+  void acceptanceCoversNoLaterTruncationOfTheLastCopy(int remainingPercent) {
+    startCluster(1);
+    StreamModel stream = handOffTopic(replicaIds);
+    IntStream.range(0, RECORD_COUNT).forEach(this::sendRecord);
+    handOffTopic(survivorIds);
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    BrokerHost holder = cluster.getBroker(replicaIds.getLast());
+    FrameRules.Rule repair =
+        new FrameRules(network)
+            .hold(Frames.hasType(FrameType.TRANSFER_REQUEST).and(Frames.isTo(holder.getBrokerId())));
+    replicaIds.subList(0, 2).forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    acceptLosses(replicaIds.subList(0, 2));
+
+    String fileName = DiskFiles.findDataFile(holder, stream);
+    holder.crash();
+    int sizeBytes = (int) holder.getDisk().getFileSizeBytes(fileName);
+    holder.getDisk().truncateFile(fileName, sizeBytes * remainingPercent / 100);
+    repair.release();
+    holder.start();
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+
+    assertThat(readSequences()).doesNotContain(DATA_LOST);
+    // The targets of the repair have short copies too.
+    assertThat(listAwaitedBrokerIds())
+        .contains(holder.getBrokerId())
+        .doesNotContainAnyElementsOf(replicaIds.subList(0, 2));
+    acceptLosses(List.of(holder.getBrokerId()));
+    assertThat(readSequences()).endsWith(DATA_LOST);
+    assertThat(listAwaitedBrokerIds()).isEmpty();
+  }
+
   /** Destroys two replicas, and restarts the third with a flipped bit in a middle block. */
   private BrokerHost damageLastCopy(StreamModel stream) {
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());

@@ -206,7 +206,20 @@ public final class TruncationDriver {
   }
 
   private boolean mayTruncate(ClosedStream stream, long endPosition) {
-    return endPosition == 0 || (endPosition < stream.endPosition() && isLossAccepted(stream));
+    if (endPosition == 0) {
+      return mayBeDeleted(stream) || isShortCopyAccepted(stream, endPosition);
+    }
+    return endPosition < stream.endPosition()
+        && isLossAccepted(stream)
+        && isShortCopyAccepted(stream, endPosition);
+  }
+
+  /** The acceptance of other disks covers a surviving copy only if it was known to be short then. */
+  private boolean isShortCopyAccepted(ClosedStream stream, long endPosition) {
+    DeclaredLosses losses = services.brokers().getLosses();
+    return stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)
+        || losses.isKnownDamage(computeDamageId(stream))
+        || losses.isKnownDamage(DeclaredLosses.computeOpenDamageId(stream.streamId(), endPosition));
   }
 
   private void truncateIfDecided(ClosedStream stream) {
