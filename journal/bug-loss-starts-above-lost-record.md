@@ -19,7 +19,8 @@ keys that the error advances, which happens only for such a tail.
 
 **Cost.** The reported span is wider. If only one copy survives and its broker has restarted, nothing is known to be committed, and the span starts where the stream took over the keys.
 
-**Limit.** Only the shard's log has the tails. A second rebuild that has lost the first one's entries reports the lost run from its own start.
-`DiscardedTailTest#lossOfASecondRebuildCoversALostRecordBelowTheEndOfTheDiscardedTail` damages those entries, and is expected to fail.
+**A second rebuild.** Only the shard's log has the tails. A second rebuild that had lost the first one's entries trusted the closures that the first had written, and reported the lost run from its own start.
+A closure with a loss epoch now proves no commit (`DiscardedTailTest#lossOfASecondRebuildCoversALostRecordBelowTheEndOfTheDiscardedTail`). That includes the ordinary closures of a topic that has had
+a loss, so its later rebuilds report from the start of the run before the lost one. A field in the closure could narrow that.
 
 **Wrong guess.** A handoff that was sealed at a promised end had no part in it.

@@ -182,9 +182,6 @@ class DiscardedTailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-loss-starts-above-lost-record.md",
-      withExceptions = AssertionError.class)
   void lossOfASecondRebuildCoversALostRecordBelowTheEndOfTheDiscardedTail() {
     // The checkpoint creates the files of the state logs.
     runFor(DiskFiles.CHECKPOINT_DELAY);

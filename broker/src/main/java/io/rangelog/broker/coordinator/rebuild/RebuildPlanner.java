@@ -237,16 +237,13 @@ public final class RebuildPlanner {
   /** A forgotten recovery may have closed the stream anywhere above its committed position. */
   private static void addUnprovenTails(
       Change.ReopenTopic.Builder reopening, StreamEvidence stream, List<Run> runs) {
-    if (!stream.hasUndecidedEnd()) {
-      return;
-    }
-    long committedPosition = stream.computeCommittedPosition(Set.of());
+    long unprovenStart = stream.computeUnprovenStart();
     for (Run run : runs) {
-      if (run.endPosition() > committedPosition) {
+      if (run.endPosition() > unprovenStart) {
         reopening
             .addUnprovenTailsBuilder()
             .setInterval(run.interval().toProto())
-            .setStartPosition(Math.max(run.startPosition(), committedPosition))
+            .setStartPosition(Math.max(run.startPosition(), unprovenStart))
             .setEndPosition(run.endPosition());
       }
     }

@@ -65,6 +65,18 @@ final class StreamEvidence {
     return maxEndPosition == Long.MAX_VALUE && findClosure().isEmpty();
   }
 
+  /**
+   * Returns the position above which a forgotten recovery may have discarded the blocks, or {@link
+   * #OPEN_END} if none can have. A closure with a loss epoch may be that of an earlier rebuild,
+   * which took the longest copy, so it proves no commit.
+   */
+  long computeUnprovenStart() {
+    if (findClosure().filter(closure -> closure.getLossEpoch() > 0).isPresent()) {
+      return 0;
+    }
+    return hasUndecidedEnd() ? computeCommittedPosition(Set.of()) : OPEN_END;
+  }
+
   /** Returns the last position of the last block that counts, or 0. */
   long getEndPosition() {
     long closedEnd = findClosure().map(StreamClosure::getEndPosition).orElse(Long.MAX_VALUE);
